@@ -91,15 +91,3 @@ static void memory_dealloc(Memory *self) {
 
 static PyMemberDef members[] = {{"nbytes", T_PYSSIZET, offsetof(Memory, bytes), READONLY}, {NULL}};
 TYPE(Memory, memory, .tp_members = members);
-
-/* Maps a shared buffer's pages ahead of use. Reading does it, and unlike MADV_POPULATE takes no
-   lock that every new thread of this process would wait for. */
-PyObject *prefault(PyObject *module, PyObject *buffer) {
-    Py_buffer view;
-    if (PyObject_GetBuffer(buffer, &view, PyBUF_SIMPLE) < 0) return NULL;
-    Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t at = 0; at < view.len; at += 4096) (void)((volatile uint8_t *)view.buf)[at];
-    Py_END_ALLOW_THREADS
-    PyBuffer_Release(&view);
-    Py_RETURN_NONE;
-}

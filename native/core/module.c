@@ -6,6 +6,8 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"accept_stream", accept_stream, METH_O},
                                   {"placed_runs", placed_runs, METH_VARARGS},
                                   {"set_pace", set_pace, METH_O},
+                                  {"memory_file", memory_file, METH_NOARGS},
+                                  {"remap", remap, METH_VARARGS},
                                   {"prefault", prefault, METH_O},
                                   {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NULL, -1, functions};

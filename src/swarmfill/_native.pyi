@@ -1,4 +1,5 @@
 from collections.abc import Sequence
+from mmap import mmap
 from typing import final
 
 from _typeshed import ReadableBuffer, WriteableBuffer
@@ -23,6 +24,12 @@ def accept_stream(fd: int, /) -> None:
 
 def set_pace(bytes_per_s: float, /) -> None:
     """Limits what all outlets of this process send together. Infinity ends the limit."""
+
+def memory_file() -> int:
+    """The descriptor of a new, empty file in memory, which no folder lists."""
+
+def remap(mapping: mmap, fd: int, /) -> None:
+    """Puts this file behind all of a mapping, or with -1 nothing. Keeps no descriptor."""
 
 def placed_runs(index: ReadableBuffer, blocks: int, most: int, /) -> list[tuple[int, int]]: ...
 def prefault(mapping: ReadableBuffer, /) -> None: ...

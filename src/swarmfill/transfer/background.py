@@ -11,11 +11,14 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from swarmfill.net import forks
+
 T = TypeVar("T")
 
 
 class Background:
     def __init__(self, name: str) -> None:
+        self.owner = forks.Owner(name.removeprefix("swarmfill-"))
         self._loop = uvloop.new_event_loop()
         self._errands: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._closed = False
@@ -27,6 +30,9 @@ class Background:
 
         If the wait is interrupted, the work has ended before the exception goes on.
         """
+        if not self.owner.is_here:
+            work.close()
+        self.owner.require()
         done = threading.Event()
         started: Future[asyncio.Task[T]] = Future()
 
@@ -65,7 +71,7 @@ class Background:
 
     def close(self, wait: bool = True) -> None:
         """Cancels what still runs."""
-        if not self._closed:
+        if not self._closed and self.owner.is_here:
             self._closed = True
             self._loop.call_soon_threadsafe(self._loop.stop)
             if wait:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import enum
-import functools
 import mmap
 import socket
 
@@ -67,19 +66,17 @@ class Freezer:
             local.send(self._channel, slots)
         size_bytes = self._slot_blocks * BLOCK_BYTES
         if slot < count and (slot not in self._slots or len(self._slots[slot]) < size_bytes):
-            self._slots[slot] = local.share(
-                size_bytes, lambda fd: local.send(self._channel, local.SlotMade(slot), [fd])
-            )
+            self._slots[slot] = local.share(self._channel, local.SlotMade(slot), size_bytes)
             local.prefault_later(self._slots[slot])
 
     def relay(self, run: bytes, step: int, state_bytes: int) -> tuple[mmap.mmap, mmap.mmap] | None:
         """From any thread: an empty index and slot, in the second slot's share of the budget."""
         if self._budget_bytes is not None and self._budget_bytes < MAX_SLOTS * state_bytes:
             return None
-        count, send = blocks.block_count(state_bytes), functools.partial(local.send, self._channel)
-        slot = local.share(count * BLOCK_BYTES, lambda fd: send(local.SlotMade(None), [fd]))
+        count = blocks.block_count(state_bytes)
+        slot = local.share(self._channel, local.SlotMade(None), count * BLOCK_BYTES)
         relaying = local.Relaying(run, step, state_bytes)
-        return local.share(count * INDEX_BYTES, lambda fd: send(relaying, [fd])), slot
+        return local.share(self._channel, relaying, count * INDEX_BYTES), slot
 
     def take(self, order: local.Take, capture: Capture) -> bytes:
         """Tells the donor as soon as there is something to serve. Returns the root."""
@@ -94,14 +91,8 @@ class Freezer:
                 held = blocks.stripe(count, self._slot_blocks, *order.stripe)
                 slot, self.used = self._slots[order.slot], True
         encoded = msgspec.msgpack.encode(description)
-
-        def announce(fd: int) -> None:
-            with mmap.mmap(fd, 0) as record:
-                record[count * INDEX_BYTES :] = encoded
-            started = local.Started(order.serial, memory.nbytes, held)
-            local.send(self._channel, started, [fd])
-
-        record = local.share(count * INDEX_BYTES + len(encoded), announce)
+        started = local.Started(order.serial, memory.nbytes, held)
+        record = local.share(self._channel, started, count * INDEX_BYTES, encoded)
         freeze = _native.Freeze(memory, record, slot, held)
         self._running = freeze, memory.nbytes
         freeze.run(_threads(memory.nbytes, self._urgency if held else Urgency.BLOCKING))

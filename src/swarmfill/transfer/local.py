@@ -3,18 +3,22 @@
 from __future__ import annotations
 
 import contextlib
+import io
 import mmap
 import os
 import socket
 import threading
-from collections.abc import Callable, Sequence
+import weakref
+from collections.abc import Sequence
 
 import msgspec
 
 from swarmfill import _native
+from swarmfill.net import forks
 from swarmfill.transfer.blocks import Run
 
 _MAX_MESSAGE_BYTES = 1 << 17
+_mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -108,27 +112,56 @@ def send(channel: socket.socket, message: ToKeeper | ToDonor, fds: Sequence[int]
 
 def receive(channel: socket.socket) -> tuple[ToKeeper | ToDonor, mmap.mmap | None]:
     """The next message, and the memory that came with it. Raises `ConnectionError` at the end."""
-    data, fds, _, _ = socket.recv_fds(channel, _MAX_MESSAGE_BYTES, 1)
-    if not data:
+    if not channel.recv(1, socket.MSG_PEEK):  # Waits here, where it holds up no fork.
         raise ConnectionResetError("the channel was closed")
-    try:
-        return _DECODER.decode(data), mmap.mmap(fds[0], 0, prot=mmap.PROT_READ) if fds else None
-    finally:
-        for fd in fds:
-            os.close(fd)
+    with forks.gate:
+        data, fds, _, _ = socket.recv_fds(channel, _MAX_MESSAGE_BYTES, 1)
+        try:
+            return _DECODER.decode(data), _map(fds[0], mmap.ACCESS_READ) if fds else None
+        finally:
+            for fd in fds:
+                os.close(fd)
 
 
-def share(size_bytes: int, send_fd: Callable[[int], None]) -> mmap.mmap:
-    """Zeroed memory with no name, so that it ends with the last process that holds it."""
-    fd = os.memfd_create("swarmfill")
-    try:
-        os.ftruncate(fd, max(size_bytes, 1))
-        memory = mmap.mmap(fd, 0)
-        memory.madvise(mmap.MADV_DONTFORK)  # A data loader's children have no use for it.
-        send_fd(fd)
-        return memory
-    finally:
-        os.close(fd)
+def share(
+    channel: socket.socket, message: ToDonor, size_bytes: int, tail: bytes = b""
+) -> mmap.mmap:
+    """Sends a message with new memory: so many zeros, and then the tail.
+
+    The memory has no name, so it ends with the last process that holds it.
+    """
+    with forks.gate:
+        file = forks.private(io.FileIO(_native.memory_file(), "r+"))
+    with file:
+        file.truncate(max(size_bytes + len(tail), 1))
+        memory = _map(file.fileno(), mmap.ACCESS_WRITE)
+        memory[size_bytes : size_bytes + len(tail)] = tail
+        send(channel, message, [file.fileno()])
+    return memory
+
+
+def _map(fd: int, access: int) -> mmap.mmap:
+    """Not `mmap.mmap(fd)`, which keeps a hidden descriptor that would pass to forked children."""
+    with forks.gate:
+        memory = mmap.mmap(-1, os.fstat(fd).st_size, access=access)
+        _native.remap(memory, fd)
+        _mappings.add(memory)
+    return memory
+
+
+def _disown() -> None:
+    """A child gives up the memory and keeps the addresses.
+
+    With MADV_DONTFORK it would use them again, and freeing its copy of a mapping's object would
+    then unmap its own data.
+    """
+    for memory in _mappings:
+        if not memory.closed:
+            _native.remap(memory, -1)
+    _mappings.clear()
+
+
+os.register_at_fork(after_in_child=_disown)
 
 
 def prefault_later(memory: mmap.mmap) -> None:

@@ -1,0 +1,64 @@
+"""A trainer forks, for its data loaders. The children must neither hold nor harm what is ours."""
+
+from __future__ import annotations
+
+import os
+import threading
+import weakref
+from typing import Protocol, TypeVar
+
+from swarmfill.errors import WorkerClosed
+
+
+class _File(Protocol):
+    def fileno(self) -> int: ...
+
+
+F = TypeVar("F", bound=_File)
+
+gate = threading.RLock()
+"""No fork happens while this is held. Hold it briefly."""
+_private: weakref.WeakSet[_File] = weakref.WeakSet()
+
+
+class Owner:
+    """The process that made an object, and the only one that has its threads."""
+
+    def __init__(self, noun: str) -> None:
+        self._noun, self._pid = noun, os.getpid()
+
+    @property
+    def is_here(self) -> bool:
+        return os.getpid() == self._pid
+
+    def require(self) -> None:
+        if not self.is_here:
+            raise WorkerClosed(
+                f"A forked child cannot use its parent's {self._noun}, which goes on unharmed. "
+                "Make a new one in the child."
+            )
+
+
+def private(file: F) -> F:
+    """Keeps a socket or a file from forked children, so that it ends when this process closes it.
+
+    Make it and pass it here under the `gate`, if another thread may fork in between.
+    """
+    with gate:
+        _private.add(file)
+    return file
+
+
+def _disown() -> None:
+    """Each number stays taken, since the child's copy of its object will close it one day."""
+    gate.release()
+    files = list(_private)
+    _private.clear()
+    for file in files:
+        if not getattr(file, "closed", False) and (fd := file.fileno()) >= 0:
+            nothing = os.open(os.devnull, os.O_RDONLY)
+            os.dup2(nothing, fd, inheritable=False)
+            os.close(nothing)
+
+
+os.register_at_fork(before=gate.acquire, after_in_parent=gate.release, after_in_child=_disown)
