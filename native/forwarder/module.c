@@ -1,6 +1,7 @@
 /* Python's view of the forwarder. One process runs one; swarmfill/lab/_forwarder.pyi has the types. */
 #include <Python.h>
 #include <sched.h>
+#include <sys/syscall.h>
 
 #include "lane.h"
 
@@ -26,6 +27,20 @@ static PyObject *leave_namespaces(PyObject *module, PyObject *args) {
 static PyObject *enter_namespace(PyObject *module, PyObject *args) {
     int fd;
     return PyArg_ParseTuple(args, "i", &fd) ? none_or_errno(setns(fd, 0)) : NULL;
+}
+
+/* Pythons that were built for an old C library, as conda-forge's are, lack the next two. */
+static PyObject *open_process(PyObject *module, PyObject *args) {
+    int pid;
+    if (!PyArg_ParseTuple(args, "i", &pid)) return NULL;
+    long fd = syscall(SYS_pidfd_open, pid, 0);
+    return fd < 0 ? PyErr_SetFromErrno(PyExc_OSError) : PyLong_FromLong(fd);
+}
+
+static PyObject *signal_process(PyObject *module, PyObject *args) {
+    int fd, number;
+    if (!PyArg_ParseTuple(args, "ii", &fd, &number)) return NULL;
+    return none_or_errno(syscall(SYS_pidfd_send_signal, fd, number, NULL, 0));
 }
 
 static PyObject *create(PyObject *module, PyObject *args) {
@@ -94,6 +109,8 @@ static PyObject *overruns(PyObject *module, PyObject *unused) {
 static PyMethodDef methods[] = {
     {"unshare", leave_namespaces, METH_VARARGS},
     {"setns", enter_namespace, METH_VARARGS},
+    {"pidfd_open", open_process, METH_VARARGS},
+    {"pidfd_send_signal", signal_process, METH_VARARGS},
     {"create", create, METH_VARARGS},
     {"start_lane", start_lane, METH_VARARGS},
     {"set_path", set_path, METH_VARARGS},
