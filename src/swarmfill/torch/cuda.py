@@ -15,8 +15,9 @@ import numpy as np
 import torch
 
 from swarmfill.state.layout import Description, Load
+from swarmfill.torch.memory import assign, dense, held
 from swarmfill.torch.stream import TensorCapture, TensorLoad
-from swarmfill.torch.tensors import Flat, dense
+from swarmfill.torch.tensors import Flat
 
 _BOUNCE_BYTES = 16 << 20
 _BOUNCES = 8
@@ -64,13 +65,13 @@ class CudaCapture(TensorCapture):
         flatten: Callable[[], Flat],
         seeded: Callable[[], bytes],
     ) -> None:
-        self._stepped = _now(devices)
+        self._stepped = stepped = _now(devices)
         self._bytes_lock = threading.Lock()
         self._bytes: _Bytes | None = None
         self._detached = False
 
         def seeded_aside() -> bytes:
-            with self._aside():
+            with _aside(stepped):  # With `self` here, a cycle would keep the device's copy alive.
                 return seeded()
 
         super().__init__(flatten, seeded_aside)
@@ -96,6 +97,8 @@ class CudaCapture(TensorCapture):
             with self._bytes_lock, self._aside(wait=False):
                 for piece, place in self._source().within(start, start + len(into)):
                     bounce[place].copy_(piece, non_blocking=piece.device in self._stepped)
+                    if piece.is_cuda:  # If training frees it now, nothing may reuse it yet.
+                        piece.record_stream(_side_stream(piece.device))
                 copied = _now(self._stepped)
             for event in copied.values():
                 event.synchronize()
@@ -103,7 +106,7 @@ class CudaCapture(TensorCapture):
 
     def _source(self) -> _Bytes:
         if self._bytes is None:
-            self._bytes = _Bytes([_flat_bytes(dense(tensor)) for tensor in self.tensors()])
+            self._bytes = _Bytes([_flat_bytes(dense(held(tensor))) for tensor in self.tensors()])
         return self._bytes
 
     def _aside(self, wait: bool = True) -> contextlib.AbstractContextManager[None]:
@@ -118,7 +121,7 @@ class CudaLoad:
     ) -> None:
         _uploader.submit(bool).result()  # An abandoned load may still be writing these tensors.
         self._targets, self._then = targets, then
-        self._dense = [dense(target) for target in targets]
+        self._dense = [dense(held(target)) for target in targets]
         self._bytes = _Bytes([_flat_bytes(each) for each in self._dense])
         self._ready = _now(gpus_of(targets))
         self._host = torch.empty(self._bytes.edges[-1], dtype=torch.uint8, device="cpu")
@@ -151,8 +154,8 @@ class CudaLoad:
         for _, _, upload in self._uploads:
             upload.result()
         for target, loaded in zip(self._targets, self._dense, strict=True):
-            if loaded is not target:
-                target.detach().copy_(loaded)
+            if loaded.data_ptr() != target.data_ptr():  # A copy, or the target has been moved.
+                assign(target, loaded)
         self._then(description)
 
     def _upload(self, start: int, end: int) -> None:

@@ -9,7 +9,8 @@ import torch
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.state.layout import Description
-from swarmfill.torch.tensors import Flat, dense, host_views
+from swarmfill.torch.memory import HostViews, assign, on_host
+from swarmfill.torch.tensors import Flat
 
 
 class TensorCapture:
@@ -26,7 +27,7 @@ class TensorCapture:
         return self._work()[0]
 
     def buffers(self) -> list[memoryview]:
-        return host_views([_on_host(tensor) for tensor in self.tensors()])
+        return HostViews([on_host(tensor) for tensor in self.tensors()]).buffers
 
     def tensors(self) -> list[torch.Tensor]:
         return self._work()[1]
@@ -51,18 +52,17 @@ class TensorLoad:
         self, targets: Sequence[torch.Tensor], then: Callable[[Description], None]
     ) -> None:
         self._targets, self._then = targets, then
-        self._hosts = [_on_host(tensor) for tensor in targets]
-        self._buffers = host_views(self._hosts)
+        self._hosts = [on_host(tensor) for tensor in targets]
+        self._views = HostViews(self._hosts)
 
     def buffers(self) -> list[memoryview]:
-        return self._buffers
+        return self._views.buffers
 
     def finish(self, description: Description) -> None:
-        for target, host in zip(self._targets, self._hosts, strict=True):
+        places = self._targets, self._hosts, self._views.starts, self._views.buffers
+        for target, host, start, buffer in zip(*places, strict=True):
             if host is not target:
-                target.detach().copy_(host)
+                assign(target, host)
+            elif buffer and target.data_ptr() != start:  # It was moved during the load.
+                assign(target, torch.frombuffer(buffer, dtype=target.dtype).view(target.shape))
         self._then(description)
-
-
-def _on_host(tensor: torch.Tensor) -> torch.Tensor:
-    return dense(tensor) if tensor.is_cpu else dense(tensor.detach()).cpu()

@@ -1,13 +1,11 @@
-"""Tensors as raw bytes, and a state dict taken apart into tensors and plain values."""
+"""A state dict taken apart into tensors and plain values."""
 
 from __future__ import annotations
 
-import ctypes
 import itertools
 import math
-import operator
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from typing import Any, Self
 
 import numpy as np
@@ -16,6 +14,7 @@ import torch
 from swarmfill.errors import ProtocolError, UnsupportedValue
 from swarmfill.state import codec
 from swarmfill.state.layout import Tensor
+from swarmfill.torch.memory import HostViews, on_host
 
 _NAMES = {
     dtype: str(dtype).removeprefix("torch.")
@@ -60,32 +59,8 @@ def allocate(spec: Tensor, device: torch.device = _CPU) -> torch.Tensor:
     return torch.empty(spec.shape, dtype=dtype_of(spec), device=device)
 
 
-def dense(tensor: torch.Tensor) -> torch.Tensor:
-    """The tensor itself if its memory holds its values in C order, otherwise a copy that does."""
-    if tensor.is_contiguous() and not tensor.is_conj() and not tensor.is_neg():
-        return tensor
-    return tensor.detach().resolve_conj().resolve_neg().contiguous()
-
-
-def host_views(tensors: Sequence[torch.Tensor]) -> list[memoryview]:
-    """The memory of `dense` CPU tensors of any dtype. The views keep that memory alive.
-
-    They are slices of one view that spans them all: going through numpy takes four calls into
-    PyTorch for each tensor.
-    """
-    sizes = [tensor.nbytes for tensor in tensors]
-    starts = [tensor.data_ptr() for tensor in tensors]
-    if not any(sizes):
-        return [memoryview(bytearray()) for _ in tensors]
-    low, high = min(itertools.compress(starts, sizes)), max(map(operator.add, starts, sizes))
-    memory = (ctypes.c_ubyte * (high - low)).from_address(low)
-    vars(memory)["storages"] = [tensor.untyped_storage() for tensor in tensors]
-    whole = memoryview(memory).cast("B")
-    return [whole[at - low : at - low + size] for at, size in zip(starts, sizes, strict=True)]
-
-
 def bytes_of(tensor: torch.Tensor) -> bytes:
-    return bytes(host_views([dense(tensor.detach().cpu())])[0])
+    return bytes(HostViews([on_host(tensor)]).buffers[0])
 
 
 class Flat:
@@ -174,7 +149,7 @@ def unpack(data: bytes) -> Any:
         values, contents = codec.decode(data)
         for name, dtype, shape, content in contents:
             tensors[name] = allocate(Tensor(name, dtype, shape, len(content)))
-            host_views([tensors[name]])[0][:] = content
+            HostViews([tensors[name]]).buffers[0][:] = content
     except (TypeError, ValueError, RuntimeError) as error:
         raise ProtocolError(f"malformed tensors: {error}") from None
     return rebuild(values, tensors.__getitem__)

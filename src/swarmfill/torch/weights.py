@@ -11,6 +11,7 @@ import torch
 
 from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.state.layout import require_same
+from swarmfill.torch.memory import assign
 from swarmfill.torch.tensors import spec_of
 
 MAX_SEEDED_BYTES = 16 << 20
@@ -67,7 +68,7 @@ class Weights:
 
     def load_seeded(self, theirs: dict[str, Any]) -> None:
         for name, buffer in self._live().items():
-            buffer.detach().copy_(theirs["buffers"][name])
+            assign(buffer, theirs["buffers"][name])
         for name, module in self._extra.items():
             module.set_extra_state(theirs["extra"][name])
 

@@ -1,0 +1,145 @@
+"""A tensor's memory, held so that other threads can read and write it whatever training does.
+
+A reference to a tensor or to its storage does not hold its memory: `share_memory_` and `resize_`
+put new memory into the same storage, and free the old.
+"""
+
+from __future__ import annotations
+
+import ctypes
+import itertools
+import operator
+from collections.abc import Sequence
+from typing import ClassVar
+
+import torch
+
+from swarmfill.errors import UnsupportedValue
+
+_BATCH = 1024
+"""So many storages are held in one turn at the interpreter lock, which takes about 1 ms."""
+
+
+class _Storage(ctypes.Structure):
+    """A `c10::Storage`. It is one pointer, padded so that ctypes returns it in memory like C++."""
+
+    _fields_: ClassVar = [("words", ctypes.c_void_p * 3)]
+
+
+# PyTorch exports these two from C++, and has nothing like the first in Python. It makes a second
+# storage that shares the ownership of the memory. The second hands that one over to Python.
+_library = ctypes.PyDLL(torch._C.__file__)
+_co_own = ctypes.PYFUNCTYPE(_Storage, ctypes.POINTER(ctypes.c_void_p))(
+    ("_ZN3c1035newStorageImplFromRefcountedDataPtrERKNS_7StorageE", _library)
+)
+_wrap = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.POINTER(_Storage))(
+    ("_Z15THPStorage_WrapN3c107StorageE", _library)
+)
+
+
+def held(tensor: torch.Tensor) -> torch.Tensor:
+    """A view whose host memory stays where it is. A device's memory is its allocator's affair."""
+    if not tensor.is_cpu or not tensor.numel():
+        return tensor.detach()
+    (storage,) = _hold([tensor.untyped_storage()])
+    first = int(tensor.storage_offset())
+    if first * tensor.itemsize + extent_bytes(tensor) > storage.nbytes():
+        raise _freed(tensor)
+    view = view_of(storage, tensor.dtype, first, tensor.shape, tensor.stride())
+    view = view.conj() if tensor.is_conj() else view
+    return torch._neg_view(view) if tensor.is_neg() else view
+
+
+def dense(tensor: torch.Tensor) -> torch.Tensor:
+    """The tensor itself if its memory holds its values in C order, otherwise a copy that does."""
+    if tensor.is_contiguous() and not tensor.is_conj() and not tensor.is_neg():
+        return tensor
+    return held(tensor).resolve_conj().resolve_neg().contiguous()
+
+
+def on_host(tensor: torch.Tensor) -> torch.Tensor:
+    """Like `dense`, and on the CPU."""
+    return dense(tensor) if tensor.is_cpu else dense(tensor.detach()).cpu()
+
+
+class HostViews:
+    """The memory of `dense` CPU tensors of any dtype, as `buffers` that hold it.
+
+    They are slices of one view that spans them all: going through numpy takes four calls into
+    PyTorch for each tensor.
+    """
+
+    def __init__(self, tensors: Sequence[torch.Tensor]) -> None:
+        storages = _hold([tensor.untyped_storage() for tensor in tensors])
+        sizes = [tensor.nbytes for tensor in tensors]
+        self.starts: list[int] = []
+        """Where each tensor's memory was. It has moved if its `data_ptr` is no longer this."""
+        for tensor, storage, size in zip(tensors, storages, sizes, strict=True):
+            offset = int(tensor.storage_offset()) * tensor.itemsize
+            if size and offset + size > storage.nbytes():
+                raise _freed(tensor)
+            self.starts.append(storage.data_ptr() + offset)
+        ends = list(map(operator.add, self.starts, sizes))
+        low = min(itertools.compress(self.starts, sizes), default=0)
+        high = max(itertools.compress(ends, sizes), default=0)
+        span = ctypes.c_ubyte * (high - low)
+        memory = span.from_address(low) if high else span()
+        vars(memory)["storages"] = storages
+        whole = memoryview(memory).cast("B")
+        self.buffers = [whole[a - low : b - low] for a, b in zip(self.starts, ends, strict=True)]
+
+
+def assign(target: torch.Tensor, values: torch.Tensor) -> None:
+    """Like `copy_`, which refuses a target that `expand` has made."""
+    target = target.detach()
+    for dim, (size, stride) in enumerate(zip(target.shape, target.stride(), strict=True)):
+        if size > 1 and not stride:
+            target, values = target.narrow(dim, 0, 1), values.narrow(dim, 0, 1)
+    target.copy_(values)
+
+
+def extent_bytes(tensor: torch.Tensor) -> int:
+    """From its first byte to its last."""
+    if not tensor.numel():
+        return 0
+    steps = zip(tensor.shape, tensor.stride(), strict=True)
+    return (1 + sum((size - 1) * stride for size, stride in steps)) * tensor.itemsize
+
+
+def view_of(
+    storage: torch.UntypedStorage,
+    dtype: torch.dtype,
+    first: int,
+    shape: Sequence[int],
+    strides: Sequence[int],
+) -> torch.Tensor:
+    empty = torch.empty(0, dtype=dtype, device=storage.device)
+    return empty.set_(storage, first, shape, strides)
+
+
+def _hold(storages: Sequence[torch.UntypedStorage]) -> list[torch.UntypedStorage]:
+    """For each storage, one whose memory neither moves nor is freed while it lives."""
+    owners: dict[torch.UntypedStorage, torch.UntypedStorage] = {}
+    for start in range(0, len(storages), _BATCH):
+        # Shared memory is left out, since with a second owner PyTorch would take it for private.
+        # No bytecode runs in this chain, so no thread can share a storage after it was tested.
+        batch = storages[start : start + _BATCH]
+        keys, private = itertools.tee(itertools.filterfalse(torch.UntypedStorage.is_shared, batch))
+        pointers = map(ctypes.c_void_p, map(operator.attrgetter("_cdata"), private))
+        owners.update(zip(keys, map(_wrap, map(_co_own, pointers)), strict=True))
+    return [owners[each] if each in owners else _fix_size(each) for each in storages]
+
+
+def _fix_size(shared: torch.UntypedStorage) -> torch.UntypedStorage:
+    """Only a resize could free shared memory, and PyTorch refuses one once numpy has seen it."""
+    if shared.resizable():
+        view_of(shared, torch.uint8, 0, (0,), (1,)).numpy()
+    return shared
+
+
+def _freed(tensor: torch.Tensor) -> UnsupportedValue:
+    return UnsupportedValue(
+        f"{tensor.dtype}{list(tensor.shape)}",
+        "its storage has been freed or shrunk. A replicated tensor must keep its memory, since "
+        "it may be read at any time between two steps",
+    )
