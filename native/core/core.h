@@ -71,14 +71,32 @@ typedef struct { uint32_t start, stop; } Run;
 /* A malloc'd copy of a sequence of (start, stop), each checked against blocks; NULL on error. */
 Run *runs_parse(PyObject *sequence, size_t blocks, size_t *count);
 
+/* forks.c: what a forked child must not get. */
+typedef struct Hand {
+    int fd;
+    struct Hand *next;          /* In its crew. */
+    struct Hand *older, *newer; /* Among all of this process's. */
+} Hand;
+
+extern unsigned generation; /* One more in a forked child than in its parent. */
+static inline bool is_own(unsigned its_generation) { return its_generation == generation; }
+bool require_own(unsigned its_generation); /* Raises if not. */
+bool watch_forks(void);
+/* No fork happens while a thread is inside the gate, so it must not block there. */
+void gate_enter(void);
+void gate_leave(void);
+/* These two need the gate. A forked child closes its copy of every adopted socket. */
+void socket_adopt(Hand *hand);
+void socket_close(Hand *hand);
+
 /* crew.c: threads that each own a socket, and are stopped together. */
-typedef struct Hand { struct Hand *next; int fd; } Hand;
 typedef struct {
     pthread_mutex_t lock;
     pthread_cond_t changed, work; /* Stopping wakes both. */
     Hand *hands; /* Newest first. */
     int threads;
     atomic_bool stopping;
+    unsigned generation;
 } Crew;
 
 double now_s(void);
@@ -90,8 +108,9 @@ void crew_init(Crew *crew);
 /* These two need the lock. */
 void crew_add(Crew *crew, Hand *hand);
 void crew_remove(Crew *crew, Hand *hand);
-/* A thread's last touch of the crew. Closes its socket. */
+/* A thread's last touch of the crew. */
 void crew_leave(Crew *crew, Hand *hand);
+/* These two do nothing to the crew of a process's parent. */
 void crew_stop(Crew *crew);
 /* Stops the crew and waits for its threads, without the GIL. */
 void crew_disband(Crew *crew);
@@ -112,7 +131,8 @@ int key_converter(PyObject *bytes, void *key);
 /* After this a server may write, a round trip before the client's last flight confirms it. */
 bool stream_begin(Stream *stream);
 bool stream_confirm(Stream *stream);
-void stream_free(Stream *stream);
+/* The end of a stream's thread: frees it, leaves the crew and closes its socket. */
+void stream_end(Stream *stream, Crew *crew);
 bool stream_read(Stream *stream, void *data, size_t size);
 bool stream_write(Stream *stream, const void *data, size_t size);
 bool stream_flush(Stream *stream);
@@ -134,6 +154,7 @@ typedef struct {
     Py_buffer sources, hashes; /* For each block: MISSING, CLAIMED or who sent it; and its hash. */
     atomic_int writers;
     atomic_bool sealed;
+    unsigned generation;
 } Sink;
 
 /* False if the block was already there. */

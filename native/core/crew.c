@@ -42,6 +42,7 @@ bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable) {
 void lower_priority(void) { setpriority(PRIO_PROCESS, 0, GREATER(getpriority(PRIO_PROCESS, 0), BULK_NICENESS)); }
 
 void crew_init(Crew *crew) {
+    *crew = (Crew){.generation = generation};
     pthread_mutex_init(&crew->lock, NULL);
     pthread_cond_init(&crew->changed, NULL);
     pthread_cond_init(&crew->work, NULL);
@@ -64,12 +65,10 @@ void crew_leave(Crew *crew, Hand *hand) {
     crew_remove(crew, hand);
     if (!--crew->threads || !crew->stopping) pthread_cond_broadcast(&crew->changed);
     pthread_mutex_unlock(&crew->lock);
-    /* A reset drops what is still queued, which nobody wants any more. */
-    setsockopt(hand->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
-    close(hand->fd);
 }
 
 void crew_stop(Crew *crew) {
+    if (!is_own(crew->generation)) return;
     pthread_mutex_lock(&crew->lock);
     if (!atomic_exchange(&crew->stopping, true))
         for (Hand *hand = crew->hands; hand; hand = hand->next) shutdown(hand->fd, SHUT_RDWR);
@@ -79,6 +78,7 @@ void crew_stop(Crew *crew) {
 }
 
 void crew_disband(Crew *crew) {
+    if (!is_own(crew->generation)) return;
     Py_BEGIN_ALLOW_THREADS
     crew_stop(crew);
     pthread_mutex_lock(&crew->lock);

@@ -59,16 +59,18 @@ static void start_threads(Inlet *self, int count) {
         self->undialed -= wanted;
         self->crew.threads += wanted;
         pthread_mutex_unlock(&self->crew.lock);
-        if (wanted && !start_thread(receive, self, NULL)) crew_leave(&self->crew, &(Hand){.fd = -1});
+        if (wanted && !start_thread(receive, self, NULL)) crew_leave(&self->crew, NULL);
     }
 }
 
 static void *receive(void *argument) {
     Inlet *self = argument;
     Stream stream = {.key = &self->key, .read_bytes = &self->read_bytes};
-    int fd = socket(self->address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    gate_enter();
+    int fd = stream.hand.fd = socket(self->address->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    socket_adopt(&stream.hand);
+    gate_leave();
     bool dialed = !connect(fd, self->address->ai_addr, self->address->ai_addrlen) || errno == EINPROGRESS;
-    stream.hand.fd = fd;
     pthread_mutex_lock(&self->crew.lock);
     crew_add(&self->crew, &stream.hand);
     pthread_mutex_unlock(&self->crew.lock);
@@ -80,14 +82,13 @@ static void *receive(void *argument) {
         self->streams--;
         self->breaks++;
     }
-    stream_free(&stream);
-    crew_leave(&self->crew, &stream.hand);
+    stream_end(&stream, &self->crew);
     return NULL;
 }
 
 static PyObject *inlet_dial(Inlet *self, PyObject *args) {
     unsigned char count;
-    if (!PyArg_ParseTuple(args, "b", &count)) return NULL;
+    if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "b", &count)) return NULL;
     pthread_mutex_lock(&self->crew.lock);
     self->undialed += count;
     pthread_mutex_unlock(&self->crew.lock);
@@ -98,7 +99,8 @@ static PyObject *inlet_dial(Inlet *self, PyObject *args) {
 static PyObject *inlet_attach(Inlet *self, PyObject *args) {
     PyObject *sink;
     uint8_t source;
-    if (!PyArg_ParseTuple(args, "O!b", &SinkType, &sink, &source)) return NULL;
+    if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "O!b", &SinkType, &sink, &source))
+        return NULL;
     if (self->sink || source == MISSING || source == CLAIMED)
         return PyErr_Format(PyExc_ValueError, "an inlet is attached once, as a source from 1 to 254");
     self->source = source;

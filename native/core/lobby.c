@@ -11,6 +11,11 @@ typedef struct { Stream stream; Outlet *outlet; } Visitor;
 static Crew lobby = {.lock = PTHREAD_MUTEX_INITIALIZER, .changed = PTHREAD_COND_INITIALIZER};
 static Outlet *outlets;
 
+void lobby_reset(void) {
+    crew_init(&lobby);
+    outlets = NULL;
+}
+
 void lobby_register(Outlet *outlet) {
     pthread_mutex_lock(&lobby.lock);
     outlet->next = outlets;
@@ -57,8 +62,7 @@ static const Key *take_seat(Stream *stream, const uint8_t *identity) {
 }
 
 static void see_out(Visitor *visitor) {
-    stream_free(&visitor->stream);
-    crew_leave(visitor->outlet ? &visitor->outlet->crew : &lobby, &visitor->stream.hand);
+    stream_end(&visitor->stream, visitor->outlet ? &visitor->outlet->crew : &lobby);
     free(visitor);
 }
 
@@ -80,6 +84,9 @@ PyObject *accept_stream(PyObject *module, PyObject *number) {
         return PyErr_NoMemory();
     }
     visitor->stream = (Stream){.hand.fd = fd, .find_key = take_seat};
+    gate_enter();
+    socket_adopt(&visitor->stream.hand);
+    gate_leave();
     pthread_mutex_lock(&lobby.lock);
     int strangers = ++lobby.threads;
     if (strangers > MAX_STRANGERS && lobby.hands) {

@@ -16,6 +16,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     PyTypeObject *types[] = {&MemoryType, &FreezeType, &SinkType, &InletType, &OutletType};
     /* OpenSSL's exit handler would free its tables under streams that are still closing. */
     OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, NULL);
+    if (!watch_forks()) return PyErr_SetFromErrno(PyExc_OSError);
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
         if (PyModule_AddType(module, types[at]) < 0) Py_CLEAR(module);

@@ -25,6 +25,8 @@ PyObject *set_pace(PyObject *module, PyObject *number) {
     Py_RETURN_NONE;
 }
 
+void pace_reset(void) { pace_rate = pace_free_at = 0; }
+
 static void keep_pace(Outlet *self, size_t bytes) {
     double rate = pace_rate, free_at = pace_free_at, turn;
     if (!rate) return;
@@ -157,6 +159,7 @@ static PyObject *outlet_order(Outlet *self, PyObject *args) {
     PyObject *wanted, *recalled;
     int width, packing;
     size_t wants, recalls;
+    if (!require_own(self->crew.generation)) return NULL;
     if (!PyArg_ParseTuple(args, "OOip", &wanted, &recalled, &width, &packing)) return NULL;
     Run *want = runs_parse(wanted, self->blocks, &wants);
     Run *recall = want ? runs_parse(recalled, self->blocks, &recalls) : NULL;
@@ -191,6 +194,7 @@ static PyObject *outlet_counters(Outlet *self, PyObject *unused) {
 
 static PyObject *outlet_path(Outlet *self, PyObject *unused) {
     unsigned long long delivered = 0, resent = 0, rtt_sum_us = 0, busy = 0, least_us = UINT32_MAX;
+    if (!require_own(self->crew.generation)) return NULL;
     pthread_mutex_lock(&self->crew.lock);
     for (Hand *hand = self->crew.hands; hand; hand = hand->next) {
         struct tcp_info info = read_tcp(hand->fd);

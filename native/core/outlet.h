@@ -26,5 +26,7 @@ typedef struct Outlet {
 /* lobby.c: where streams wait until they have proved a key. */
 void lobby_register(Outlet *outlet);
 void lobby_unregister(Outlet *outlet);
+void lobby_reset(void); /* In a forked child. */
 /* outlet.c */
+void pace_reset(void);
 void outlet_serve(Outlet *outlet, Stream *stream);

@@ -48,7 +48,7 @@ static PyObject *sink_mirror(Sink *self, PyObject *args) {
 /* Once this returns, nothing writes to the memory again. */
 static PyObject *sink_seal(Sink *self, PyObject *unused) {
     self->sealed = true;
-    while (self->writers) sleep_s(20e-6);
+    while (self->writers && is_own(self->generation)) sleep_s(20e-6);
     Py_CLEAR(self->memory);
     Py_RETURN_NONE;
 }
@@ -60,6 +60,7 @@ static PyObject *sink_new(PyTypeObject *type, PyObject *args, PyObject *keywords
     if (PyArg_ParseTuple(args, "O!Kw*w*", &MemoryType, &memory, &self->step, &self->sources, &self->hashes)) {
         self->memory = (Memory *)Py_NewRef(memory);
         self->bytes = self->memory->bytes;
+        self->generation = generation;
         Py_ssize_t blocks = block_count(self->bytes);
         if (self->memory->writable && self->sources.len == blocks && self->hashes.len == blocks * HASH_BYTES)
             return (PyObject *)self;

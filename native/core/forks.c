@@ -1,0 +1,58 @@
+/* A forked child has none of our threads. It must get none of their sockets, and no lock of
+   OpenSSL's that one of them was holding, since the child may use OpenSSL for itself. */
+#include "outlet.h"
+
+#include <sys/socket.h>
+
+unsigned generation;
+
+/* Every fork waits for the threads that are inside, and goes before those that are not yet. */
+static pthread_rwlock_t gate = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+static _Thread_local bool inside;
+static pthread_mutex_t sockets_lock = PTHREAD_MUTEX_INITIALIZER; /* Taken inside the gate only. */
+static Hand sockets = {.older = &sockets, .newer = &sockets};
+
+void gate_enter(void) {
+    if (!inside) pthread_rwlock_rdlock(&gate);
+    inside = true;
+}
+
+void gate_leave(void) {
+    if (inside) pthread_rwlock_unlock(&gate);
+    inside = false;
+}
+
+void socket_adopt(Hand *hand) {
+    pthread_mutex_lock(&sockets_lock);
+    hand->older = sockets.older, hand->newer = &sockets;
+    hand->older->newer = sockets.older = hand;
+    pthread_mutex_unlock(&sockets_lock);
+}
+
+void socket_close(Hand *hand) {
+    /* A reset drops what is still queued, which nobody wants any more. */
+    setsockopt(hand->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+    close(hand->fd);
+    pthread_mutex_lock(&sockets_lock);
+    hand->older->newer = hand->newer, hand->newer->older = hand->older;
+    pthread_mutex_unlock(&sockets_lock);
+}
+
+static void before_fork(void) { pthread_rwlock_wrlock(&gate); }
+static void in_parent(void) { pthread_rwlock_unlock(&gate); }
+
+static void in_child(void) {
+    generation++;
+    gate = (pthread_rwlock_t)PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
+    for (Hand *hand = sockets.newer; hand != &sockets; hand = hand->newer) close(hand->fd);
+    sockets.older = sockets.newer = &sockets;
+    lobby_reset();
+    pace_reset();
+}
+
+bool watch_forks(void) { return !(errno = pthread_atfork(before_fork, in_parent, in_child)); }
+
+bool require_own(unsigned its_generation) {
+    if (!is_own(its_generation)) PyErr_SetString(PyExc_RuntimeError, "a forked child cannot use its parent's streams");
+    return is_own(its_generation);
+}

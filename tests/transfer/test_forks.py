@@ -1,0 +1,170 @@
+"""A trainer's forked children neither suffer from what they inherit, nor hold or harm it."""
+
+import contextlib
+import gc
+import mmap
+import os
+import random
+import signal
+import socket
+import ssl
+import time
+import traceback
+from pathlib import Path
+
+import pytest
+
+from swarmfill.errors import WorkerClosed
+from swarmfill.net import forks
+from swarmfill.state.tree import Tree
+from swarmfill.transfer import local
+from tests.transfer.rig import blank, make_state, same
+from tests.transfer.streams import Source, carry, counters, wait_until
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*use of fork:DeprecationWarning")
+
+CONTENT = random.Random(1).randbytes(1_000_000)
+STATE = make_state(5)
+
+
+def in_child(work):
+    """Fails if the work raises, crashes or hangs."""
+    if not (pid := os.fork()):
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(20)
+            work()
+            os._exit(0)
+        except BaseException:
+            os.write(2, traceback.format_exc().encode())
+            os._exit(1)
+    assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == 0
+
+
+def descriptors():
+    """What each of this process's descriptors is of."""
+    found = set()
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            found.add(os.readlink(path))
+    return found
+
+
+def connections():
+    """The TCP sockets among them."""
+    rows = Path("/proc/self/net/tcp").read_text().splitlines()[1:]
+    return descriptors() & {f"socket:[{row.split()[9]}]" for row in rows}
+
+
+@pytest.fixture
+def shared():
+    """Both ends' mappings of one piece of shared memory."""
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with ours, theirs:
+        return [local.share(ours, local.SlotMade(0), 8 << 20, b"tail"), local.receive(theirs)[1]]
+
+
+def test_a_child_that_frees_shared_memory_keeps_its_own(shared):
+    def allocate_and_free():
+        own = [mmap.mmap(-1, len(shared[0])) for _ in range(64)]
+        shared.clear()
+        for memory in own:
+            memory[0] = memory[-1] = 1
+
+    in_child(allocate_and_free)
+    shared[0][0] = 7
+    assert (shared[1][0], shared[1][-4:]) == (7, b"tail")
+
+
+def test_a_child_keeps_no_snapshot_alive(shared):
+    def holds_one():
+        return "memfd:swarmfill" in Path("/proc/self/maps").read_text() + str(descriptors())
+
+    def check():
+        assert not holds_one()
+
+    assert holds_one()
+    in_child(check)
+
+
+def test_a_child_that_stops_and_frees_streams_leaves_the_parents_flowing():
+    def misuse():
+        with pytest.raises(RuntimeError, match="forked child"):
+            ends[0].order([(0, 1)], [], 1, False)
+        with pytest.raises(RuntimeError, match="forked child"):
+            ends[1].dial(1)
+        while ends:
+            ends.pop().stop()
+
+    with Source(CONTENT) as source:
+        ends = list(source.connect(4))
+        wait_until(lambda: counters(ends[1]).streams == 4)
+        in_child(misuse)
+        assert carry(*ends, len(CONTENT)) == CONTENT and counters(ends[1]).breaks == 0
+
+
+def test_a_child_holds_none_of_the_streams_sockets():
+    def check():
+        assert not streams & descriptors()
+
+    with Source(CONTENT) as source:
+        before = connections()
+        _outlet, inlet = source.connect(4)
+        wait_until(lambda: counters(inlet).streams == 4)
+        assert len(streams := connections() - before) == 8
+        in_child(check)
+
+
+def test_a_child_can_use_openssl_though_streams_were_opening_and_closing():
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+
+    def say_hello():
+        with pytest.raises(ssl.SSLWantReadError):
+            context.wrap_bio(ssl.MemoryBIO(), ssl.MemoryBIO(), server_hostname="x").do_handshake()
+
+    with Source(CONTENT) as source:
+        for turn in range(40):
+            ends = source.connect(32)
+            time.sleep(0.0005 * (turn % 20))
+            if turn % 2:
+                ends[1].stop()
+            in_child(say_hello)
+
+
+def test_a_child_can_serve_and_pull_for_itself():
+    def transfer():
+        with Source(CONTENT[::-1]) as own:
+            assert carry(*own.connect(2), len(CONTENT)) == CONTENT[::-1]
+
+    with Source(CONTENT) as source:
+        ends = source.connect(32)
+        in_child(transfer)
+        assert carry(*ends, len(CONTENT)) == CONTENT
+
+
+def test_a_private_socket_is_gone_in_the_child_and_its_number_is_not_reused():
+    def check():
+        assert name not in descriptors()
+        with open(os.devnull) as own:
+            sock.close()
+            assert own.read() == ""
+
+    with forks.private(socket.socket()) as sock:
+        name = os.readlink(f"/proc/self/fd/{sock.fileno()}")
+        in_child(check)
+        assert name in descriptors()
+
+
+def test_forks_during_a_pull_cost_it_nothing(rig):
+    def close_and_collect():
+        with pytest.raises(WorkerClosed, match="forked child cannot use its parent's puller"):
+            puller.pull(Tree(ours))
+        puller.close()
+        gc.collect()
+
+    def fork(*_):
+        in_child(close_and_collect)
+
+    with rig.puller(rig.start(STATE, STATE)) as puller:
+        pulled = puller.pull(Tree(ours := blank(STATE)), on_pinned=fork, on_progress=fork)
+    assert same(ours, STATE) and pulled.retries == 0
