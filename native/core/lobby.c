@@ -2,6 +2,7 @@
    handshake proves the key of an outlet. */
 #include "outlet.h"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 enum { MAX_STRANGERS = 512, KEY_WAIT_S = 2 };
@@ -74,6 +75,13 @@ static void *visit(void *argument) {
     return NULL;
 }
 
+/* Strangers must leave descriptors for everyone else. */
+static int most_strangers(void) {
+    struct rlimit files;
+    getrlimit(RLIMIT_NOFILE, &files);
+    return LESSER(files.rlim_cur / 8, (rlim_t)MAX_STRANGERS);
+}
+
 /* Takes over the descriptor. A full lobby loses its oldest stranger, so idlers cannot shut it. */
 PyObject *accept_stream(PyObject *module, PyObject *number) {
     int fd = PyObject_AsFileDescriptor(number);
@@ -88,8 +96,8 @@ PyObject *accept_stream(PyObject *module, PyObject *number) {
     socket_adopt(&visitor->stream.hand);
     gate_leave();
     pthread_mutex_lock(&lobby.lock);
-    int strangers = ++lobby.threads;
-    if (strangers > MAX_STRANGERS && lobby.hands) {
+    int strangers = ++lobby.threads, most = most_strangers();
+    if (strangers > most && lobby.hands) {
         Hand *oldest = lobby.hands;
         while (oldest->next) oldest = oldest->next;
         shutdown(oldest->fd, SHUT_RDWR);
@@ -97,6 +105,6 @@ PyObject *accept_stream(PyObject *module, PyObject *number) {
     }
     crew_add(&lobby, &visitor->stream.hand);
     pthread_mutex_unlock(&lobby.lock);
-    if (strangers > 2 * MAX_STRANGERS || !start_thread(visit, visitor, NULL)) see_out(visitor);
+    if (strangers > 2 * most || !start_thread(visit, visitor, NULL)) see_out(visitor);
     Py_RETURN_NONE;
 }
