@@ -131,8 +131,8 @@ class Attempt:
                 feed.rejected_bytes += size
             else:
                 self.reused_bytes -= size
+            self._uploads.forget(block)
             self._sources[block] = 0
-        self._uploads.update(self._sources, self._state_bytes)
 
     async def _report(self) -> None:
         used_bytes = self.reused_bytes + sum(feed.used_bytes for feed in self._hearing.all_feeds())

@@ -9,7 +9,7 @@ from swarmfill import _native
 from swarmfill.state.layout import Load
 from swarmfill.transfer.blocks import BLOCK_BYTES, zero_runs
 
-_MISSING = bytes(source in (0, _native.CLAIMED) for source in range(256))
+_ARRIVED = bytes(source not in (0, _native.CLAIMED) for source in range(256))
 
 
 @runtime_checkable
@@ -35,13 +35,18 @@ class Uploads:
     def __init__(self, load: Load, reuse: bool) -> None:
         self._staged = load if isinstance(load, Staged) else None
         self.buffers = self._staged.blank_buffers if self._staged and not reuse else load.buffers
-        self._told = 0  # One byte for each block, all in one number.
+        self._told = bytearray()
 
     def update(self, sources: bytearray, state_bytes: int) -> None:
-        """Also call it whenever blocks have been rejected, before they are fetched again."""
         if self._staged:
-            missing = int.from_bytes(sources.translate(_MISSING))
-            stale = bytearray((missing | self._told).to_bytes(len(sources)))
-            self._told = missing ^ int.from_bytes(b"\1" * len(sources))
-            for start, stop in zero_runs(stale, 0, len(stale)):
+            arrived = sources.translate(_ARRIVED)
+            missing = int.from_bytes(arrived) ^ int.from_bytes(b"\1" * len(sources))
+            not_new = bytearray((missing | int.from_bytes(self._told)).to_bytes(len(sources)))
+            self._told = arrived
+            for start, stop in zero_runs(not_new, 0, len(not_new)):
                 self._staged.stored(start * BLOCK_BYTES, min(stop * BLOCK_BYTES, state_bytes))
+
+    def forget(self, block: int) -> None:
+        """It is rejected. `update` may never see it missing, since a duplicate can refill it."""
+        if self._told:
+            self._told[block] = 0
