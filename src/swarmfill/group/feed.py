@@ -11,13 +11,16 @@ _WINDOW_RECORDS = 512
 _WINDOW_S = 0.5
 """Beats queue behind the records, and tell the learner how far behind it is."""
 _LEAST_RECORDS = 2
+_FIRST_BYTES = 64 << 10
+"""A backlog goes out in slow start, since its first record has no age to hold the rest back by."""
 
 
 def feed(context: Context, peer: Peer) -> None:
     log, stance, now = context.log, peer.stance, context.clock.now
     pending = peer.unacknowledged
+    earned_bytes = 0
     while pending and pending[0][0] <= stance.index:
-        pending.popleft()
+        earned_bytes += 2 * pending.popleft()[1]
     if pending and peer.echo >= pending[0][2]:
         pending.clear()  # It was lost.
     if not pending and (
@@ -33,10 +36,12 @@ def feed(context: Context, peer: Peer) -> None:
         context.send(peer, Start(view))
         pending.append((view.index, 0, now))
     pending_bytes = sum(size for _, size, _ in pending)
+    backlog_bytes = max(_FIRST_BYTES, pending_bytes + earned_bytes)
     while entry := log.after(pending[-1][0] if pending else stance.index):
         pending_bytes += len(entry.payload)
         if len(pending) >= _LEAST_RECORDS and (
             pending_bytes > _WINDOW_BYTES
+            or (pending_bytes > backlog_bytes and entry.record.index < log.view.index)
             or len(pending) >= _WINDOW_RECORDS
             or now - pending[0][2] > _WINDOW_S + peer.rtt_s
         ):

@@ -34,6 +34,7 @@ class Follower:
         self.failure: Failure | None = None
         self.pace = Pace(context)
         self._heard_at = self._progress_at = self._refused_at = context.clock.now
+        self._answered_at = context.clock.now
         self._refusals: set[str] = set()
         self._rates: dict[str, float] = {}
         """Bytes a second from each source that proved too slow."""
@@ -89,6 +90,8 @@ class Follower:
         foremost = max(self.ahead_of(-1), key=lambda peer: peer.stance.step, default=None)
         if foremost:
             self._heard_at = now
+        if foremost or (view and self._feeding_unannounced()):
+            self._answered_at = now
         self.pace.unheard(now - self._heard_at)
         if view and self.source and foremost:
             self._keep_pace(self.source, view, foremost)
@@ -96,7 +99,7 @@ class Follower:
             self._pick(view, ahead, step)
         if self._refusals and now - self._refused_at > _SECOND_OPINION_S:
             self._too_old(view.step if view else step)
-        elif now - self._heard_at > _NO_ANSWER_S and (view is None or not self.pace.pulled):
+        elif now - self._answered_at > _NO_ANSWER_S and (view is None or not self.pace.pulled):
             self.failure = Failure("no member of the run answers")
 
     def ahead_of(self, index: int) -> list[Peer]:
@@ -106,6 +109,12 @@ class Follower:
             for peer in peers.table.values()
             if peer.stance.index > index and peers.hears(peer) and peers.reachable(peer)
         ]
+
+    def _feeding_unannounced(self) -> bool:
+        """The source's bytes are arriving, and its first beat is still queued behind them."""
+        peers = self._context.peers
+        source = peers.table.get(self.source) if self.source else None
+        return source is not None and not source.beat_at and peers.hears(source)
 
     def _failing(self, source: Peer, view: View | None, ahead: list[Peer]) -> bool:
         """It is dead, or it knows no more than this worker while somebody else does."""

@@ -30,10 +30,9 @@ class _Mark(NamedTuple):
     at: float
     step: int
     pulled_bytes: int
-    member: Peer
-    """The group's pace is read on this one's clock, since its beats may arrive in bursts."""
-    member_at: float
-    member_step: int
+    first_beats: dict[tuple[str, int], tuple[float, int]]
+    """The time and step by each member's own clock, since beats arrive in bursts. Any member can
+    end the trial: the first one's beats may be stuck behind the updates."""
 
 
 class Pace:
@@ -47,6 +46,7 @@ class Pace:
         """Of the last trial."""
         self._crowded = False
         self._mark: _Mark | None = None
+        self._beat_at = self._beat_seen_at = 0.0
 
     @property
     def alone(self) -> bool:
@@ -69,24 +69,26 @@ class Pace:
     def measure(self, step: int, foremost: Peer, update_bytes: int) -> Shortfall | None:
         """Something only at the end of a trial."""
         now, lag = self._context.clock.now, foremost.stance.step - step
+        if foremost.beat_at != self._beat_at:
+            self._beat_at, self._beat_seen_at = foremost.beat_at, now
         self.caught_up = lag <= CLOSE_STEPS
         if self.caught_up:
             self._mark = self.shortfall = None
             self._crowd(False)
             return None
+        self.unheard(now - self._beat_seen_at)
         if not self.pulled and lag * update_bytes > self._context.log.cap_bytes // 2:
             self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
-        pulled_bytes, mark = sum(self.pulled_bytes.values()), self._mark
-        if mark is None or foremost.stance.step - mark.member.stance.step > 4 * _TRIAL_STEPS:
-            self._mark = _Mark(
-                now, step, pulled_bytes, foremost, foremost.beat_at, foremost.stance.step
-            )
-            return None
-        took_s, made = now - mark.at, mark.member.stance.step - mark.member_step
+        pulled_bytes = sum(self.pulled_bytes.values())
+        mark = self._mark = self._mark or _Mark(now, step, pulled_bytes, {})
+        first_at, first_step = mark.first_beats.setdefault(
+            (foremost.name, foremost.incarnation), (foremost.beat_at, foremost.stance.step)
+        )
+        took_s, made = now - mark.at, foremost.stance.step - first_step
         if took_s < _TRIAL_S or made < _TRIAL_STEPS:
             return None
         self._mark = self.shortfall = None
-        needed = made * update_bytes / max(mark.member.beat_at - mark.member_at, 1e-6)
+        needed = made * update_bytes / max(foremost.beat_at - first_at, 1e-6)
         carried = (step - mark.step) * update_bytes / took_s
         if carried < 0.9 * needed:
             pulled = (pulled_bytes - mark.pulled_bytes) / took_s

@@ -1,0 +1,117 @@
+"""A learner behind a slow link, where the source's beats queue behind the updates that it feeds."""
+
+import random
+import re
+from collections import deque
+
+import pytest
+
+from swarmfill.group import events
+from swarmfill.group.messages import Send
+from swarmfill.group.node import Node
+from swarmfill.group.records import Member
+
+TICK_S = 0.02
+STEP_TICKS = 20
+BEAT_BYTES = 100
+
+
+class Pair:
+    """A founder that steps every 400 ms, and a learner. Only the link towards it is slow."""
+
+    def __init__(self, update_bytes, bytes_per_s):
+        self.founder, self.learner = (Node(Member(name, 1, name, "")) for name in ("w0", "j0"))
+        self.gradient, self.bytes_per_s = bytes(update_bytes), bytes_per_s
+        self.ticks, self.queue, self.credit_bytes, self.notices = 0, deque(), 0.0, []
+        self.founder.command(events.Found(0, "mean", 1, 1000), self.now)
+
+    @property
+    def now(self):
+        return self.ticks * TICK_S
+
+    @property
+    def lag(self):
+        return self.founder.view.step - (self.learner.view.step if self.learner.view else 0)
+
+    def follow(self, backlog_steps, pulled):
+        self.run(60, lambda: self.founder.view.step > backlog_steps)
+        self.learner.command(events.Follow(self.founder.view.run, 1, ("w0",), 1 << 30), self.now)
+        if pulled:
+            self.learner.command(events.Applied(1), self.now)
+        else:
+            self.learner.command(events.Pulling({"w0": 0}), self.now)
+
+    def behind(self):
+        return [each for each in self.notices if isinstance(each, events.Behind)]
+
+    def run(self, seconds, until):
+        for _ in range(round(seconds / TICK_S)):
+            if until():
+                return
+            self.ticks += 1
+            self._train()
+            self._carry()
+            for output in self.learner.poll(self.now):
+                if isinstance(output, Send):
+                    self.founder.receive("j0", "j0", output.envelope, output.payload, self.now)
+                else:
+                    self.notices.append(output)
+
+    def _train(self):
+        if self.ticks % STEP_TICKS == 0:
+            step = self.founder.view.step
+            self.founder.command(events.Contribute(step, 1.0, self.gradient), self.now)
+        for output in self.founder.poll(self.now):
+            if isinstance(output, Send):
+                self.queue.append(output)
+            elif isinstance(output, events.Stepped):
+                self.founder.command(events.Applied(output.step), self.now)
+
+    def _carry(self):
+        if not self.queue:
+            self.credit_bytes = 0.0
+            return
+        self.credit_bytes += self.bytes_per_s * TICK_S
+        self.learner.heard("w0", 0.01, self.now)
+        while self.queue and (size := BEAT_BYTES + len(self.queue[0].payload)) <= self.credit_bytes:
+            self.credit_bytes -= size
+            send = self.queue.popleft()
+            self.learner.receive("w0", "w0", send.envelope, send.payload, self.now)
+
+
+@pytest.mark.parametrize("pulled", [False, True])
+@pytest.mark.parametrize("backlog_steps", [2, 30])
+@pytest.mark.parametrize("update_s", [1.6, 3.2, 20])
+def test_it_is_refused_with_the_rates_after_a_few_updates(update_s, backlog_steps, pulled):
+    pair = Pair(160_000, 160_000 / update_s)
+    pair.follow(backlog_steps, pulled)
+    if not pulled and update_s < 20:  # Its pull would go on, so it ends.
+        pair.run(5, pair.behind)
+        pair.learner.command(events.Applied(1), pair.now)
+    pair.run(10 + 6 * update_s, pair.behind)
+    (behind,) = pair.behind()
+    assert behind.hopeless
+    needed, carried = map(float, re.findall(r"\d+\.\d", behind.reason))
+    assert needed == pytest.approx(3.2, rel=0.25)  # A trial counts five or more whole steps.
+    assert carried < needed / 2
+
+
+def test_a_pull_that_starves_the_updates_and_their_beats_is_held():
+    pair = Pair(160_000, 200_000)
+    pair.follow(10, pulled=False)
+    pair.run(3, pair.behind)
+    assert events.Crowded(True) not in pair.notices
+    pair.bytes_per_s = 5000
+    pair.run(5, pair.behind)
+    assert events.Crowded(True) in pair.notices
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_link_with_room_to_spare_clears_any_backlog(seed):
+    draw = random.Random(seed)
+    update_bytes, backlog_steps = 4 * draw.randint(1000, 300_000), draw.randint(1, 60)
+    spare = draw.choice([2, 10, 1000])
+    pair = Pair(update_bytes, spare * update_bytes / 0.4)
+    pair.follow(backlog_steps, pulled=True)
+    pair.run(2 + 1.5 * 0.4 * backlog_steps / (spare - 1), lambda: pair.lag == 0)
+    assert (pair.lag, pair.behind()) == (0, [])
