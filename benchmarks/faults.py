@@ -19,7 +19,7 @@ from swarmfill.lab.cast import Options
 from swarmfill.lab.director import play
 from swarmfill.lab.report import Report, encode, report_of
 from swarmfill.lab.run import Run
-from swarmfill.lab.summary import verdict
+from swarmfill.lab.summary import doubt, verdict
 
 FOLDER = Path(__file__).parents[1] / "scenarios" / "faults"
 LONGEST_STEP_MS = {"long-transfer": 2000, "members-leave": 800, "donor-leaves": 800}
@@ -151,6 +151,8 @@ def main() -> int:
         for problem in problems(run, report):
             failed = True
             print(f"  WRONG {problem}")
+        for each in report.unjudged:
+            print(f"  unjudged {doubt(each)}")
         sys.stdout.flush()
     return int(failed)
 

@@ -20,7 +20,7 @@ def story():
 
 
 def broken(story, **options):
-    return {(each.promise, each.host) for each in check(story.end(**options))}
+    return {(each.promise, each.host) for each in check(story.end(**options)).violations}
 
 
 def test_a_right_history_passes_and_is_reported(story):
@@ -29,7 +29,8 @@ def test_a_right_history_passes_and_is_reported(story):
     story.kill("w1")
     story.train(2)
     report = report_of(story.end())
-    assert report.violations == []
+    assert (report.violations, report.unjudged) == ([], [])
+    assert report.median_sync_ms == pytest.approx(400, abs=3)
     (join,) = report.joins
     assert (join.outcome, join.commit_step, join.bytes_by_source) == ("committed", 3, {"w0": 50000})
     assert join.transfer_ms < join.join_ms < 400 < join.contribute_ms < 410
@@ -258,7 +259,14 @@ def test_check_accepts_skewed_missing_and_torn_histories(story, tmp_path):
     story.join()
     story.train(4)
     result = gather(story, tmp_path)
-    assert (result.exit_code, result.output.splitlines()[-1]) == (0, "No promise was broken.")
+    assert result.exit_code == 0
+    assert result.output.splitlines()[-3:] == [
+        "UNJUDGED promise 4, w2: 7 gradients used with no record, "
+        "but its history is missing or cut short",
+        "UNJUDGED promise 6, w1: 5 steps since a hash, "
+        "but its whole arrays were not hashed at the end",
+        "0 violations, and 2 checks not judged.",
+    ]
 
 
 def test_check_exits_1_for_a_violation(story, tmp_path):

@@ -86,6 +86,8 @@ def test_run_writes_every_field_and_leaves_nothing(tmp_path, changes):
     assert all(each["peak_rss_bytes"] > 30e6 and each["steps"] for each in members)
     assert outsider["final_digest"] is None
     assert report["violations"] == []
+    assert "events that never fired" in {each["measure"] for each in report["unjudged"]}
+    assert report["median_sync_ms"] > 0
     assert (states_of_processes(tmp_path), os.listdir(tmp_path / "tmp")) == ([], [])
 
     assert finish(start(tmp_path, "lab", "report", "r.json"))[0] == 0
@@ -149,7 +151,9 @@ def test_workers_by_themselves_write_histories_that_check(tmp_path):
     assert code == 0, output
     assert json.loads(output.splitlines()[-1])["outcome"] == "committed"
     code, output = finish(start(tmp_path, "lab", "check", "a", "b", "c"))
-    assert (code, output.splitlines()[-1]) == (0, "No promise was broken.")
+    assert code == 0
+    # The two that were killed left no hash of their last steps.
+    assert output.splitlines()[-1].startswith(("No promise was broken.", "0 violations, and"))
 
 
 @pytest.mark.parametrize(

@@ -35,6 +35,7 @@ TIME = click.FloatRange(0, 1e10)
 @click.option("--reduction", default="mean", type=click.Choice(["mean", "gather"]))
 @click.option("--step-ms", default=400, type=TIME)
 @click.option("--compute-ms", type=TIME, help="By default, half a step.")
+@click.option("--apply-ms", default=0, type=TIME, help="A sleep in `apply`, within the step.")
 @click.option("--start-at", type=TIME, metavar="UNIX_S", help="Allocate now, and call then.")
 @click.option("--promote-at", type=TIME, metavar="UNIX_S", help="When a standby becomes a member.")
 @click.option("--steps", type=click.IntRange(0), help="Leave when the group is at this step.")
@@ -67,7 +68,7 @@ def worker(history: BinaryIO, **given: Any) -> None:
         reuse_state=given["role"] == "first",
     )
     job = Job(
-        **_pick(given, "role step_ms size"),
+        **_pick(given, "role step_ms apply_ms size"),
         host=Credentials.load(config.credentials).name,
         compute_ms=given["step_ms"] / 2 if given["compute_ms"] is None else given["compute_ms"],
         workload=Workload(

@@ -126,6 +126,7 @@ class Cast:
             role=role,
             step_ms=self._scenario.step_ms,
             compute_ms=self._scenario.compute_ms(host),
+            apply_ms=self._scenario.apply_ms,
             size=sum(each.member for each in self._scenario.hosts),
             aliases={alias: name for name, alias in self.names.items() if alias != name},
         )

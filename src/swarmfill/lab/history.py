@@ -108,6 +108,7 @@ class Applied(_Record):
     weight: float
     update: Digest
     probes: Digest
+    took_s: float = 0.0
 
 
 class Committed(_Record):

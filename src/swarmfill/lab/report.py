@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from swarmfill.errors import ConfigError
 from swarmfill.lab import history as records
-from swarmfill.lab.checker import Violation, check
+from swarmfill.lab.checker import Unjudged, Violation, check
 from swarmfill.lab.history import Account, History, Progressed
 from swarmfill.lab.network import Load
 from swarmfill.lab.run import Attempt, Run
@@ -90,10 +90,12 @@ class Report(Struct, kw_only=True):
     workers: list[WorkerEntry]
     steps: list[StepEntry]
     median_step_ms: float | None
+    median_sync_ms: float | None = None
     shaping: str
     machine_limited: bool
     load: Load | None = None
     violations: list[Violation]
+    unjudged: list[Unjudged] = []
     events: list[Fired] = []
 
 
@@ -105,6 +107,8 @@ def report_of(run: Run) -> Report:
     steps = [_step(run, step) for step in run.applied if not stage or not 0 <= final_step < step]
     gaps_ms = [later.at_ms - earlier.at_ms for earlier, later in itertools.pairwise(steps)]
     times_ms = {each.step: each.at_ms for each in steps}
+    syncs_s = [each for step in steps if (each := _sync_s(run, step)) is not None]
+    findings = check(run)
     return Report(
         name=stage.scenario.name if stage else "gathered histories",
         state_bytes=run.histories[0].workload.state_bytes,
@@ -112,10 +116,12 @@ def report_of(run: Run) -> Report:
         workers=[_worker(run, host, final_step) for host in dict.fromkeys(hosts)],
         steps=steps,
         median_step_ms=round(statistics.median(gaps_ms), 1) if gaps_ms else None,
+        median_sync_ms=_ms(statistics.median(syncs_s)) if syncs_s else None,
         shaping=stage.shaping if stage else "none",
         machine_limited=stage.machine_limited if stage else False,
         load=stage.load if stage else None,
-        violations=check(run),
+        violations=findings.violations,
+        unjudged=findings.unjudged,
         events=[Fired(round(at_ms, 1), event) for at_ms, event in (stage.fired if stage else ())],
     )
 
@@ -237,9 +243,25 @@ def _step(run: Run, step: int) -> StepEntry:
     contributors = appliers[0][1].contributors
     sizes = [x.size for history, x in run.offered[step] if history.host in contributors]
     members = max(len(contributors), statistics.mode(sizes or [0]))
+    at_s = _by_half(run, step, members, lambda each: each.at_s)
+    return StepEntry(step, round(run.ms(at_s), 1), members, len(contributors))
+
+
+def _sync_s(run: Run, entry: StepEntry) -> float | None:
+    """From the last contributor's offer until half of the members have begun to apply."""
+    contributors = run.applied[entry.step][0][1].contributors
+    began_s = _by_half(run, entry.step, entry.members, lambda each: each.at_s - each.took_s)
+    offers_s = [x.at_s for history, x in run.offered[entry.step] if history.host in contributors]
+    return began_s - max(offers_s) if offers_s else None
+
+
+def _by_half(
+    run: Run, step: int, members: int, moment_s: Callable[[records.Applied], float]
+) -> float:
+    """When half of the members had come to a moment of applying a step."""
+    appliers = run.applied[step]
     live = [x for history, x in appliers if x.at_s >= history.time_of(records.Joined)]
-    half = (live or [appliers[0][1]])[: max(1, math.ceil(members / 2))]
-    return StepEntry(step, round(run.ms(half[-1].at_s), 1), members, len(contributors))
+    return sorted(map(moment_s, live or [appliers[0][1]]))[: max(1, math.ceil(members / 2))][-1]
 
 
 def _final(history: History) -> records.Hashed | None:

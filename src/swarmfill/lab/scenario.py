@@ -120,6 +120,7 @@ class Scenario(Struct, frozen=True, kw_only=True, omit_defaults=True):
     step_ms: Milliseconds
     duration_ms: Annotated[float, Meta(gt=0, le=1e9)]
     dense: bool = False
+    apply_ms: Milliseconds = 0.0
     reduction: Literal["mean", "gather"] = "mean"
     snapshot_budget_bytes: Size | None = None
     hosts: Annotated[tuple[Host, ...], Meta(min_length=1, max_length=MAX_HOSTS)]

@@ -6,7 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Iterator
 
-from swarmfill.lab.checker import Violation
+from swarmfill.lab.checker import Unjudged, Violation
 from swarmfill.lab.report import JoinEntry, Report
 
 MOST_ROWS = 30
@@ -30,6 +30,14 @@ def verdict(violation: Violation) -> str:
         None if violation.step is None else f"step {violation.step}",
     ]
     return f"{', '.join(filter(None, parts))}: {violation.message}"
+
+
+def doubt(unjudged: Unjudged) -> str:
+    parts = [f"promise {unjudged.promise}" if unjudged.promise else "failure", unjudged.host]
+    return (
+        f"{', '.join(filter(None, parts))}: {figure(unjudged.worst)} {unjudged.measure}, "
+        f"but {unjudged.reason}"
+    )
 
 
 def figure(value: float | None) -> str:
@@ -60,7 +68,15 @@ def findings(report: Report) -> Iterator[str]:
     yield from [f"{x.host} stopped: {x.error}" for x in workers if x.error][:MOST_ROWS]
     for violation in report.violations[:MOST_ROWS]:
         yield f"BROKEN {verdict(violation)}"
-    yield f"{len(report.violations)} violations." if report.violations else "No promise was broken."
+    yield from (f"UNJUDGED {doubt(each)}" for each in report.unjudged)
+    if report.unjudged:
+        yield f"{len(report.violations)} violations, and {len(report.unjudged)} checks not judged."
+    else:
+        yield (
+            f"{len(report.violations)} violations."
+            if report.violations
+            else "No promise was broken."
+        )
 
 
 def _joins(joins: list[JoinEntry]) -> Iterator[str]:

@@ -32,6 +32,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     role: Role
     step_ms: float
     compute_ms: float
+    apply_ms: float = 0.0
     size: int = 1
     """How many members a founder waits for."""
     aliases: dict[str, str] = {}
@@ -158,6 +159,8 @@ class Trainer:
             start_s = max(time.monotonic(), start_s + job.step_ms / 1000 * commit.used)
 
     def _apply(self, update: swarmfill.Update) -> None:
+        began_s = now_s()
+        time.sleep(self._job.apply_ms / 1000)
         is_mean = self._job.workload.reduction == "mean"
         digest = digest_of([update.mean.data] if is_mean else update.parts)
         if self._model.dense and self._hashing:
@@ -167,7 +170,10 @@ class Trainer:
             held = self._model.step
             probes = self._model.advance(digest)
             names = tuple(self._job.aliases.get(name, name) for name in update.contributors)
-            self._record(history.Applied(update.step, held, names, update.weight, digest, probes))
+            took_s = round(now_s() - began_s, 6)
+            self._record(
+                history.Applied(update.step, held, names, update.weight, digest, probes, took_s)
+            )
 
     def _hash_if_due(self, occasion: Occasion | None) -> None:
         if occasion:

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+from typing import NamedTuple
+
 from swarmfill.lab.checker import joins, states, steps
-from swarmfill.lab.checker.violation import Violation
+from swarmfill.lab.checker.findings import Unjudged, Violation
 from swarmfill.lab.run import Run
 
-__all__ = ["Violation", "check"]
+__all__ = ["Findings", "Unjudged", "Violation", "check"]
 
 JUDGES = (
     steps.one_history,
@@ -22,13 +24,25 @@ JUDGES = (
     joins.quick_joins,
     joins.short_pauses,
     joins.no_failures,
+    joins.whole_scenario,
 )
 
 
-def check(run: Run) -> list[Violation]:
-    """Each judge's first finding for each host and promise: the later ones follow from it."""
-    found: dict[object, Violation] = {}
+class Findings(NamedTuple):
+    violations: list[Violation]
+    """Each judge's first for each host and promise: the later ones follow from it."""
+    unjudged: list[Unjudged]
+    """The worst for each promise, measure and reason."""
+
+
+def check(run: Run) -> Findings:
+    broken: dict[object, Violation] = {}
+    skipped: dict[object, Unjudged] = {}
     for judge in JUDGES:
-        for violation in judge(run):
-            found.setdefault((judge, violation.promise, violation.host), violation)
-    return list(found.values())
+        for found in judge(run):
+            if isinstance(found, Violation):
+                broken.setdefault((judge, found.promise, found.host), found)
+                continue
+            key = found.promise, found.measure, found.reason
+            skipped[key] = max(skipped.get(key, found), found, key=lambda each: each.worst)
+    return Findings(list(broken.values()), sorted(skipped.values(), key=lambda x: x.promise))

@@ -48,26 +48,29 @@ class Conditions:
             self._link_is_healthy(host, other) for other in others
         )
 
-    def allow(self, attempt: Attempt, limit_s: float) -> bool:
-        """All was healthy, and the links could fill this joiner and its rivals in half the time."""
+    def lack(self, attempt: Attempt, limit_s: float) -> str | None:
+        """Why the limit does not bind a join. It does if all was healthy, and the links could
+        fill this joiner and its rivals in half the time."""
         if not attempt.history or not attempt.event or attempt.bound_ms is None:
-            return False
+            return "its links could never have delivered the state"
+        if attempt.event.standby or attempt.event.shards is not None:
+            return "it was a standby, or had a forced shard count"
         start_s = attempt.history.time_of(Called)
         end_s = min(start_s + limit_s, attempt.history.time_of(Joined))
-        members = {each.host for each in self._run.members_at(start_s)}
+        if not {x.host for x in self._run.members_at(start_s)}.issuperset(attempt.event.neighbors):
+            return "a neighbor was not a member"
         rivals = sum(
             each.time_of(Called) <= end_s and start_s <= each.time_of(Joined)
             for each in self._run.histories
             if each.is_joiner and self._run.last_alive_s(each) > start_s
         )
-        return (
-            not attempt.event.standby
-            and attempt.event.shards is None
-            and members.issuperset(attempt.event.neighbors)
-            and rivals * attempt.bound_ms / 1000 <= limit_s / 2
-            and self._replay_is_cheap()
-            and self.healthy(attempt.host, start_s, end_s)
-        )
+        if rivals * attempt.bound_ms / 1000 > limit_s / 2:
+            return f"the links needed over {limit_s / 2:g} s for it and the joins beside it"
+        if not self._replay_is_cheap():
+            return "replaying a step takes over half a step"
+        if not self.healthy(attempt.host, start_s, end_s):
+            return "a fault was in effect, or one of its links was not healthy"
+        return None
 
     def sound_donors(self, join: Join, start_s: float, end_s: float) -> list[str]:
         """Enough members for their budgets to cover the state, a neighbor among them, or none.
@@ -133,5 +136,5 @@ class Conditions:
 
     def _replay_is_cheap(self) -> bool:
         scenario = self._scenario
-        replay_ms = 1000 * scenario.state_bytes / DENSE_BYTES_PER_S
-        return not scenario.dense or replay_ms <= scenario.step_ms / 2
+        replay_ms = 1000 * scenario.state_bytes / DENSE_BYTES_PER_S * scenario.dense
+        return replay_ms + scenario.apply_ms <= scenario.step_ms / 2

@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import itertools
+import math
+from collections import defaultdict
 from collections.abc import Iterator
 
 from swarmfill.lab.checker.conditions import Conditions
-from swarmfill.lab.checker.violation import Promise, Violation
-from swarmfill.lab.history import Called, Committed, Corrupted, Ended, Joined, Progressed
+from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
+from swarmfill.lab.history import Called, Committed, Corrupted, Ended, Following, Joined, Progressed
 from swarmfill.lab.run import Run
 
 JOIN_LIMIT_S = 2.0
@@ -15,6 +17,9 @@ LATE_SHARE = 0.05
 PAUSE_LIMIT_S = 1.0
 STUCK_S = 20.0
 """A join that has verified nothing for this long has been given up, whatever it says."""
+
+UNSTAGED = "these histories say nothing of the links or the faults"
+LIMITED = "the machine set the pace"
 
 
 def whole_snapshots(run: Run) -> Iterator[Violation]:
@@ -32,53 +37,82 @@ def whole_snapshots(run: Run) -> Iterator[Violation]:
                 yield Violation(Promise.WHOLE_STATE, history.host, joined.step, message)
 
 
-def reassigned(run: Run) -> Iterator[Violation]:
+def reassigned(run: Run) -> Iterator[Finding]:
     """A join is neither refused nor stuck while a neighbor can serve it and the group trains."""
-    if not run.stage:
-        return
-    conditions = Conditions(run, run.stage)
+    conditions = Conditions(run, run.stage) if run.stage else None
     for attempt in run.attempts:
         history = attempt.history
-        if not history or not attempt.event or not history.first(Called) or history.first(Joined):
+        if not history or not (called := history.first(Called)):
+            continue
+        if min(history.time_of(Joined), history.time_of(Following)) <= run.end_s:
             continue
         ended, progress = history.first(Ended), history.all(Progressed)
-        last_s = progress[-1].at_s if progress else history.time_of(Called)
-        until_s = min(run.end_s, history.time_of(Ended))
+        last_s = progress[-1].at_s if progress else called.at_s
+        until_s = min(run.end_s, run.last_alive_s(history))
+        took_ms = _ms(until_s - called.at_s)
         if ended and ended.how == "refused":
-            finding = f"it was refused ({ended.reason})"
-        elif until_s - last_s > STUCK_S and not attempt.event.standby:
+            finding, measure = f"it was refused ({ended.reason})", "ms until a join was refused"
+        elif until_s - last_s > STUCK_S:
             finding = f"it made no progress for {until_s - last_s:.0f} s"
+            measure = "ms in a join that was stuck"
         else:
+            if history.time_of(Ended) > run.end_s:
+                reason, measure = "its history ends first", "ms in an unfinished join"
+                yield Unjudged(Promise.REASSIGNED, reason, measure, took_ms, history.host)
             continue
-        if donors := conditions.sound_donors(attempt.event, history.time_of(Called), until_s):
+        if not conditions or not attempt.event:
+            yield Unjudged(Promise.REASSIGNED, UNSTAGED, measure, took_ms, history.host)
+        elif donors := conditions.sound_donors(attempt.event, called.at_s, until_s):
             message = f"{finding}, though {', '.join(donors)} could serve it throughout"
             yield Violation(Promise.REASSIGNED, history.host, None, message)
+        else:
+            reason = "no neighbor is known to have been able to serve it throughout"
+            yield Unjudged(Promise.REASSIGNED, reason, measure, took_ms, history.host)
 
 
-def undisturbed_donors(run: Run) -> Iterator[Violation]:
+def undisturbed_donors(run: Run) -> Iterator[Finding]:
     """Until the first fault, no donor has cause to reload its state."""
-    if not run.stage or run.stage.machine_limited:
-        return
-    conditions = Conditions(run, run.stage)
+    conditions = Conditions(run, run.stage) if run.stage else None
     for history in (each for each in run.histories if each.host in run.donors):
-        for commit in history.all(Committed):
-            if commit.reloaded and conditions.healthy(history.host, -float("inf"), commit.at_s):
-                message = "it served a join and then had to reload its own state"
-                yield Violation(Promise.DONOR_UNCHANGED, history.host, commit.step, message)
+        flipped_s = history.time_of(Corrupted)
+        reloads = [x for x in history.all(Committed) if x.reloaded and x.at_s < flipped_s]
+        if not reloads:
+            continue
+        reason = _doubt(run)
+        if (
+            not reason
+            and conditions
+            and conditions.healthy(history.host, -math.inf, reloads[0].at_s)
+        ):
+            message = "it served a join and then had to reload its own state"
+            yield Violation(Promise.DONOR_UNCHANGED, history.host, reloads[0].step, message)
+        else:
+            reason = reason or "a fault or a poor link may have been the cause"
+            measure = "reloads by a donor"
+            yield Unjudged(Promise.DONOR_UNCHANGED, reason, measure, len(reloads), history.host)
 
 
-def quick_joins(run: Run) -> Iterator[Violation]:
-    """95% of the joins that had the links and the machine for it finish within the limit."""
-    if not run.stage or run.stage.machine_limited:
-        return
-    conditions = Conditions(run, run.stage)
+def quick_joins(run: Run) -> Iterator[Finding]:
+    """95% of the joins that had the links and the machine for it finish within the limit.
+
+    One that finishes in time without such links keeps the promise, but makes up for no other.
+    """
+    conditions = Conditions(run, run.stage) if run.stage else None
     took_s: list[tuple[float, str]] = []
     for attempt in run.attempts:
-        if attempt.history and conditions.allow(attempt, JOIN_LIMIT_S):
-            start_s, end_s = attempt.history.time_of(Called), attempt.history.time_of(Joined)
-            until_s = min(run.end_s, attempt.history.time_of(Ended))
-            if end_s <= until_s or until_s - start_s > JOIN_LIMIT_S:
-                took_s.append((min(end_s, until_s) - start_s, attempt.host))
+        history = attempt.history
+        if not history or not history.first(Called):
+            continue
+        end_s = min(history.time_of(Joined), history.time_of(Following))
+        until_s = min(run.end_s, run.last_alive_s(history))
+        span_s = min(end_s, until_s) - history.time_of(Called)
+        if end_s > until_s and span_s <= JOIN_LIMIT_S:
+            continue  # It was over before it could be late. `reassigned` judges how it ended.
+        reason = _doubt(run) or (conditions and conditions.lack(attempt, JOIN_LIMIT_S))
+        if not reason:
+            took_s.append((span_s, attempt.host))
+        elif span_s > JOIN_LIMIT_S or reason == LIMITED:
+            yield Unjudged(Promise.QUICK, reason, "ms to join", _ms(span_s), attempt.host)
     late = [each for each in took_s if each[0] > JOIN_LIMIT_S]
     if len(late) > LATE_SHARE * len(took_s):
         worst_s, host = max(late)
@@ -89,27 +123,56 @@ def quick_joins(run: Run) -> Iterator[Violation]:
         yield Violation(Promise.QUICK, host, None, message)
 
 
-def short_pauses(run: Run) -> Iterator[Violation]:
+def short_pauses(run: Run) -> Iterator[Finding]:
     """No donor pauses for a second, unless it was stopped or starved from outside."""
-    if run.stage and run.stage.machine_limited:
-        return
     stopped = Conditions(run, run.stage).paused_hosts() if run.stage else set()
-    for history in (each for each in run.histories if each.host not in stopped):
-        for commit in history.all(Committed):
-            if commit.max_pause_s >= PAUSE_LIMIT_S:
-                message = f"serving a join paused it for {commit.max_pause_s:.2f} s"
-                yield Violation(Promise.QUICK, history.host, commit.step, message)
+    measure = "ms of a donor's pause"
+    for history in run.histories:
+        worst = max(history.all(Committed), key=lambda each: each.max_pause_s, default=None)
+        if not worst:
+            continue
+        host, pause_s = history.host, worst.max_pause_s
+        if _doubt(run) == LIMITED:
+            yield Unjudged(Promise.QUICK, LIMITED, measure, _ms(pause_s), host)
+        elif pause_s >= PAUSE_LIMIT_S and host in stopped:
+            yield Unjudged(Promise.QUICK, "the lab stopped that host", measure, _ms(pause_s), host)
+        elif pause_s >= PAUSE_LIMIT_S:
+            message = f"serving a join paused it for {pause_s:.2f} s"
+            yield Violation(Promise.QUICK, host, worst.step, message)
 
 
-def no_failures(run: Run) -> Iterator[Violation]:
+def no_failures(run: Run) -> Iterator[Finding]:
     """A fault may cost time, or a refusal. It never makes another worker raise or crash."""
+    excused: defaultdict[str, list[str]] = defaultdict(list)
     for history in run.histories:
         ended = history.first(Ended)
-        if not ended or ended.at_s > run.end_s:
+        if not ended or ended.how not in ("failed", "diverged"):
             continue
-        excused = ended.how == "diverged" and _no_sound_majority(run, ended.at_s)
-        if ended.how in ("failed", "diverged") and not excused:
+        if ended.at_s > run.end_s:
+            excused["the lab was ending the run"].append(history.host)
+        elif ended.how == "diverged" and _no_sound_majority(run, ended.at_s):
+            excused["the lab had corrupted half of the members"].append(history.host)
+        else:
             yield Violation(Promise.NO_FAILURE, history.host, None, f"it failed: {ended.reason}")
+    for reason, hosts in excused.items():
+        yield Unjudged(Promise.NO_FAILURE, reason, "workers that failed", len(hosts), hosts[0])
+
+
+def whole_scenario(run: Run) -> Iterator[Unjudged]:
+    """A run says nothing of the events that it did not get to."""
+    if run.stage and (left := len(run.stage.scenario.events) - len(run.stage.fired)) > 0:
+        yield Unjudged(Promise.NO_FAILURE, "the run ended first", "events that never fired", left)
+
+
+def _doubt(run: Run) -> str | None:
+    """Why no time of this run can be held against the scenario."""
+    if not run.stage:
+        return UNSTAGED
+    return LIMITED if run.stage.machine_limited else None
+
+
+def _ms(duration_s: float) -> float:
+    return round(1000 * duration_s, 1)
 
 
 def _no_sound_majority(run: Run, before_s: float) -> bool:

@@ -5,11 +5,11 @@ from __future__ import annotations
 import itertools
 import math
 import statistics
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
+from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
 from swarmfill.lab.checker.reference import recompute
-from swarmfill.lab.checker.violation import Promise, Violation
-from swarmfill.lab.history import Applied, Committed, Corrupted, Hashed, History, Joined
+from swarmfill.lab.history import Applied, Committed, Corrupted, Ended, Hashed, History, Joined
 from swarmfill.lab.run import Run
 
 REPAIR_S = 30.0
@@ -17,12 +17,17 @@ REPAIR_STEPS = 50
 """A corrupt member that has trained for both this long and this many steps had time to repair."""
 
 
-def right_states(run: Run) -> Iterator[Violation]:
+def right_states(run: Run) -> Iterator[Finding]:
     """Every hash is that of the recomputed state, but for a host that the lab corrupted."""
-    probes, rests = _expected(run)
+    updates = _updates(run)
+    probes, rests = _expected(run, updates)
+    if beyond := len(run.applied) - len(updates):
+        reason = f"no history holds step {len(updates) + 1}, so later states were only compared"
+        yield Unjudged(Promise.ONE_HISTORY, reason, "steps that were not recomputed", beyond)
     trusted_until_s = _corrupted_alone_s(run)
     for history in run.histories:
-        yield from _unrepaired(run, history, rests)
+        yield from _unrepaired(run, history, lambda step: (probes[step], rests[step]))
+        yield from _unhashed(run, history)
         proven, flips_s = False, []
         for record in _evidence(history):
             if isinstance(record, Corrupted):
@@ -37,18 +42,47 @@ def right_states(run: Run) -> Iterator[Violation]:
             elif not flips_s and record.at_s < trusted_until_s:
                 yield _wrong_state(run, history, record.step, proven)
                 break
+            elif not flips_s:
+                reason = "the lab corrupted the group's only member"
+                measure = "steps at which a state was still wrong"
+                steps = history.steps_as_member()
+                count = sum(each.step >= record.step for each in steps)
+                yield Unjudged(Promise.WHOLE_STATE, reason, measure, count, history.host)
+                break
 
 
-def _unrepaired(run: Run, history: History, rests: dict[int, str]) -> Iterator[Violation]:
+def _unhashed(run: Run, history: History) -> Iterator[Unjudged]:
+    """Between whole hashes only the probes are checked, so the first and the last matter."""
+    if not history.first(Joined):
+        return
+    hashed_step = max((each.step for each in history.all(Hashed)), default=None)
+    steps = [each.step for each in history.steps_as_member()]
+    if hashed_step is None:
+        reason, measure = "its whole arrays were never hashed", "steps as a member"
+        yield Unjudged(Promise.WHOLE_STATE, reason, measure, len(steps), history.host)
+    elif history.time_of(Ended) > run.end_s and (since := sum(x > hashed_step for x in steps)):
+        reason, measure = "its whole arrays were not hashed at the end", "steps since a hash"
+        yield Unjudged(Promise.ONE_HISTORY, reason, measure, since, history.host)
+
+
+def _unrepaired(
+    run: Run, history: History, expected: Callable[[int], tuple[str, str]]
+) -> Iterator[Finding]:
     """A corrupt member is found and reloads, given time and two sound members to outvote it."""
     for flip, last in zip(history.all(Corrupted)[-1:], history.all(Hashed)[-1:], strict=False):
+        if last.began_s > flip.at_s and (last.probes, last.rest) == expected(last.step):
+            continue
         later = [x.at_s for x in history.steps_as_member() if flip.at_s < x.at_s <= last.began_s]
         if len(later) < REPAIR_STEPS or later[-1] - later[0] < REPAIR_S:
-            continue
-        sound = [each for each in run.members_at(later[-1]) if not each.first(Corrupted)]
-        if len(sound) >= 2 and last.rest != rests[last.step]:
+            reason = "it had too little time to be repaired"
+        elif sum(not each.first(Corrupted) for each in run.members_at(later[-1])) < 2:
+            reason = "too few sound members were left to outvote it"
+        else:
             message = f"its flipped bit was not repaired in {later[-1] - flip.at_s:.0f} s"
             yield Violation(Promise.ONE_HISTORY, history.host, last.step, message)
+            continue
+        measure = "steps with a flipped bit"
+        yield Unjudged(Promise.ONE_HISTORY, reason, measure, len(later), history.host)
 
 
 def _evidence(history: History) -> Iterator[Applied | Hashed | Corrupted | Committed]:
@@ -85,11 +119,15 @@ def _corrupted_alone_s(run: Run) -> float:
     return math.inf
 
 
-def _expected(run: Run) -> tuple[dict[int, str], dict[int, str]]:
+def _updates(run: Run) -> list[str]:
+    """The digest of each update, from the first until one that no history holds."""
+    steps = itertools.takewhile(run.applied.__contains__, itertools.count(1))
+    return [statistics.mode(each.update for _, each in run.applied[step]) for step in steps]
+
+
+def _expected(run: Run, updates: list[str]) -> tuple[dict[int, str], dict[int, str]]:
     """The probes' and the rest's digests by step. Past a step that no history holds, nothing
     can be recomputed, and what most trainers found stands in."""
-    steps = itertools.takewhile(run.applied.__contains__, itertools.count(1))
-    updates = [statistics.mode(each.update for _, each in run.applied[step]) for step in steps]
     hashed = [record for history in run.histories for record in history.all(Hashed)]
     probes, rests = recompute(run.histories[0].workload, updates, {each.step for each in hashed})
     for step, appliers in run.applied.items():

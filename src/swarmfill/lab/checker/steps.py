@@ -6,7 +6,7 @@ import statistics
 from collections import Counter
 from collections.abc import Iterator
 
-from swarmfill.lab.checker.violation import Promise, Violation
+from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
 from swarmfill.lab.history import Applied, Called, Committed, Ended, History, Joined, Offered
 from swarmfill.lab.run import Run
 from swarmfill.lab.workload import Gradients
@@ -16,8 +16,10 @@ LINGER_STEPS = 10
 """A dead member's rank is gone once the group has trained for both this long and these steps."""
 
 
-def one_history(run: Run) -> Iterator[Violation]:
+def one_history(run: Run) -> Iterator[Finding]:
     """All who applied a step applied the same update, from the same contributors."""
+    if not run.applied:
+        yield Unjudged(Promise.ONE_HISTORY, "the group never trained", "steps made", 0)
     for step, appliers in run.applied.items():
         usual = statistics.mode((each.update, each.contributors) for _, each in appliers)
         for history, record in appliers:
@@ -74,8 +76,9 @@ def honest_commits(run: Run) -> Iterator[Violation]:
                     yield Violation(Promise.ONE_HISTORY, history.host, step, message)
 
 
-def no_early_gradients(run: Run) -> Iterator[Violation]:
+def no_early_gradients(run: Run) -> Iterator[Finding]:
     """Each contributor had joined, held a rank and offered that gradient before it was applied."""
+    unrecorded: Counter[str] = Counter()
     for step, appliers in run.applied.items():
         first = appliers[0][1]
         offers = {
@@ -84,23 +87,30 @@ def no_early_gradients(run: Run) -> Iterator[Violation]:
             if offer.rank is not None
             and history.time_of(Joined) <= offer.at_s <= first.at_s + run.skew_s
         }
-        for name in first.contributors:
-            if name not in offers and not _record_may_be_lost(run, name, first.at_s):
+        for name in (each for each in first.contributors if each not in offers):
+            if _record_may_be_lost(run, name, first.at_s):
+                unrecorded[name] += 1
+            else:
                 message = "its gradient was used, though it had offered none as a ranked member"
                 yield Violation(Promise.NO_TRACE, name, step, message)
+    for name, count in unrecorded.items():
+        reason = "its history is missing or cut short"
+        yield Unjudged(Promise.NO_TRACE, reason, "gradients used with no record", count, name)
 
 
-def no_stray_ranks(run: Run) -> Iterator[Violation]:
+def no_stray_ranks(run: Run) -> Iterator[Finding]:
     """Ranks are distinct, and none is held by a joiner that never got in or by the long dead."""
     times_s = [appliers[0][1].at_s for appliers in run.applied.values()]
     names = {name for appliers in run.applied.values() for name in appliers[0][1].contributors}
     unrecorded = len(names - {each.host for each in run.histories})
     spans = [_span_with_rank(run, each, times_s) for each in run.histories]
+    skipped = 0
     for step, appliers in run.applied.items():
         first = appliers[0][1]
         offers = [x for history, x in run.offered[step] if history.host in first.contributors]
         if len(offers) > len(first.contributors):
-            continue  # A host restarted within the step, so it is not known whose offer counted.
+            skipped += 1
+            continue
         for (rank, size), count in Counter((each.rank, each.size) for each in offers).items():
             if rank is not None and (count > 1 or not 0 <= rank < size):
                 message = f"{count} of its contributors had rank {rank} of {size}"
@@ -110,6 +120,9 @@ def no_stray_ranks(run: Run) -> Iterator[Violation]:
         if size > most:
             message = f"the group gave out {size} ranks, but only {most} workers could hold one"
             yield Violation(Promise.NO_TRACE, None, step, message)
+    if skipped:
+        reason = "a host offered twice in a step, and it is not known which offer counted"
+        yield Unjudged(Promise.NO_TRACE, reason, "steps with unchecked ranks", skipped)
 
 
 def _span_with_rank(run: Run, history: History, times_s: list[float]) -> tuple[float, float]:

@@ -8,7 +8,7 @@ from importlib import resources
 
 from swarmfill.lab.page import charts
 from swarmfill.lab.report import JoinEntry, Report
-from swarmfill.lab.summary import caveats, figure, verdict
+from swarmfill.lab.summary import caveats, doubt, figure, verdict
 
 STEPS_KEY = "Joins are shaded blue. An orange step went without some member's gradient."
 OPEN_JOINS = 8
@@ -37,8 +37,10 @@ def _body(report: Report) -> Iterator[str]:
         ("longest step", _ms(max((each.max_step_ms for each in workers), default=None))),
         ("longest donor pause", _ms(max((each.max_pause_ms for each in workers), default=None))),
         ("promises broken", str(len(report.violations))),
+        ("checks not judged", str(len(report.unjudged))),
     )
     yield from (f'<p class="broken">{escape(verdict(each))}</p>' for each in report.violations)
+    yield from (f'<p class="caveat">Not judged: {escape(doubt(x))}</p>' for x in report.unjudged)
     if len(report.steps) > 1:
         yield f"<section><h2>Step times</h2><p>{STEPS_KEY}</p>{charts.steps(report)}</section>"
     for index, join in enumerate(report.joins):

@@ -23,3 +23,18 @@ class Violation(msgspec.Struct, frozen=True):
     host: str | None
     step: int | None
     message: str
+
+
+class Unjudged(msgspec.Struct, frozen=True):
+    """A promise that the history neither keeps nor breaks, with the worst that was seen of it."""
+
+    promise: Promise
+    reason: str
+    measure: str
+    """What `worst` is a figure of, with its unit."""
+    worst: float
+    host: str | None = None
+    """Where the worst was seen."""
+
+
+Finding = Violation | Unjudged

@@ -1,0 +1,163 @@
+"""Whatever the checker cannot judge is reported with its figure, and never passed in silence."""
+
+import msgspec
+import pytest
+
+from swarmfill.lab import history as h
+from swarmfill.lab.checker import check
+from swarmfill.lab.page import render
+from swarmfill.lab.report import encode, report_of
+from swarmfill.lab.run import Run
+from swarmfill.lab.scenario import Heal, Partition, Pause
+from swarmfill.lab.summary import summary
+from tests.lab.story import FOUNDERS, Story
+
+
+def unjudged(run):
+    findings = check(run)
+    assert findings.violations == []
+    return {
+        (x.promise, x.measure, x.host): round(x.worst, -2 * (x.worst > 999))
+        for x in findings.unjudged
+    }
+
+
+def trained(**settings):
+    story = Story(**settings)
+    story.train(3)
+    return story
+
+
+def pause(story, host, pause_s):
+    story.histories[host].all(h.Committed)[-1].max_pause_s = pause_s
+
+
+def test_a_pause_on_a_starved_machine_is_in_the_report_the_summary_and_the_page():
+    story = trained()
+    pause(story, "w0", 1.6)
+    pause(story, "w1", 3.8)
+    report = report_of(story.end(machine_limited=True))
+    assert msgspec.json.decode(encode(report))["unjudged"] == [
+        {
+            "promise": 5,
+            "reason": "the machine set the pace",
+            "measure": "ms of a donor's pause",
+            "worst": 3800,
+            "host": "w1",
+        }
+    ]
+    assert "UNJUDGED promise 5, w1: 3,800 ms" in summary(report)
+    assert "No promise was broken" not in summary(report)
+    assert "Not judged: promise 5, w1: 3,800 ms" in render(report)
+
+
+def test_the_pause_of_a_stopped_host():
+    story = trained()
+    story.fire(Pause(("w1",), 2000))
+    pause(story, "w1", 2.0)
+    assert unjudged(story.end()) == {(5, "ms of a donor's pause", "w1"): 2000}
+
+
+@pytest.mark.parametrize("cause", ["machine", "links", "fault", "apply", "no stage"])
+def test_a_slow_join(cause):
+    story = trained(gbps=1e-4 if cause == "links" else 10, apply_ms=300 * (cause == "apply"))
+    if cause == "fault":
+        story.fire(Pause(("w2",), 10))
+    story.call_join()
+    story.train(6)
+    story.pull()
+    story.admit()
+    run = story.end(machine_limited=cause == "machine")
+    run = Run.gathered(run.histories) if cause == "no stage" else run
+    assert unjudged(run)[5, "ms to join", "j0"] == 2400
+
+
+def test_a_quick_join_keeps_the_promise_on_any_links():
+    story = trained(gbps=1e-4)
+    story.join()
+    assert unjudged(story.end()) == {}
+
+
+@pytest.mark.parametrize("staged", [True, False])
+def test_a_refusal_that_may_have_been_right(staged):
+    story = trained()
+    story.call_join()
+    story.fire(Partition((("j0",), FOUNDERS)))
+    story.train(3)
+    story.note("j0", h.Ended, "refused", "nobody answers")
+    run = story.end() if staged else Run.gathered(story.end().histories)
+    assert unjudged(run) == {(3, "ms until a join was refused", "j0"): 1200}
+
+
+def test_a_join_that_the_run_cuts_short():
+    story = trained()
+    story.call_join()
+    story.train(3)
+    assert unjudged(story.end()) == {(3, "ms in an unfinished join", "j0"): 1200}
+
+
+@pytest.mark.parametrize("limited", [True, False])
+def test_a_donors_reload(limited):
+    story = trained()
+    story.join()
+    if not limited:
+        story.fire(Pause(("w0",), 10))
+    story.reload("w0", "w1")
+    assert unjudged(story.end(machine_limited=limited))[2, "reloads by a donor", "w0"] == 1
+
+
+def test_a_flipped_bit_at_the_end():
+    story = trained()
+    story.corrupt("w1")
+    story.train(4, contributors=["w0", "w2"])
+    assert unjudged(story.end()) == {(6, "steps with a flipped bit", "w1"): 4}
+
+
+def test_a_bit_inherited_from_the_only_member():
+    story = trained(founders=["w0"])
+    story.corrupt("w0")
+    story.join()
+    story.train(2)
+    assert unjudged(story.end())[1, "steps at which a state was still wrong", "j0"] == 2
+
+
+def test_a_member_that_is_never_hashed():
+    story = trained()
+    story.call_join()
+    story.pull()
+    story.members.append("j0")
+    story.note("j0", h.Joined, story.step, None)
+    story.train(2)
+    story.kill("j0")
+    assert unjudged(story.end()) == {(1, "steps as a member", "j0"): 2}
+
+
+def test_a_member_that_is_not_hashed_at_the_end():
+    story = trained()
+    story.members.remove("w2")
+    assert unjudged(story.end()) == {(6, "steps since a hash", "w2"): 3}
+
+
+def test_steps_whose_predecessors_no_history_holds():
+    story = trained()
+    run = story.end()
+    for history in run.histories:
+        history.records.clear()
+        del history.all(h.Applied)[:2]
+    assert unjudged(run) == {(6, "steps that were not recomputed", None): 1}
+
+
+def test_a_group_that_never_trains():
+    assert unjudged(Story().end()) == {(6, "steps made", None): 0}
+
+
+def test_an_event_that_never_fires():
+    story = trained(events=[msgspec.to_builtins(Heal(at_ms=1e5))])
+    assert unjudged(story.end()) == {(0, "events that never fired", None): 1}
+
+
+def test_a_failure_after_the_end():
+    story = trained()
+    run = story.end()
+    story.note("w1", h.Ended, "failed", "KeyError(1)")
+    assert unjudged(run) == {(0, "workers that failed", "w1"): 1}
