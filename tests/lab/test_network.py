@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from swarmfill.lab import _forwarder
 from swarmfill.lab.network import NetworkError, Stats, open_network
 from swarmfill.lab.network.load import LoadMeter, Sample
 from swarmfill.lab.scenario import Host, Link, Scenario, dump
@@ -160,7 +161,7 @@ def driver(tmp_path, shaping, wrapper=()):
         try:
             tenants = process.stdout.readline().split()
             assert len(tenants) == 2, process.stderr.read()
-            fds = [os.pidfd_open(int(pid)) for pid in tenants]
+            fds = [_forwarder.pidfd_open(int(pid)) for pid in tenants]
             yield process, tenants[0]
         finally:
             os.killpg(process.pid, signal.SIGKILL)

@@ -10,6 +10,7 @@ from typing import Protocol
 
 import msgspec
 
+from swarmfill.lab import _forwarder
 from swarmfill.lab.network import tenants
 from swarmfill.lab.network.load import SAMPLE_S, LoadMeter, Sample
 from swarmfill.lab.network.messages import (
@@ -69,7 +70,7 @@ async def _serve() -> None:
         lambda: asyncio.StreamReaderProtocol(requests), sys.stdin
     )
     # The pipe alone would not do: a fork of the driver may hold it open.
-    loop.add_reader(os.pidfd_open(os.getppid()), pipe.close)
+    loop.add_reader(_forwarder.pidfd_open(os.getppid()), pipe.close)
     for number in signal.SIGTERM, signal.SIGINT, signal.SIGHUP:
         loop.add_signal_handler(number, pipe.close)
     start = msgspec.json.decode(await requests.readline(), type=Start)

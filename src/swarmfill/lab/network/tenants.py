@@ -13,6 +13,8 @@ import signal
 import time
 from collections.abc import Iterator
 
+from swarmfill.lab import _forwarder
+
 _RLIMIT_LOCKS = 10
 _HOST_BITS = 16
 _EVICTION_S = 10
@@ -46,12 +48,13 @@ def evict(token: int) -> None:
 def _kill(token: int, pid: int) -> bool:
     """True if it was still running."""
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-        fd = os.pidfd_open(pid)  # From here on, the signal cannot reach a later owner of the pid.
+        # From here on, the signal cannot reach a later owner of the pid.
+        fd = _forwarder.pidfd_open(pid)
         stack.callback(os.close, fd)
         exited = select.poll()
         exited.register(fd, select.POLLIN)
         if _host_of(token, pid) is not None and not exited.poll(0):
-            signal.pidfd_send_signal(fd, signal.SIGKILL)
+            _forwarder.pidfd_send_signal(fd, signal.SIGKILL)
             return True
     return False
 
