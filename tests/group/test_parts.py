@@ -1,18 +1,14 @@
-"""Properties of the trees, the voters and the audit."""
+"""Properties of the sums, the trees and the voters."""
 
 import random
 from collections import Counter
 
-import msgspec
 import numpy as np
 import pytest
 
-from swarmfill.group import bits, tree, voters
-from swarmfill.group.audit import Audit
-from swarmfill.group.context import Context
-from swarmfill.group.events import Contribute, Found, Verdict
-from swarmfill.group.messages import Gossip
-from swarmfill.group.records import Member, genesis
+from swarmfill.group import tree, voters
+from swarmfill.group.events import Contribute
+from swarmfill.group.records import Member
 from swarmfill.group.sums import Sum
 
 
@@ -27,7 +23,7 @@ def test_summing_leaves_a_kept_gradient_as_it_was():
     for rank, values in enumerate((own, other)):
         part = Sum.of("mean", rank, Contribute(0, 1.0, values.view(np.uint8).data))
         total.add(part, keep=values is own)
-    assert total.finish(0, audit=False)[1] == np.full(4, 3, np.float32).tobytes()
+    assert total.total(*total.kinds()).payload == np.full(4, 3, np.float32).tobytes()
     assert own.tolist() == [1] * 4
 
 
@@ -56,30 +52,3 @@ def test_no_minority_region_holds_half_of_the_votes(seed):
     assert len(chosen) % 2 == 1
     assert 2 * seats < len(chosen) or 2 * sizes[region] >= len(members)
     assert set(voters.choose(members, members, chosen, (), chosen[0])) == set(chosen)
-
-
-@pytest.mark.parametrize(
-    ("reports", "verdict"),
-    [
-        ("aa..", None),
-        ("ab..", None),
-        ("aab.", None),
-        ("aaa.", Verdict(0, b"a")),
-        ("aabc", Verdict(0, b"a")),
-        ("aabb", Verdict(0, None)),
-        ("aab-", Verdict(0, b"a")),
-    ],
-)
-def test_a_verdict_waits_only_for_reports_that_could_change_it(reports, verdict):
-    """A dot is a member that is late, and a dash one that has left."""
-    names = tuple(members_of(reports))
-    context = Context(Member("w0", 1, "w0", "a"))
-    view = genesis(context.me, Found(0, "mean", 1, 0))
-    context.begin(view, 0)
-    ranked = {name: 0 for name, report in zip(names, reports, strict=True) if report != "-"}
-    context.view = msgspec.structs.replace(view, audited_step=0, auditors=names, ranked=ranked)
-    audit = Audit(context)
-    for rank, report in enumerate(reports):
-        if report.isalpha():
-            audit.merge(Gossip(audited_step=0, roots=((report.encode(), bits.pack(1 << rank)),)))
-    assert audit.verdict() == verdict

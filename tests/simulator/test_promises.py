@@ -7,7 +7,7 @@ import pytest
 
 from swarmfill.group import events
 from swarmfill.group.tree import FAN_OUT
-from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.model import Host, root_of
 from tests.simulator.staging import (
     contributors,
     gaps_s,
@@ -166,7 +166,9 @@ def test_an_unusable_gradient_is_rejected(weight, payload):
     world._tracer = lines.append
     world.fault("w1", "contributes wrongly")
     world.timeline.run(1)
-    world.workers["w1"].sidecar.submit(events.Contribute(view(world).step, weight, payload))
+    root = root_of(world.workers["w1"].state) if view(world).audited else b""
+    contribution = events.Contribute(view(world).step, weight, payload, root=root)
+    world.workers["w1"].sidecar.submit(contribution)
     world.settle()
     assert any("w1: Rejected" in line for line in lines)
 

@@ -167,7 +167,8 @@ def joins_overlap():
 
 
 def nearest_donor_is_corrupt():
-    world = group("abb")
+    world = group("abb", hash_s=1.0)  # No audit finds it first.
+    take_steps(world, 3)
     world.fault("w0", "has a bit flipped")
     world.workers["w0"].flip_bit()
     take_steps(world, 1)

@@ -1,9 +1,9 @@
 """Hashing and freezing, and the window in which the state may be read."""
 
 import copy
-import queue
 import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import xxhash
@@ -68,7 +68,7 @@ def test_the_same_step_with_other_bytes_is_not_served_from_the_old_copy(rig):
 
 def test_changing_waits_for_a_read_under_way(rig):
     (member,), reading, go_on, order = rig.start(STATE), threading.Event(), threading.Event(), []
-    capture, roots = Tree(copy.deepcopy(STATE)).capture(), queue.SimpleQueue()
+    capture = Tree(copy.deepcopy(STATE)).capture()
 
     class Slow:
         describe = capture.describe
@@ -80,17 +80,16 @@ def test_changing_waits_for_a_read_under_way(rig):
             return capture.buffers()
 
     member.server.keeper.publish(6, Slow())
-    member.server.keeper.audit(lambda *result: roots.put(result))
+    ours = blank(STATE)
+    pulled = ThreadPoolExecutor(1).submit(rig.pull, ours, [member], min_step=6)
     reading.wait()
     threading.Timer(0.05, go_on.set).start()
     with member.server.changing():
         order.append("changed")
-    assert order == ["read", "changed"] and roots.get() == (6, transfer.root_of(capture))
+    assert order == ["read", "changed"] and pulled.result().root == transfer.root_of(capture)
 
 
-def test_a_bit_that_flips_between_the_audit_and_the_freeze_is_outvoted(rig):
-    members, ours, roots = rig.start(STATE, STATE, STATE), blank(STATE), queue.SimpleQueue()
-    members[0].server.keeper.audit(lambda _, root: roots.put(root))
-    roots.get()
+def test_a_bit_that_flips_after_the_publication_is_outvoted(rig):
+    members, ours = rig.start(STATE, STATE, STATE), blank(STATE)
     members[0].state["arrays"][0][0] += 1
     assert rig.pull(ours, members).outvoted == ("w0",) and same(ours, STATE)

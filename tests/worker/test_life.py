@@ -14,12 +14,16 @@ def root(step):
     return b"root of %d" % step
 
 
-def stepped(step, used=False, audit=False):
-    return events.Stepped(step, ("a",), used, 1.0, b"", (), audit)
+def stepped(step, used=False):
+    return events.Stepped(step, ("a",), used, 1.0, b"", ())
 
 
-def standing(step, member=True, rank=None, members=3):
-    return events.Standing(RUN, step, "mean", True, member, rank, 2, members)
+def standing(step, member=True, rank=None, members=3, audited=False):
+    return events.Standing(RUN, step, "mean", True, member, rank, 2, members, audited=audited)
+
+
+def commit(life, payload, weight=1.0):
+    return life.commit(events.Contribute(life.step, weight, payload))
 
 
 class World:
@@ -73,6 +77,9 @@ class World:
     def hash(self, effect):
         return root(self.step)
 
+    def cost(self, effect):
+        return 0.0
+
     def witness(self, effect):
         return self.head, [root(self.head)] * effect.count
 
@@ -89,7 +96,7 @@ class World:
 def member(world=None):
     world, life = world or World(), Life()
     world.run(life.join())
-    world.run(life.commit(b"first", 1.0))
+    world.run(commit(life, b"first"))
     return world, life
 
 
@@ -148,7 +155,7 @@ def test_a_silent_group_refuses_the_join():
 def test_the_first_gradient_never_leaves_the_trainer():
     world, life = member()
     assert life.rank == 1
-    result = world.run(life.commit(b"second", 2.0))
+    result = world.run(commit(life, b"second", 2.0))
     assert [c.payload for c in world.told(events.Contribute)] == [b"second"]
     assert (result.step, result.used, result.reloaded) == (7, True, False)
 
@@ -157,16 +164,21 @@ def test_a_gradient_of_a_step_that_has_passed_is_dropped():
     world, life = member()
     world.head += 2
     world.news += [stepped(7), stepped(8)]
-    result = world.run(life.commit(b"late", 1.0))
+    result = world.run(commit(life, b"late"))
     assert b"late" not in [c.payload for c in world.told(events.Contribute)]
     assert (result.step, result.used) == (8, False)
 
 
-@pytest.mark.parametrize("order", [1, -1])
-def test_an_outvoted_member_withholds_its_gradient_and_repairs_itself(order):
+def flip_once(world):
+    hashes = iter([b"flipped"])
+    world.hash = lambda effect: next(hashes, root(world.step))
+
+
+def test_an_outvoted_member_withholds_its_gradient_and_repairs_itself():
     world, life = member()
-    world.news += [events.Audited(6, b"flipped"), events.Verdict(6, root(6))][::order]
-    assert world.run(life.commit(b"tainted", 1.0)).reloaded
+    flip_once(world)
+    world.news.append(events.Verdict(6, root(6)))
+    assert world.run(commit(life, b"tainted")).reloaded
     assert b"tainted" not in [c.payload for c in world.told(events.Contribute)]
     assert life.rank is not None
 
@@ -175,14 +187,14 @@ def test_a_tie_stops_the_worker():
     world, life = member()
     world.news.append(events.Verdict(6, None))
     with pytest.raises(NotReproducible, match="none has a majority"):
-        world.run(life.commit(b"", 1.0))
+        world.run(commit(life, b""))
 
 
 def test_a_dropped_member_replays_is_checked_and_asks_again():
     world, life = member()
     world.head += 2
     world.news += [standing(7, member=False), stepped(7), stepped(8)]
-    result = world.run(life.commit(b"stale", 1.0))
+    result = world.run(commit(life, b"stale"))
     assert effects.Witness(8, 1) in world.seen
     assert len(world.told(events.Admit)) == 2
     assert (result.used, result.reloaded, life.rank) == (False, False, 1)
@@ -198,34 +210,45 @@ def test_a_standby_asks_only_when_the_group_is_short():
     assert (life.member, life.step) == (True, 6)
 
 
-def test_a_member_outvoted_after_sending_learns_what_became_of_that_gradient():
+def reload_after_sending(news):
     world, life = member()
-    tell, receive = world.tell, world.receive
+    tell = world.tell
 
-    def outvote_while_the_step_is_open(effect):
+    def answer(effect):
         if not isinstance(effect.command, events.Contribute):
             return tell(effect)
-        world.news += [events.Audited(6, b"flipped"), events.Verdict(6, root(6))]
+        world.snapshot = world.head = 9
+        world.news += news
         return None
 
-    def end_the_step_once_it_waits(effect):
-        if not world.news and effect.timeout_s is None:
-            assert world.seen[-2] == effects.Withdraw()
-            world.head += 1
-            world.news.append(stepped(7, used=True))
-        return receive(effect)
+    world.tell = answer
+    return world, life
 
-    world.tell, world.receive = outvote_while_the_step_is_open, end_the_step_once_it_waits
-    pull = world.pull
 
-    def repair(effect):
-        world.receive = receive
-        return pull(effect)
+def test_a_gradient_carries_its_root_and_is_known_to_be_unused_once_that_is_outvoted():
+    world, life = reload_after_sending([events.Verdict(6, root(6)), stepped(7)])
+    world.news.append(standing(6, rank=1, audited=True))
+    flip_once(world)
+    result = world.run(commit(life, b"sent"))
+    assert [each.root for each in world.told(events.Contribute)] == [b"flipped"]
+    assert (result.used, result.reloaded) == (False, True) and result.step >= 9
 
-    world.pull = repair
-    result = world.run(life.commit(b"sent", 1.0))
-    assert (result.used, result.reloaded) == (True, True)
-    assert result.step >= 7
+
+def test_a_gradient_whose_step_was_reloaded_past_is_not_said_to_be_unused():
+    world, life = reload_after_sending([events.Behind("too old", RUN, ())])
+    result = world.run(commit(life, b"sent"))
+    assert (result.used, result.reloaded) == (None, True)
+
+
+def test_a_copy_proves_nothing_until_an_update_was_applied_to_it():
+    world, life = World(), Life()
+    world.run(life.join())
+    world.news.append(events.Verdict(5, root(5)))
+    world.run(commit(life, b"first"))
+    world.run(commit(life, b"second"))
+    world.news.append(events.Verdict(7, root(7)))
+    world.run(commit(life, b"third"))
+    assert [each.proven for each in world.told(events.Contribute)] == [False, True]
 
 
 def test_a_namesake_is_named():
@@ -233,4 +256,4 @@ def test_a_namesake_is_named():
     with pytest.raises(CredentialsError, match="share a certificate"):
         for _ in range(10):
             world.news.append(standing(world.head, member=False))
-            world.run(life.commit(b"", 1.0))
+            world.run(commit(life, b""))

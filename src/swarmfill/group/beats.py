@@ -69,7 +69,6 @@ class Beats:
     def _gossip(self, replica: Replica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
         context = self._context
         upward = is_up or peer.stance.want
-        roots = replica.audit.roots() if upward else ()
         costs = tuple(replica.survey.costs.values())
         costs = costs if upward or peer.name == replica.leader else ()
         ready = int(caught_up)
@@ -82,8 +81,6 @@ class Beats:
             merged=replica.round.merged(peer.name),
             ready=ready,
             pace_s=replica.round.pace_s,
-            audited_step=replica.audit.step if roots else -1,
-            roots=roots,
             survey=replica.survey.index if costs else -1,
             costs=costs,
             turn=self._turn(peer) if replica.office and not context.is_member(peer) else 0,

@@ -43,6 +43,8 @@ class Context:
         self.member = False
         self.active = 0
         """The ranks whose members are still in the group."""
+        self.jury = 0
+        """The active ranks of the jurors, or all of them if no juror has a rank."""
         self.absentees: set[str] = set()
         """Who had a rank in the last step and gave nothing."""
         self.core: tuple[str, ...] = ()
@@ -73,6 +75,8 @@ class Context:
         self.active = (1 << len(view.slots)) - 1
         if len(view.ranked) != len(view.slots):
             self.active = sum(self.topology.mask(name) for name in view.ranked)
+        unproven = sum(self.topology.mask(name) for name in view.unproven if name in view.ranked)
+        self.jury = self.active & ~unproven or self.active
         heads = (name for name in self.topology.heads if name in view.ranked)
         self.core = tuple(dict.fromkeys((*view.voters, *heads)))
 

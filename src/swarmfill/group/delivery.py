@@ -12,6 +12,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.events import Rejected, Standing, Stepped
 from swarmfill.group.log import Entry
 from swarmfill.group.records import Update, View
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 _UPDATE_OVERHEAD_BYTES = 1024
 """Counted for each update, so that a backlog of empty ones is bounded too."""
@@ -72,32 +73,24 @@ class Delivery:
     def _deliver(self, before: View, entry: Entry) -> None:
         outputs, update = self._context.outputs, entry.record.update
         if update:
-            self._check_rejection(before, update, len(entry.payload))
+            self._check_rejection(before, update)
         self.member = entry.member
         self._announce(entry.view)
         if entry.record.verdict:
             outputs.append(entry.record.verdict)
         if update:
-            ranks = bits.unpack(update.contributors, len(before.slots))
-            names = before.slots
-            if ranks.bit_count() != len(names):
-                names = tuple(names[rank] for rank in bits.ranks(ranks))
-            outputs.append(
-                Stepped(
-                    step=entry.view.step,
-                    contributors=names,
-                    used=entry.used,
-                    weight=update.weight,
-                    payload=cast(bytes, entry.payload),  # It is only ever read as a buffer.
-                    sizes=update.sizes,
-                    audit=update.audit,
-                )
-            )
+            outputs.append(_stepped(before.slots, update, entry))
 
-    def _check_rejection(self, before: View, update: Update, size: int) -> None:
+    def _check_rejection(self, before: View, update: Update) -> None:
         rank = self._standing.rank if self._standing else None
         if rank is not None and bits.unpack(update.rejected, len(before.slots)) >> rank & 1:
-            reason = f"most members' gradients have {size // 4:,} values, and this one does not"
+            reason = (
+                f"the run's gradients have {(update.length or 0) // 4:,} values, and this one does "
+                "not. The length changes only when most members change it in the same step"
+                if before.reduction == "mean"
+                else f"a step gathers at most {MAX_PAYLOAD_BYTES:,} bytes from all members "
+                "together, and the longest contributions are left out until the rest fit"
+            )
             self._context.outputs.append(Rejected(before.step, reason))
 
     def _announce(self, view: View) -> None:
@@ -112,6 +105,7 @@ class Delivery:
             size=len(view.slots),
             members=len(view.members),
             shortfall_rank=0 if self.member else self._turn,
+            audited=view.audited,
         )
         if (
             not self._standing
@@ -119,3 +113,24 @@ class Delivery:
         ):
             self._context.outputs.append(standing)
         self._standing = standing
+
+
+def _stepped(slots: tuple[str, ...], update: Update, entry: Entry) -> Stepped:
+    def ranks(packed: bytes) -> tuple[int, ...]:
+        mask = bits.unpack(packed, len(slots))
+        return tuple(range(len(slots)) if mask.bit_count() == len(slots) else bits.ranks(mask))
+
+    used = ranks(update.contributors)
+    return Stepped(
+        step=entry.view.step,
+        contributors=slots if len(used) == len(slots) else tuple(slots[rank] for rank in used),
+        used=entry.used,
+        weight=update.weight,
+        payload=cast(bytes, entry.payload),  # It is only ever read as a buffer.
+        sizes=update.sizes,
+        ranks=used,
+        size=len(slots),
+        length=update.length or 0,
+        nonfinite={slots[rank]: rank for rank in ranks(update.nonfinite)},
+        declared=tuple(slots[rank] for rank in ranks(update.declared)),
+    )

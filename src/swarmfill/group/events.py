@@ -5,6 +5,7 @@ Step `s` names the state after update `s`. A gradient computed on step `s` goes 
 
 from __future__ import annotations
 
+import enum
 from typing import Literal
 
 import msgspec
@@ -14,6 +15,17 @@ Reduction = Literal["mean", "gather"]
 
 class Event(msgspec.Struct, frozen=True, tag=True):
     """Base of commands and notices."""
+
+
+class Flaw(enum.IntEnum):
+    """Why a contribution travels without its values."""
+
+    NONE = 0
+    NONFINITE = 1
+    DECLARED = 2
+    """Its trainer said that it is not finite, and gave no values."""
+    OVERSIZE = 3
+    """It did not fit one message beside the others."""
 
 
 class Found(Event, frozen=True):
@@ -52,10 +64,23 @@ class Contribute(Event, frozen=True):
     step: int
     weight: float
     payload: bytes
+    flaw: Flaw = Flaw.NONE
+    length: int | None = None
+    """For a flawed gradient, the bytes that it had."""
+    root: bytes = b""
+    """On an audited step, the root of the state that it was computed on."""
+    proven: bool = False
+    """This trainer's own `apply` has given the same bytes as the group's."""
+    hash_s: float = 0.0
+    """What a root costs this trainer."""
+    run: bytes | None = None
+    """In which it was computed. A recovered run gives the trainer another share of the data."""
 
 
 class Alive(Event, frozen=True):
     """A member with no rank is ready to train. Any `Contribute` from it says the same."""
+
+    proven: bool = False
 
 
 class Applied(Event, frozen=True):
@@ -70,20 +95,11 @@ class Freezing(Event, frozen=True):
     active: bool
 
 
-class Audited(Event, frozen=True):
-    """This trainer's digest of a step that was marked for audit."""
-
-    step: int
-    root: bytes
-
-
 class Leave(Event, frozen=True):
     """Leaves the group at no cost to it. Answered by `Left`."""
 
 
-Command = (
-    Found | Follow | Pulling | Admit | Contribute | Alive | Applied | Freezing | Audited | Leave
-)
+Command = Found | Follow | Pulling | Admit | Contribute | Alive | Applied | Freezing | Leave
 
 
 class Standing(Event, frozen=True):
@@ -104,6 +120,8 @@ class Standing(Event, frozen=True):
     members: int
     shortfall_rank: int = 0
     """This standby's turn among the standbys, so that one vacancy promotes one of them."""
+    audited: bool = False
+    """Every trainer hashes its state at this step."""
 
 
 class Stepped(Event, frozen=True):
@@ -120,12 +138,23 @@ class Stepped(Event, frozen=True):
     """The weighted float32 sum, or the contributors' bytes end to end."""
     sizes: tuple[int, ...]
     """For a gather, the length of each contributor's bytes."""
-    audit: bool
-    """Every trainer hashes its state at this step."""
+    ranks: tuple[int, ...] = ()
+    """The contributors'."""
+    size: int = 0
+    """How many members had a rank while the gradients were computed."""
+    length: int = 0
+    """The bytes in the run's gradients. A step with no contributor has no payload."""
+    nonfinite: dict[str, int] = {}
+    """The rank of each member whose gradient was left out for not being finite."""
+    declared: tuple[str, ...] = ()
+    """Those of them whose trainers said so themselves."""
 
 
 class Verdict(Event, frozen=True):
-    """The digest of an audited step that most members hold, or None if they are tied."""
+    """The root of an audited step that most of the jury holds, or None if it is tied.
+
+    It comes just before the next step's `Stepped`.
+    """
 
     step: int
     root: bytes | None

@@ -4,12 +4,11 @@ from __future__ import annotations
 
 from typing import NamedTuple
 
-from swarmfill.group import voters
-from swarmfill.group.audit import Audit
+from swarmfill.group import bits, jury, voters
 from swarmfill.group.context import Context
 from swarmfill.group.inquiry import Inquiry
 from swarmfill.group.messages import Petition, Wish
-from swarmfill.group.records import Member, Payload, Record, Update
+from swarmfill.group.records import Member, Payload, Record, Update, digest
 from swarmfill.group.reduction import Round
 from swarmfill.group.sums import Sum
 from swarmfill.group.survey import Schedule, Survey
@@ -19,6 +18,8 @@ _PETITION_S = 1.5
 """A petition that is not repeated lapses, so that a dead joiner is neither admitted nor ranked."""
 _RIDE_S = 0.6
 """How long a change that is not urgent waits for a step to carry it."""
+AUDIT_SHARE = 0.02
+"""Of the time, the most that the slowest member spends on routine audits."""
 
 
 class _Request(NamedTuple):
@@ -28,12 +29,14 @@ class _Request(NamedTuple):
 
 
 class Leader:
-    def __init__(self, context: Context, audit: Audit, survey: Survey) -> None:
-        self._context, self._audit, self._survey = context, audit, survey
+    def __init__(self, context: Context, survey: Survey) -> None:
+        self._context, self._survey = context, survey
         self._surveys = Schedule(context.clock.now)
         self.inquiry = Inquiry(context)
         self._requests: dict[str, _Request] = {}
-        self._verdict_since: float | None = None
+        self._audited_at = context.clock.now
+        self.undecided = ""
+        """Why the step waits, although everybody who is awaited has answered."""
 
     def petition(self, petition: Petition) -> None:
         name, now = petition.member.name, self._context.clock.now
@@ -48,7 +51,7 @@ class Leader:
                 return
         self._requests[name] = _Request(petition, now, now)
 
-    def next_record(self, round: Round, usual_bytes: int) -> tuple[Record, Payload] | None:
+    def next_record(self, round: Round) -> tuple[Record, Payload] | None:
         context = self._context
         view, now = context.view, context.clock.now
         self._requests = {
@@ -56,10 +59,9 @@ class Leader:
             for name, request in self._requests.items()
             if now - request.last_at < _PETITION_S and self._open(request.petition)
         }
-        stepping = self._complete(round)
-        verdict = self._audit.verdict()
-        self._verdict_since = (self._verdict_since or now) if verdict else None
-        urgent = view.proposer != context.me.name or now - (self._verdict_since or now) > _RIDE_S
+        ruling = self._rule(round)
+        stepping = ruling is not None
+        urgent = view.proposer != context.me.name
         evicted = self.inquiry.evictable()
         if not (stepping or urgent or evicted or self._requests):
             return None
@@ -79,11 +81,12 @@ class Leader:
         if not (stepping or urgent or gone or ranked):
             return None
 
+        unproven = self._unproven(ruling, members, admitted)
         update: Update | None = None
         payload: Payload = b""
-        if stepping:
-            update, payload = self._reduce(round, usual_bytes, closing=verdict is not None)
-        seasoned = {name for name, step in staying.items() if step <= view.step}
+        if ruling:
+            update, payload = self._reduce(round, ruling, unproven, (*staying, *ranked))
+        seasoned = {name for name, step in staying.items() if step <= view.step} - {*unproven}
         slow = self._survey.slow() if stepping else view.slow
         slow = tuple(name for name in slow if name in staying)
         next_voters, proposer = self._seats(
@@ -103,7 +106,8 @@ class Leader:
             ranked=ranked,
             slow=slow,
             survey=survey and len(next_voters) > 1,
-            verdict=verdict,
+            verdict=ruling.verdict if ruling else None,
+            unproven=unproven,
         )
         return record, payload
 
@@ -137,18 +141,72 @@ class Leader:
                 awaited &= ~context.topology.mask(name)
         return bool(collection.contributors) and not awaited
 
-    def _reduce(self, round: Round, usual_bytes: int, closing: bool) -> tuple[Update, Payload]:
-        total = Sum(self._context.view.reduction)
-        for part in round.collection.sums:
-            total.add(part, keep=True)
-        return total.finish(usual_bytes, self._audit.due(closing))
+    def _rule(self, round: Round) -> jury.Ruling | None:
+        """What the step is made of, once that can be said."""
+        context, collection, self.undecided = self._context, round.collection, ""
+        if not self._complete(round):
+            return None
+        ruling = jury.rule(context.view, context.jury, collection.total())
+        if isinstance(ruling, jury.Ruling):
+            return ruling
+        names = (context.view.slots[rank] for rank in bits.ranks(ruling.awaited))
+        self.undecided = (
+            f"the members that have answered cannot tell {ruling.question}. Training goes on when "
+            f"another answers or is stopped. Waiting for: {', '.join(names)}"
+        )
+        return None
+
+    def _unproven(
+        self, ruling: jury.Ruling | None, members: dict[str, Member], admitted: tuple[Member, ...]
+    ) -> tuple[str, ...]:
+        """Once the last juror has gone, those who are left are the run."""
+        view = self._context.view
+        names = dict.fromkeys(view.unproven)
+        if ruling:
+            rank = self._context.topology.rank
+            names = {n: None for n in names if n not in rank or not ruling.seated >> rank[n] & 1}
+            names |= dict.fromkeys(view.slots[rank] for rank in bits.ranks(ruling.outvoted))
+        names |= dict.fromkeys(member.name for member in admitted)
+        unproven = tuple(name for name in names if name in members)
+        return unproven if len(unproven) < len(members) else ()
+
+    def _reduce(
+        self, round: Round, ruling: jury.Ruling, unproven: tuple[str, ...], ranked: tuple[str, ...]
+    ) -> tuple[Update, Payload]:
+        context, total = self._context, round.collection.total()
+        weight, sizes, payload = total.total(ruling.kind)
+        doubted = any(not self._is_proven(name, total) for name in unproven if name in ranked)
+        due = (context.clock.now - self._audited_at) * AUDIT_SHARE >= total.hash_s
+        if audit := due or doubted or (context.view.audited and not ruling.verdict):
+            self._audited_at = context.clock.now
+        update = Update(
+            contributors=bits.pack(ruling.used),
+            weight=weight,
+            sizes=sizes,
+            digest=digest(payload),
+            length=ruling.length,
+            audit=audit,
+            unused=bits.pack(total.contributors & ~ruling.used),
+            rejected=bits.pack(ruling.rejected),
+            nonfinite=bits.pack(ruling.nonfinite),
+            declared=bits.pack(ruling.declared),
+        )
+        return update, payload
+
+    def _is_proven(self, name: str, total: Sum) -> bool:
+        """Its `apply` has matched, so its first gradient needs no audit of its own."""
+        if name in self._context.view.ranked:
+            known = name in self._context.view.unproven  # Otherwise it has just been outvoted.
+            return known and bool(total.proven & self._context.topology.mask(name))
+        return name in self._requests and self._requests[name].petition.proven
 
     def _removals(self, evicted: list[str], stepping: bool) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""
         context = self._context
         leavers, resigning = self._wishing(Wish.LEAVE), self._wishing(Wish.RESIGN)
         going = {*evicted, *leavers, *resigning}
-        if context.view.ranked.keys() <= going:
+        jurors = context.view.ranked.keys() - context.view.unproven
+        if self.undecided or (jurors or context.view.ranked.keys()) <= going:
             return tuple(dict.fromkeys((*evicted, *leavers)))
 
         def may_go(name: str) -> bool:

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import msgspec
 
+from swarmfill.group.events import Flaw
 from swarmfill.group.records import Count, Digest, Member, Payload, Record, Text, View
 
 Ballot = tuple[Count, Text]
@@ -77,9 +78,6 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """How many trainers at or below the sender have finished this round."""
     pace_s: Seconds = 0.0
     """How long half of the trainers took over this round, once they have finished."""
-    audited_step: int = -1
-    roots: tuple[tuple[Digest, bytes], ...] = ()
-    """Each digest of the audited step, with the ranks that hold it."""
     survey: int = -1
     costs: tuple[Cost, ...] = ()
     turn: Count = 0
@@ -99,11 +97,21 @@ class Beat(Message, frozen=True):
     gossip: Gossip
 
 
-class Lot(msgspec.Struct, frozen=True, array_like=True):
-    """A sum of gradients of one length, or the gathered bytes of each contributor."""
+class Kind(msgspec.Struct, frozen=True, array_like=True):
+    """Contributions are added up only if they agree in all of this."""
 
+    root: Digest
+    length: Count | None
+    """In bytes, and 0 in a gather. None if the trainer gave no values."""
+    flaw: Flaw
+
+
+class Lot(msgspec.Struct, frozen=True, array_like=True):
+    """A sum of gradients of one kind, or the gathered bytes of each contributor."""
+
+    kind: Kind
     contributors: bytes
-    weight: float
+    weights: tuple[float, ...]
     sizes: tuple[Count, ...]
 
 
@@ -115,6 +123,8 @@ class Part(Message, frozen=True):
     """For the leader, not for the parent."""
     skipped: bytes
     lots: tuple[Lot, ...]
+    proven: bytes = b""
+    hash_s: Seconds = 0.0
 
 
 class Offer(Message, frozen=True):
@@ -166,7 +176,7 @@ class Wish(enum.IntEnum):
     ADMIT = 0
     RANK = 1
     RESIGN = 2
-    """The trainer hangs. Refused to the last member that could train."""
+    """The trainer hangs. Refused to the last juror, and while a step waits for the jury."""
     LEAVE = 3
 
 
@@ -180,6 +190,7 @@ class Petition(Message, frozen=True):
     index: Count
     """Its last record. A learner that is far behind is not admitted."""
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
+    proven: bool = False
 
 
 class Moved(Message, frozen=True):

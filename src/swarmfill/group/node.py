@@ -93,8 +93,8 @@ class Node:
                 self._follower.pace.finish_pull()
             case events.Contribute():
                 self._contribute(command)
-            case events.Alive():
-                self._trainer.alive = context.member
+            case events.Alive(proven=proven):
+                self._trainer.asked_for_rank(context.member, proven)
             case events.Applied(step=step):
                 if context.ranked:
                     self._trainer.stirred()
@@ -107,9 +107,6 @@ class Node:
                 self._follower.pace.pulled_bytes = command.bytes_by_source
             case events.Freezing(active=active):
                 self._trainer.freezing(active)
-            case events.Audited():
-                if self.replica:
-                    self.replica.audit.report(command)
             case events.Leave():
                 self._petitioner.leave()
 
@@ -133,12 +130,7 @@ class Node:
         peer.heard_at, peer.refused, peer.broken = context.clock.now, False, False
         if isinstance(body, messages.Beat):
             news = peer.take(body, context.clock.now)
-            if (
-                (body.gossip.roots or body.gossip.costs)
-                and self.replica
-                and context.is_member(peer)
-            ):
-                self.replica.audit.merge(body.gossip)
+            if body.gossip.costs and self.replica and context.is_member(peer):
                 self.replica.survey.merge(body.gossip.survey, body.gossip.costs)
             return news
         self._dispatch(peer, body, payload)
@@ -183,9 +175,7 @@ class Node:
         if not self._delivery.current:
             raise SwarmfillError("Cannot recover from a worker whose trainer is far behind.")
         incarnation = context.me.incarnation
-        pending = self._trainer.contribution
         self._found(events.Found(old.step, old.reduction, 1, old.state_bytes))
-        self._trainer.contribution = pending
         summons = Envelope(old.run, incarnation, Moved(context.run))
         until = context.clock.now + _SUMMON_S
         self._summons = {each: (summons, until) for each in survivors if each != context.me.address}
@@ -230,12 +220,14 @@ class Node:
             reason = f"{len(contribution.payload):,} bytes are not a whole number of float32 values"
         if reason:
             self.context.outputs.append(events.Rejected(contribution.step, reason))
+        elif contribution.run not in (None, self.context.run):
+            return
         elif self.replica and self.context.ranked:
             if self.replica.round.entered and contribution.step == self.context.view.step:
                 self.replica.round.superseded = True
             self._trainer.contributed(contribution)
         else:
-            self._trainer.alive = self.context.member
+            self._trainer.asked_for_rank(self.context.member, contribution.proven)
 
     def _reset(self, sources: tuple[str, ...]) -> None:
         """Whatever this worker promised, it did so as an incarnation that ends here."""

@@ -37,15 +37,23 @@ class Update(msgspec.Struct, frozen=True, array_like=True):
     """Describes a step's payload. Ranks are those of the view before it."""
 
     contributors: bytes
-    rejected: bytes
     weight: float
     sizes: tuple[Count, ...]
     digest: Digest
-    audit: bool
+    length: Count | None
+    """The bytes in the run's gradients from now on."""
+    audit: bool = False
+    """The step that it leads to is audited."""
+    unused: bytes = b""
+    """Ranks that gave something, and are not contributors. The next three are among them."""
+    rejected: bytes = b""
+    """Their length is not the run's, or does not fit a gather."""
+    nonfinite: bytes = b""
+    declared: bytes = b""
 
     def absent(self, size: int) -> int:
         """The ranks that gave nothing."""
-        gave = bits.unpack(self.contributors, size) | bits.unpack(self.rejected, size)
+        gave = bits.unpack(self.contributors, size) | bits.unpack(self.unused, size)
         return (1 << size) - 1 & ~gave
 
 
@@ -65,6 +73,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
     """Members behind slow links, which relay for nobody."""
     survey: bool = False
     verdict: Verdict | None = None
+    unproven: tuple[str, ...] = ()
 
 
 class View(msgspec.Struct, frozen=True):
@@ -92,9 +101,13 @@ class View(msgspec.Struct, frozen=True):
     slow: tuple[str, ...] = ()
     outcasts: tuple[Member, ...] = ()
     """The last few evicted. Everybody that they know may have left by the time they wake."""
-    audited_step: int = -1
-    auditors: tuple[str, ...] = ()
-    """The slots of the audited step. Empty once it has its verdict."""
+    audited: bool = False
+    """Contributions on this step carry the root of their state."""
+    unproven: tuple[str, ...] = ()
+    """Members that are not jurors, and so have no say in what the state is. A member is a juror
+    once its `apply` has matched the group's and its gradient was used, until it is outvoted."""
+    length: Count | None = None
+    """The bytes in the run's gradients."""
 
     @property
     def majority(self) -> int:
@@ -149,7 +162,9 @@ def advance(view: View, record: Record, payload: Payload) -> View:
         proposer=record.proposer,
         slow=record.slow,
         outcasts=_outcasts(view, record),
-        auditors=() if record.verdict else view.auditors,
+        unproven=record.unproven,
+        audited=record.update.audit if record.update else view.audited,
+        length=record.update.length if record.update else view.length,
     )
     _check_roles(after)
     if any(name in ranked or name not in members for name in record.ranked):
@@ -165,8 +180,6 @@ def advance(view: View, record: Record, payload: Payload) -> View:
         absent = record.update.absent(len(view.slots)) if record.update else 0
         settled = not any(view.slots[rank] in ranked for rank in bits.ranks(absent))
         after = _start_round(after, record.ranked, settled)
-    if record.update and record.update.audit:
-        after = msgspec.structs.replace(after, audited_step=after.step, auditors=after.slots)
     return after
 
 
@@ -219,14 +232,20 @@ def _check_roles(view: View) -> None:
         or any(name not in view.members for name in view.voters)
     ):
         raise ProtocolError("the voters are not distinct members with the proposer among them")
+    if any(name not in view.members for name in view.unproven):
+        raise ProtocolError("a stranger is said to be no juror")
 
 
 def _check_update(view: View, update: Update, payload: Payload) -> None:
     count = bits.unpack(update.contributors, len(view.slots)).bit_count()
-    bits.unpack(update.rejected, len(view.slots))
+    for ranks in (update.unused, update.rejected, update.nonfinite, update.declared):
+        bits.unpack(ranks, len(view.slots))
     if view.reduction == "gather":
         fits = len(update.sizes) == count and sum(update.sizes) == len(payload)
     else:
-        fits = not update.sizes and len(payload) % 4 == 0
-    if not (count and fits and 0 < update.weight < math.inf and digest(payload) == update.digest):
+        fits = not update.sizes and len(payload) == (update.length if count else 0)
+    weighed = 0 < update.weight < math.inf if count else update.weight == 0
+    if not (
+        fits and weighed and (update.length or 0) % 4 == 0 and digest(payload) == update.digest
+    ):
         raise ProtocolError("an update does not match its record")

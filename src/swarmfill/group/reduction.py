@@ -9,6 +9,7 @@ from __future__ import annotations
 import msgspec
 
 from swarmfill.group.context import Context
+from swarmfill.group.events import Reduction
 from swarmfill.group.messages import Part, Receipt
 from swarmfill.group.peers import Peer
 from swarmfill.group.records import Payload
@@ -22,8 +23,10 @@ _MINORITY_WAIT_S = 30.0
 class Collection:
     """The disjoint sums that have reached the leader."""
 
-    def __init__(self) -> None:
-        self.sums: list[Sum] = []
+    def __init__(self, reduction: Reduction) -> None:
+        self._reduction = reduction
+        self._sums: list[Sum] = []
+        self._total: Sum | None = None
         self.contributors = self.covered = 0
         self.closed = 0
         """Ranks below a member that has sealed. They can now arrive only directly."""
@@ -31,18 +34,26 @@ class Collection:
     def add(self, new: Sum, subtree: int) -> None:
         self.closed |= subtree
         self.covered |= new.skipped
-        rest = [held for held in self.sums if held.contributors & ~new.contributors]
+        rest = [held for held in self._sums if held.contributors & ~new.contributors]
         if new.contributors and not any(held.overlaps(new) for held in rest):
-            self.sums = [*rest, new]
+            self._sums, self._total = [*rest, new], None
             self.contributors |= new.contributors
             self.covered |= new.contributors
+
+    def total(self) -> Sum:
+        if self._total is None:
+            self._total = Sum(self._reduction)
+            for part in self._sums:
+                self._total.add(part, keep=True)
+            self._total.shed()
+        return self._total
 
 
 class Round:
     def __init__(self, context: Context, trainer: TrainerWatch, opening: bool) -> None:
         self._context, self._trainer, self._opening = context, trainer, opening
         self.number = context.view.round
-        self.collection = Collection()
+        self.collection = Collection(context.view.reduction)
         self.pace_s = 0.0
         self.entered = False
         """This worker's gradient is in the round."""

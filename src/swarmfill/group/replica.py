@@ -8,7 +8,6 @@ from collections.abc import Callable
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits, records
 from swarmfill.group.agreement import AgreementFactory
-from swarmfill.group.audit import Audit
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.leader import Leader
 from swarmfill.group.log import Entry
@@ -32,7 +31,6 @@ class Replica:
     ) -> None:
         self._context, self._trainer, self._on_entry = context, trainer, on_entry
         self.agreement = agreement(context, self._hold)
-        self.audit = Audit(context)
         self.survey = Survey(context)
         self.round = Round(context, trainer, opening=True)
         self.office: Leader | None = None
@@ -115,9 +113,7 @@ class Replica:
         if office := self._office():
             office.inquiry.poll(self.round.collection)
             self.round.set_pace(list(office.inquiry.direct))
-            if agreement.may_propose() and (
-                draft := office.next_record(self.round, self._update_bytes)
-            ):
+            if agreement.may_propose() and (draft := office.next_record(self.round)):
                 agreement.propose(*draft)
                 self._relay(self.proposal)
                 agreement.poll()
@@ -128,7 +124,7 @@ class Replica:
         if not self._context.member or self.leader != self._context.me.name:
             self.office = None
         elif self.office is None:
-            self.office = Leader(self._context, self.audit, self.survey)
+            self.office = Leader(self._context, self.survey)
         return self.office
 
     def _hold(self, proposal: Proposal) -> None:
@@ -167,7 +163,6 @@ class Replica:
         context.append(entry)
         self.proposal = None
         self.agreement.open()
-        self.audit.follow_view()
         if record.survey and context.member:
             self.survey.begin(self._update_bytes)
         elif context.member and (not context.ranked or (record.update and self.survey.brisk)):

@@ -4,67 +4,86 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
+
+import msgspec
 
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
-from swarmfill.group.events import Contribute, Reduction
-from swarmfill.group.messages import Lot, Part
-from swarmfill.group.records import Payload, Update, digest
+from swarmfill.group.events import Contribute, Flaw, Reduction
+from swarmfill.group.messages import Kind, Lot, Part
+from swarmfill.group.records import Payload
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 if TYPE_CHECKING:
     from numpy import float32
     from numpy.typing import NDArray
 
 
+class _Piece(NamedTuple):
+    weight: float
+    data: Payload
+
+
 @dataclass
 class _Lot:
     contributors: int
+    pieces: dict[int, _Piece]
+    """For a gather, each rank's bytes. For a mean, the one sum, under any key. Empty if flawed."""
+
+    def ordered(self) -> list[_Piece]:
+        return [self.pieces[rank] for rank in sorted(self.pieces)]
+
+
+class Total(NamedTuple):
     weight: float
-    pieces: dict[int, Payload]
-    """For a gather, each rank's bytes. For a mean, the one sum, under any key."""
+    sizes: tuple[int, ...]
+    payload: Payload
 
 
 class Sum:
-    """Gradients of different lengths are summed apart, and the leader keeps the commonest."""
+    """Contributions of different kinds are summed apart, and the leader chooses among them."""
 
     def __init__(self, reduction: Reduction, skipped: int = 0) -> None:
         self._mean = reduction == "mean"
-        self._lots: dict[int, _Lot] = {}
+        self._lots: dict[Kind, _Lot] = {}
         self.contributors = 0
         self.skipped = skipped
         """Ranks that said not to wait for them."""
+        self.proven = 0
+        """Ranks whose `apply` has matched the group's."""
+        self.hash_s = 0.0
+        """How long the slowest contributor takes to hash its state."""
 
     @classmethod
     def of(cls, reduction: Reduction, rank: int, contribution: Contribute) -> Sum:
-        total, payload = cls(reduction), contribution.payload
+        total, payload, flaw = cls(reduction), contribution.payload, contribution.flaw
+        total.proven, total.hash_s = contribution.proven << rank, contribution.hash_s
         piece: Payload = payload
         if total._mean and contribution.weight != 1:
             piece = _scaled(payload, contribution.weight)
-        total._put(_Lot(1 << rank, float(contribution.weight), {rank: piece}))
+        length = contribution.length if flaw else len(payload)
+        kind = Kind(contribution.root, length if total._mean else 0, flaw)
+        pieces = {} if flaw else {rank: _Piece(float(contribution.weight), piece)}
+        total._put(kind, _Lot(1 << rank, pieces))
         return total
 
     @classmethod
     def decode(cls, reduction: Reduction, size: int, part: Part, payload: Payload) -> Sum:
         total, offset = cls(reduction, bits.unpack(part.skipped, size)), 0
+        total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
         if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
             raise ProtocolError("a part's sizes do not add up to its payload")
         for lot in part.lots:
             contributors = bits.unpack(lot.contributors, size)
-            count = 1 if total._mean else contributors.bit_count()
-            if (
-                not contributors
-                or contributors & total.contributors
-                or not 0 < lot.weight <= 1e30 * contributors.bit_count()
-                or len(lot.sizes) != count
-                or (total._mean and lot.sizes[0] % 4)
-            ):
+            if contributors & total.contributors or not total._fits(lot, contributors.bit_count()):
                 raise ProtocolError("a part's contributors, weight or sizes are impossible")
-            pieces: dict[int, Payload] = {}
-            for rank, length in zip(bits.ranks(contributors), lot.sizes, strict=False):
-                pieces[rank] = memoryview(payload)[offset : offset + length]
+            pieces: dict[int, _Piece] = {}
+            ranks = bits.ranks(contributors)
+            for rank, weight, length in zip(ranks, lot.weights, lot.sizes, strict=False):
+                pieces[rank] = _Piece(weight, memoryview(payload)[offset : offset + length])
                 offset += length
-            total._put(_Lot(contributors, lot.weight, pieces))
+            total._put(lot.kind, _Lot(contributors, pieces))
         return total
 
     def overlaps(self, other: Sum) -> bool:
@@ -77,48 +96,74 @@ class Sum:
         """
         if not self.overlaps(other):
             self.skipped |= other.skipped
-            for lot in other._lots.values():
-                pieces = {k: _frozen(piece) if keep else piece for k, piece in lot.pieces.items()}
-                self._put(_Lot(lot.contributors, lot.weight, pieces))
+            self.proven |= other.proven
+            self.hash_s = max(self.hash_s, other.hash_s)
+            for kind, lot in other._lots.items():
+                pieces = {
+                    rank: _Piece(weight, _frozen(data) if keep else data)
+                    for rank, (weight, data) in lot.pieces.items()
+                }
+                self._put(kind, _Lot(lot.contributors, pieces))
 
     def encode(self, round: int) -> tuple[Part, Payload]:
-        lots, pieces = [], list[Payload]()
-        for lot in self._lots.values():
-            ordered = [lot.pieces[rank] for rank in sorted(lot.pieces)]
-            lots.append(Lot(bits.pack(lot.contributors), lot.weight, tuple(map(len, ordered))))
-            pieces += ordered
-        return Part(round, False, bits.pack(self.skipped), tuple(lots)), _joined(pieces)
+        self.shed()
+        lots, data = [], list[Payload]()
+        for kind, lot in self._lots.items():
+            pieces = lot.ordered()
+            weights, sizes = tuple(p.weight for p in pieces), tuple(len(p.data) for p in pieces)
+            lots.append(Lot(kind, bits.pack(lot.contributors), weights, sizes))
+            data += (piece.data for piece in pieces)
+        skipped, proven = bits.pack(self.skipped), bits.pack(self.proven)
+        return Part(round, False, skipped, tuple(lots), proven, self.hash_s), _joined(data)
 
-    def finish(self, usual_bytes: int, audit: bool) -> tuple[Update, Payload]:
-        """The update. Between equally common lengths the last step's wins, then the lowest rank."""
+    def kinds(self) -> dict[Kind, int]:
+        """The ranks that gave each kind of contribution."""
+        return {kind: lot.contributors for kind, lot in self._lots.items()}
 
-        def standing(length: int) -> tuple[int, bool, int]:
-            contributors = self._lots[length].contributors
-            return contributors.bit_count(), length == usual_bytes, -next(bits.ranks(contributors))
+    def total(self, kind: Kind | None) -> Total:
+        pieces = self._lots[kind].ordered() if kind else []
+        sizes = () if self._mean else tuple(len(piece.data) for piece in pieces)
+        weight = math.fsum(piece.weight for piece in pieces)
+        return Total(weight, sizes, _joined([piece.data for piece in pieces]))
 
-        lot = self._lots[max(self._lots, key=standing)]
-        pieces = [lot.pieces[rank] for rank in sorted(lot.pieces)]
-        payload = _joined(pieces)
-        update = Update(
-            contributors=bits.pack(lot.contributors),
-            rejected=bits.pack(self.contributors & ~lot.contributors),
-            weight=lot.weight,
-            sizes=() if self._mean else tuple(map(len, pieces)),
-            digest=digest(payload),
-            audit=audit,
+    def shed(self) -> None:
+        """Drops values until the rest fit one message: a gather's longest, or the rarest mean."""
+        pieces = [
+            (-lot.contributors.bit_count() if self._mean else len(piece.data), kind, rank)
+            for kind, lot in self._lots.items()
+            for rank, piece in lot.pieces.items()
+        ]
+        room = MAX_PAYLOAD_BYTES
+        for _, kind, rank in sorted(pieces, key=lambda each: each[0]):
+            lot = self._lots[kind]
+            room -= len(lot.pieces[rank].data)
+            if room < 0:
+                dropped = lot.contributors if self._mean else 1 << rank
+                del lot.pieces[rank]
+                lot.contributors &= ~dropped
+                if not lot.contributors:
+                    del self._lots[kind]
+                self._put(msgspec.structs.replace(kind, flaw=Flaw.OVERSIZE), _Lot(dropped, {}))
+
+    def _fits(self, lot: Lot, contributors: int) -> bool:
+        count = 0 if lot.kind.flaw else 1 if self._mean else contributors
+        return (
+            contributors > 0
+            and len(lot.sizes) == len(lot.weights) == count
+            and all(0 < weight <= 1e30 * contributors for weight in lot.weights)
+            and (lot.kind.length or 0) % 4 == 0
+            and (not self._mean or all(size == lot.kind.length for size in lot.sizes))
         )
-        return update, payload
 
-    def _put(self, lot: _Lot) -> None:
+    def _put(self, kind: Kind, lot: _Lot) -> None:
         self.contributors |= lot.contributors
-        key = len(next(iter(lot.pieces.values()))) if self._mean else 0
-        held = self._lots.setdefault(key, lot)
+        held = self._lots.setdefault(kind, lot)
         if held is lot:
             return
         held.contributors |= lot.contributors
-        held.weight = math.fsum((held.weight, lot.weight))
-        if self._mean:
-            held.pieces = {0: _added(*held.pieces.values(), *lot.pieces.values())}
+        if self._mean and not kind.flaw:
+            weights, data = zip(*held.pieces.values(), *lot.pieces.values(), strict=True)
+            held.pieces = {0: _Piece(math.fsum(weights), _added(*data))}
         else:
             held.pieces |= lot.pieces
 

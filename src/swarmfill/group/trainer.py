@@ -18,23 +18,28 @@ class TrainerWatch:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
         self.contribution: Contribute | None = None
-        """Kept until its step is over, since a recovered run needs it again."""
         self.alive = False
         """It has asked for a rank since it was admitted."""
+        self.proven = False
+        """When it asked, its `apply` had matched the group's."""
         self.absent = False
         """It is not waited for until it stirs."""
         self.repairing = False
         """It is not waited for until it has caught up."""
         self._since = clock.now
         self._limit_s = _LEAST_S
-        self._usual_s = 0.0
+        self._usual_s = self._hash_s = 0.0
         self._misses = 0
         self._freezing = False
 
     def contributed(self, contribution: Contribute) -> None:
         self._usual_s *= 0.95
+        self._hash_s = contribution.hash_s
         self.stirred()
         self.contribution, self.repairing, self._misses = contribution, False, 0
+
+    def asked_for_rank(self, member: bool, proven: bool) -> None:
+        self.alive, self.proven = member, proven
 
     def forget(self) -> None:
         """The worker is no longer a member."""
@@ -61,7 +66,7 @@ class TrainerWatch:
 
         Only a run's `opening` step allows for warming up. The group never waits so for a joiner.
         """
-        limit_s = max(_LEAST_S, _FACTOR * self._usual_s, _FACTOR * pace_s)
+        limit_s = max(_LEAST_S, _FACTOR * self._usual_s, _FACTOR * pace_s) + self._hash_s
         if opening:
             limit_s = max(limit_s, _LEAST_AT_FIRST_S, _FACTOR_AT_FIRST * pace_s)
         if self._freezing:

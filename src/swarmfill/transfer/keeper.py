@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from swarmfill.state.layout import Capture
-from swarmfill.transfer import blocks, local
+from swarmfill.transfer import local
 from swarmfill.transfer.devices import Detachable
 from swarmfill.transfer.freezer import Freezer, Urgency
 
@@ -29,8 +29,6 @@ _SECOND_SLOT_STEPS = 2
 class _Publication:
     step: int
     capture: Capture
-    root: bytes | None = None
-    """From a snapshot, until an audit has used it."""
 
 
 class Keeper:
@@ -102,17 +100,6 @@ class Keeper:
             self._drop_all()
             self._wait_for_reads()
 
-    def audit(self, callback: Callable[[int, bytes], None]) -> None:
-        """Hashes the published step, if any, and calls back with it and its root on a thread."""
-
-        def run(current: _Publication) -> None:
-            root, current.root = current.root or blocks.root_of(current.capture), None
-            callback(current.step, root)
-
-        with self._lock:
-            if self._current:
-                self._read(None, functools.partial(run, self._current))
-
     def relay(self, run: bytes, step: int, state_bytes: int) -> tuple[mmap.mmap, mmap.mmap] | None:
         """For a `Puller`: an index and a slot that other joiners will be served from, if the
         budget allows. They are on offer until the next `relay` or `withdraw`, or until this worker
@@ -137,8 +124,11 @@ class Keeper:
     def _wait_for_reads(self, capture: Capture | None = None) -> None:
         blocking, began = self._reading[self._detached :], time.monotonic()
         joins = {join for join in blocking if join}
-        if blocking and isinstance(capture, Detachable) and capture.detach():
-            self._detached = len(self._reading)
+        if blocking and isinstance(capture, Detachable):
+            if not joins:  # Sizing a slot needs no bytes, so no copy is made for it.
+                capture.describe()
+            if not joins or capture.detach():
+                self._detached = len(self._reading)
         self._freezer.hurry(Urgency.BLOCKING)
         self._lock.wait_for(lambda: len(self._reading) == self._detached)
         self._freezer.relax()
@@ -171,7 +161,7 @@ class Keeper:
 
     def _take(self, order: local.Take, current: _Publication) -> None:
         try:
-            current.root = self._freezer.take(order, current.capture)
+            self._freezer.take(order, current.capture)
         except Exception as error:
             failure = f"it cannot read its state: {error}"[:400]
             local.send(self._channel, local.Missed(order.serial, failure))

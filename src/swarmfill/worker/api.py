@@ -2,23 +2,19 @@
 
 from __future__ import annotations
 
-import math
 import signal
 import threading
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Self, cast
-
-import numpy as np
+from typing import Any, Self
 
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
-from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 from swarmfill.state.layout import State
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
-from swarmfill.worker import checkpoint, effects
+from swarmfill.worker import checkpoint, effects, gradients
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 
@@ -81,15 +77,15 @@ class Worker(_Peer):
     def commit(self, gradient: Any, weight: float = 1.0) -> Commit:
         """Contributes a gradient computed on `step`, waits for the group, and applies its update.
 
-        A worker that was dropped, or whose state was outvoted, comes back inside this call. A
+        A gradient that is not finite is left out, and None says so of one that is not given. A
+        worker that was dropped, or whose state was outvoted, comes back inside this call. A
         `ValueError` or `TypeError` about the gradient changes nothing; any other error closes
         the worker.
         """
-        if not 0 < weight < math.inf:
-            raise ValueError(f"A gradient's weight must be positive and finite, not {weight}.")
         life = self._engine.life
         gathers = life.standing is not None and life.standing.reduction == "gather"
-        result = self._engine.run(life.commit(_payload(gradient, gathers), float(weight)))
+        contribution = gradients.contribution(gradient, weight, life.step, gathers)
+        result = self._engine.run(life.commit(contribution))
         if isinstance(result, events.Rejected):
             raise ValueError(f"The group cannot use this gradient: {result.reason}.")
         return result
@@ -203,21 +199,3 @@ def _as_state(state: Any, seeded: Any) -> State:
     if seeded is not None:
         raise ConfigError("`seeded` goes with a tree of arrays. A `State` describes its own.")
     return state
-
-
-def _payload(gradient: Any, gathers: bool) -> bytes:
-    if gathers:
-        view = memoryview(gradient)
-    else:
-        array = np.asarray(gradient)
-        if array.dtype.kind not in "fiu":
-            raise TypeError(
-                f"A gradient for a mean is an array of real numbers, not {array.dtype}."
-            )
-        view = np.ascontiguousarray(array, np.float32).reshape(-1).data
-    if view.nbytes > MAX_PAYLOAD_BYTES:
-        raise ValueError(
-            f"A gradient has at most {MAX_PAYLOAD_BYTES:,} bytes, not {view.nbytes:,}."
-        )
-    # It is written to the sidecar before `commit` returns, so it need not be copied.
-    return cast(bytes, view.cast("B") if view.c_contiguous and view.nbytes else view.tobytes())

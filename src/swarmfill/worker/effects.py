@@ -16,7 +16,7 @@ class Tell:
 
 @dataclass(frozen=True)
 class Receive:
-    """Waits up to `timeout_s` for news. A list of notices, own `Audited` roots and `Promoted`."""
+    """Waits up to `timeout_s` for news. A list of notices and `Promoted`."""
 
     timeout_s: float | None
 
@@ -50,7 +50,7 @@ class Apply:
 
 @dataclass(frozen=True)
 class Publish:
-    """Offers the state to joiners. With `audit` it is hashed, and its `Audited` goes both ways."""
+    """Offers the state to joiners. With `audit` a `Hash` will follow, so it may be started."""
 
     step: int
     audit: bool = False
@@ -64,6 +64,11 @@ class Withdraw:
 @dataclass(frozen=True)
 class Hash:
     """The root of the trainer's own state."""
+
+
+@dataclass(frozen=True)
+class Cost:
+    """The seconds that a `Hash` takes."""
 
 
 @dataclass(frozen=True)
@@ -89,4 +94,4 @@ class Promoted:
     """News for a standby: become a member."""
 
 
-Effect = Tell | Receive | Pull | Apply | Publish | Withdraw | Hash | Witness | Clock
+Effect = Tell | Receive | Pull | Apply | Publish | Withdraw | Hash | Cost | Witness | Clock

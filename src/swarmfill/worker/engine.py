@@ -7,7 +7,6 @@ import dataclasses
 import gc
 import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
 from swarmfill.config import Config
@@ -15,9 +14,10 @@ from swarmfill.errors import JoinRefused, LayoutMismatch, UnsupportedValue, Work
 from swarmfill.group import events
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
-from swarmfill.transfer import Keeper, Progress, Puller, root_of
+from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.worker import effects, pipe
 from swarmfill.worker.account import JoinAccount
+from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.launcher import Launcher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.results import JoinReport, Statistics, Update
@@ -48,7 +48,6 @@ class Engine:
         self.closed = False
         self._pid = os.getpid()
         self._puller: Puller | None = None
-        self._hash: Future[bytes] | None = None
         self._pulls_at_join = 0
         self._torn = False
         with contextlib.ExitStack() as stack:
@@ -62,7 +61,7 @@ class Engine:
                 lambda active: self.sidecar.tell(events.Freezing(active)),
             )
             stack.callback(self._keeper.close)
-            self._background = stack.enter_context(ThreadPoolExecutor(1, "swarmfill-background"))
+            self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self._exit = stack.pop_all()
 
     def run(self, flow: Flow[T]) -> T:
@@ -121,12 +120,14 @@ class Engine:
             case effects.Publish(step=step, audit=audit):
                 self._publish(step, audit)
             case effects.Withdraw():
-                self._drop_hash()
+                self._hasher.drop()
                 self._keeper.withdraw()
             case effects.Pull():
                 return self._pull(effect)
             case effects.Hash():
-                return self._start_hash().result()
+                return self._hasher.root(self._state)
+            case effects.Cost():
+                return self._hasher.cost_s
             case effects.Witness(min_step=min_step, count=count):
                 return self._witness(min_step, count)
             case effects.Clock(phase=phase):
@@ -134,40 +135,18 @@ class Engine:
         return None
 
     def _step(self, stepped: events.Stepped) -> None:
-        self._drop_hash()
+        self._hasher.drop()
         with self._keeper.changing():
             self._torn = True
-            self._apply(
-                Update(
-                    stepped.step,
-                    stepped.contributors,
-                    stepped.weight,
-                    stepped.payload,
-                    stepped.sizes,
-                )
-            )
+            self._apply(Update.of(stepped))
             self._torn = False
 
     def _publish(self, step: int, audit: bool) -> None:
-        self._keeper.publish(step, self._state.capture())
-        if audit:
-            self._keeper.audit(self._audited)
+        capture = self._state.capture()
+        self._keeper.publish(step, capture)
+        self._hasher.published(capture, audit)
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}
         self.sidecar.tell(pipe.Figures(figures | dataclasses.asdict(self.statistics())))
-
-    def _audited(self, step: int, root: bytes) -> None:
-        self.sidecar.post(audited := events.Audited(step, root))
-        self.sidecar.tell(audited)
-
-    def _start_hash(self) -> Future[bytes]:
-        self._hash = self._hash or self._background.submit(root_of, self._state.capture())
-        return self._hash
-
-    def _drop_hash(self) -> None:
-        """The state is about to change, so nothing may still be reading it."""
-        if self._hash and not self._hash.cancel():
-            self._hash.result()
-        self._hash = None
 
     def _pull(self, pull: effects.Pull) -> effects.Loaded | events.Behind:
         first = self.life.pulls == 0 and pull.run is None
@@ -203,7 +182,7 @@ class Engine:
             self._on_progress(total)
 
     def _witness(self, min_step: int, count: int) -> tuple[int, list[bytes]]:
-        self._start_hash()
+        self._hasher.start(self._state)
         self._puller = self._puller or self._open_puller(self.life.run, ())
         try:
             return self._puller.witness(min_step, count)

@@ -67,7 +67,7 @@ class Launcher:
             self._commands.sendall(frames.pack(message, len(payload)), socket.MSG_NOSIGNAL)
             self._commands.sendall(payload, socket.MSG_NOSIGNAL)
 
-    def post(self, news: events.Audited | effects.Promoted) -> None:
+    def post(self, news: effects.Promoted) -> None:
         """Adds the trainer's own news. Safe in a signal handler."""
         self._news.put((self._follows, news))
 

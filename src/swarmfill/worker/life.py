@@ -11,6 +11,8 @@ from collections import deque
 from collections.abc import Callable, Generator
 from typing import Any, TypeVar
 
+import msgspec
+
 from swarmfill.errors import CredentialsError, JoinRefused, NotReproducible, WorkerClosed
 from swarmfill.group import events
 from swarmfill.worker import effects
@@ -27,7 +29,7 @@ MAX_STRIKES = 3
 """One wrong digest may be a flipped bit. This many in a row are `apply`'s doing."""
 MAX_JOIN_PULLS = 4
 _WITNESSES = 3
-_KEPT_AUDITS = 64
+_NAME_AGAIN_STEPS = 100
 _TWIN_DROPS, _TWIN_S = 8, 10.0
 _REPRODUCIBLE = (
     "`apply` must give the same bits on every worker, and nothing else may change the state. "
@@ -47,10 +49,6 @@ class _Ended(WorkerClosed):
     """There is no group left to wait for."""
 
 
-class _Outvoted(_Reload):
-    """The state is wrong, but the updates still arrive."""
-
-
 class Life:
     def __init__(self, wanted_size: int | None = None, name: str = "") -> None:
         self.step = 0
@@ -64,10 +62,13 @@ class Life:
         self._loaded: effects.Loaded | None = None
         self._trusted = False
         self._verified_step: int | None = None
+        self._proven = False
+        """Its own `apply` has given the same bytes as the group's."""
         self._strikes = 0
         self._drops: deque[float] = deque(maxlen=_TWIN_DROPS)
-        self._roots: dict[int, bytes] = {}
-        self._verdicts: dict[int, bytes] = {}
+        self._root: bytes | None = None
+        """Of this step, as it went out with a gradient."""
+        self._named: set[str] = set()
         self._computed_on: int | None = None
         self._sent = False
         self._outcome: events.Stepped | events.Rejected | None = None
@@ -81,7 +82,7 @@ class Life:
         return self.standing.rank if self.standing else None
 
     def found(self, found: events.Found) -> Flow[None]:
-        self.step, self._trusted = found.step, True
+        self.step, self._trusted, self._proven = found.step, True, True
         yield effects.Tell(found)
         yield effects.Publish(self.step)
         yield from self._until(lambda: bool(self.standing and self.standing.started))
@@ -116,10 +117,10 @@ class Life:
             except (_Reload, JoinRefused) as trouble:
                 yield from self._come_back(trouble, admit=False)
 
-    def commit(self, payload: bytes, weight: float) -> Flow[Commit | events.Rejected]:
+    def commit(self, contribution: events.Contribute) -> Flow[Commit | events.Rejected]:
         """Ends as a ranked member that holds every update that has arrived."""
         pulls = self._begin_call()
-        yield from self._as_member(self._contribute(events.Contribute(self.step, weight, payload)))
+        yield from self._as_member(self._contribute(contribution))
         while self.rank is None:
             yield from self._as_member(self._get_rank())
         if isinstance(self._outcome, events.Rejected) and self.pulls == pulls:
@@ -130,7 +131,7 @@ class Life:
         """Ends as a member that holds every update that has arrived. None if nothing changed."""
         step, pulls = self.step, self._begin_call()
         if self.member and self.rank is None:
-            yield effects.Tell(events.Alive())
+            yield effects.Tell(events.Alive(self._proven))
         yield from self._as_member(self._drain())
         return self._result(pulls) if (self.step, self.pulls) != (step, pulls) else None
 
@@ -158,20 +159,29 @@ class Life:
             )
 
     def _contribute(self, contribution: events.Contribute) -> Flow[None]:
-        yield from self._drain()  # A verdict against this state must stop its gradient.
-        if self.rank is not None and self.step == contribution.step:
-            yield effects.Tell(contribution)
+        """Only for the step and the share of the data that it was computed for."""
+        run, rank = self.run, self.rank
+        yield from self._drain()
+        if rank is not None and (self.run, self.rank, self.step) == (run, rank, contribution.step):
+            if self._audited:
+                self._root = yield effects.Hash()
+            yield effects.Tell(
+                msgspec.structs.replace(
+                    contribution,
+                    root=self._root or b"",
+                    proven=self._proven,
+                    hash_s=(yield effects.Cost()),
+                    run=run,
+                )
+            )
             self._sent = True
-            try:
-                yield from self._until(self._answered)
-            except _Outvoted:
-                # The gradient cannot be called back. Were the repair to end inside this step, the
-                # caller would offer a second one, and be told of the wrong one that it was used.
-                self._trusted = False
-                yield effects.Withdraw()
-                yield from self._until(self._answered)
-                raise
+            yield from self._until(lambda: self._answered() or self.run != run)
+            self._sent = self.run == run
             yield from self._drain()
+
+    @property
+    def _audited(self) -> bool:
+        return bool(self.standing and self.standing.audited)
 
     def _answered(self) -> bool:
         return bool(self._outcome) or not self.member
@@ -181,7 +191,7 @@ class Life:
 
         Returning any sooner would start its next gradient late, and the group would wait for it.
         """
-        yield effects.Tell(events.Alive())
+        yield effects.Tell(events.Alive(self._proven))
         yield from self._until(lambda: self.rank is not None or not self.member)
         yield from self._drain()
 
@@ -191,7 +201,8 @@ class Life:
             # By name too: a worker that was dropped after sending hears of it as a new incarnation.
             used = self._outcome.used or (self._sent and self._name in contributors)
             return Commit(self.step, used, contributors, self.pulls > pulls)
-        return Commit(self.step, False, (), self.pulls > pulls)
+        unknown = self._sent and not self._outcome
+        return Commit(self.step, None if unknown else False, (), self.pulls > pulls)
 
     def _come_back(self, trouble: Exception | None, admit: bool) -> Flow[None]:
         """Replays if it can and pulls if it must, for as long as it takes."""
@@ -218,8 +229,7 @@ class Life:
     def _pull(self, sources: tuple[str, ...]) -> Flow[None]:
         self._trusted, self._verified_step, self.standing = False, None, None
         self._news.clear()
-        self._roots.clear()
-        self._verdicts.clear()
+        self._root = None
         yield effects.Withdraw()
         loaded = yield effects.Pull(self.run, sources, self.step)
         self.pulls += 1
@@ -268,7 +278,7 @@ class Life:
         else:
             yield from self._compare_replay()
         self._trusted, self._verified_step = True, self.step
-        yield effects.Publish(self.step)
+        yield effects.Publish(self.step, self._audited)
         yield effects.Clock("verify")
 
     def _compare_replay(self) -> Flow[None]:
@@ -277,7 +287,7 @@ class Life:
             step, roots = yield effects.Witness(self.step, count)
             yield from self._reach(step)
             if self.step == step and (yield effects.Hash()) in roots:
-                self._strikes = 0
+                self._strikes, self._proven = 0, True
                 return
         raise self._strike(f"replay gave other bytes than the members hold at step {self.step}")
 
@@ -318,15 +328,13 @@ class Life:
                 yield from self._apply(news)
             case events.Standing():
                 self.standing, self.run = news, news.run
-            case events.Audited(step=step, root=root):
-                self._judge(step, root, self._roots)
             case events.Verdict(step=step, root=None):
                 raise NotReproducible(
                     f"The members' states differ at step {step}, and none has a majority. "
                     + _REPRODUCIBLE
                 )
             case events.Verdict(step=step, root=bytes(root)):
-                self._judge(step, root, self._verdicts)
+                yield from self._judge(step, root)
             case events.Rejected(step=step) if step == self._computed_on and self.rank is not None:
                 self._outcome = news
             case events.Behind():
@@ -347,27 +355,35 @@ class Life:
         yield effects.Apply(stepped)
         if self.step == self._computed_on and not self._outcome:
             self._outcome = stepped
-        self.step = stepped.step
+        self.step, self._root = stepped.step, None
+        self._name_nonfinite(stepped)
         if self._trusted:
-            yield effects.Publish(self.step, stepped.audit)
+            yield effects.Publish(self.step, self._audited)
         yield effects.Tell(events.Applied(self.step))
 
-    def _judge(self, step: int, root: bytes, book: dict[int, bytes]) -> None:
-        """Our own root and the group's verdict can come in either order."""
-        if not self._trusted:
+    def _name_nonfinite(self, stepped: events.Stepped) -> None:
+        """Once for a spell of such steps. A trainer that declares one expects it, as with fp16."""
+        text = "Step %d leaves out the gradient of %s, which is not finite or would overflow."
+        if stepped.declared:
+            log.debug(text, stepped.step, ", ".join(stepped.declared))
+        names = stepped.nonfinite.keys() - stepped.declared
+        if names - self._named or (names and stepped.step % _NAME_AGAIN_STEPS == 0):
+            log.warning(text, stepped.step, ", ".join(sorted(names)))
+        self._named = names
+
+    def _judge(self, step: int, root: bytes) -> Flow[None]:
+        if not self._trusted or step != self.step:
             return
-        book[step] = root
-        if len(book) > _KEPT_AUDITS:
-            del book[next(iter(book))]
-        if step in self._roots and step in self._verdicts:
-            if self._roots.pop(step) != self._verdicts.pop(step):
-                raise self._strike(f"this worker's state differs from the group's at step {step}")
-            self._strikes = 0
+        if (self._root or (yield effects.Hash())) != root:
+            self._sent &= step != self._computed_on  # The group has left that gradient out.
+            raise self._strike(f"this worker's state differs from the group's at step {step}")
+        if not self._loaded or self._loaded.step < step:  # A mere copy proves nothing of `apply`.
+            self._strikes, self._proven = 0, True
 
     def _strike(self, what: str) -> Exception:
-        self._strikes += 1
+        self._strikes, self._proven = self._strikes + 1, False
         if self._strikes < MAX_STRIKES:
-            return _Outvoted(what)
+            return _Reload(what)
         return NotReproducible(
             f"After {MAX_STRIKES} verified copies in a row, {what}. Do not train on this state. "
             + _REPRODUCIBLE

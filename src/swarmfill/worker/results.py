@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmfill.group.events import Stepped
 from swarmfill.transfer import Source
 
 
@@ -24,13 +25,37 @@ class Update:
     """The sum of the contributors' weights."""
     payload: bytes | memoryview
     sizes: tuple[int, ...] = ()
+    ranks: tuple[int, ...] = ()
+    """The contributors' ranks while they computed their gradients, in the same order."""
+    size: int = 0
+    """How many members had a rank then."""
+    nonfinite: tuple[str, ...] = ()
+    """The members whose gradients were left out for not being finite."""
+    nonfinite_ranks: tuple[int, ...] = ()
+
+    @classmethod
+    def of(cls, stepped: Stepped) -> Update:
+        return cls(
+            stepped.step,
+            stepped.contributors,
+            stepped.weight,
+            stepped.payload if stepped.contributors else bytes(stepped.length),
+            stepped.sizes,
+            stepped.ranks,
+            stepped.size,
+            tuple(stepped.nonfinite),
+            tuple(stepped.nonfinite.values()),
+        )
 
     @functools.cached_property
     def mean(self) -> NDArray[np.float32]:
-        """The weighted mean of the gradients, flat. Division is exact to the bit on any machine."""
+        """The weighted mean of the gradients, flat, and zeros if there is no contributor.
+
+        Division is exact to the bit on any machine.
+        """
         if self.sizes:
             raise TypeError("This run gathers its contributions: read `update.parts`.")
-        return np.frombuffer(self.payload, np.float32) / np.float32(self.weight)
+        return np.frombuffer(self.payload, np.float32) / np.float32(self.weight or 1)
 
     @property
     def parts(self) -> list[memoryview]:
@@ -47,7 +72,8 @@ class Commit:
 
     step: int
     """The worker's step now."""
-    used: bool
+    used: bool | None
+    """None if it was sent, and the worker then reloaded past the step that would have told."""
     contributors: tuple[str, ...]
     """Of the update that the gradient was meant for. Empty if the worker never saw that one."""
     reloaded: bool

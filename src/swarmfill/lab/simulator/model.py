@@ -31,6 +31,8 @@ class Job:
     update_bytes: int = 262_144
     """What a gradient weighs on the links."""
     freeze_s: float = 0.02
+    hash_s: float = 0.001
+    """What trainers say that a root costs them, which sets how often they are audited."""
     transfer_s: float = 0.2
     log_steps: int = 400
     """How many updates fit the retained log."""

@@ -22,7 +22,6 @@ if TYPE_CHECKING:
 
 _PIPE_S = 2e-4
 _APPLY_S = 0.004
-_AUDIT_S = 0.01
 _BACKLOG_BYTES = 1 << 20
 _REPAIR_DONORS = 8
 _BLOCKED = object()
@@ -111,7 +110,8 @@ class Worker:
                 yield _Sleep(max(0.0, next_at - timeline.now))
                 next_at = timeline.now + job.step_s
                 yield _Sleep(self._host.compute_s)
-            yield from life.commit(model.gradient(self.serial, life.step), 1.0 + self.serial % 3)
+            gradient = model.gradient(self.serial, life.step)
+            yield from life.commit(events.Contribute(life.step, 1.0 + self.serial % 3, gradient))
 
     def _resume(self, wait: int, result: object) -> None:
         if wait != self._wait:
@@ -146,16 +146,14 @@ class Worker:
                 self._world.checker.applied(self, stepped)
                 self.state = model.applied(self.state, stepped.payload)
                 return self._block(max(0.0, donor.frozen_until - now) + _APPLY_S, None)
-            case effects.Publish(step=step, audit=audit):
+            case effects.Publish(step=step):
                 donor.publish(step, self.state)
-                if audit:
-                    audited = events.Audited(step, model.root_of(self.state))
-                    self.lane.later(_AUDIT_S, self._tell, audited)
-                    self.lane.later(_AUDIT_S, self._post, audited, self._follows)
             case effects.Withdraw():
                 donor.withdraw()
             case effects.Hash():
                 return model.root_of(self.state)
+            case effects.Cost():
+                return self._world.job.hash_s
             case effects.Pull(run=run, sources=sources, min_step=min_step):
                 self._world.trace(self.name, "pulls")
                 self._pulling = True
