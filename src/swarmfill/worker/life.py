@@ -163,8 +163,7 @@ class Life:
         run, rank = self.run, self.rank
         yield from self._drain()
         if rank is not None and (self.run, self.rank, self.step) == (run, rank, contribution.step):
-            if self._audited:
-                self._root = yield effects.Hash()
+            self._root = (yield effects.Hash()) if self._audited else None
             yield effects.Tell(
                 msgspec.structs.replace(
                     contribution,
