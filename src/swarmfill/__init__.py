@@ -15,6 +15,7 @@ from swarmfill.state.layout import State
 from swarmfill.transfer import Progress
 from swarmfill.worker.api import Standby, Worker, found, join, restore, standby
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
+from swarmfill.worker.sampler import Sampler
 
 __all__ = [
     "Commit",
@@ -26,6 +27,7 @@ __all__ = [
     "LayoutMismatch",
     "NotReproducible",
     "Progress",
+    "Sampler",
     "Standby",
     "State",
     "Statistics",

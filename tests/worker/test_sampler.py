@@ -1,0 +1,188 @@
+"""Each sample is trained on once an epoch, whatever happens to the workers."""
+
+import collections
+import itertools
+import multiprocessing
+import os
+import random
+import signal
+import time
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill import ConfigError, Sampler, Update
+from swarmfill.net.authority import throwaway_run
+from swarmfill.state.tree import Tree
+
+
+def update(size, used, failed=()):
+    names = [tuple(f"w{rank}" for rank in ranks) for ranks in (used, failed)]
+    return Update(0, names[0], len(used), b"", (), tuple(used), size, names[1], tuple(failed))
+
+
+def share(sampler, rank, size):
+    steps = range(sampler.state["inner_steps"])
+    return [index for step in steps for index in sampler.batch(rank, size, step)]
+
+
+def pulled(sampler):
+    """A worker with other settings, after a join."""
+    fresh = Sampler(sampler.length, 99, seed=99)
+    description = Tree({"data": sampler.state}).capture().describe()
+    Tree({"data": fresh.state}).load(description).finish(description)
+    return fresh
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_each_sample_is_used_once_an_epoch_whoever_comes_goes_or_is_left_out(seed):
+    dice = random.Random(seed)
+    length, epochs, size = dice.randint(1, 150), dice.randint(1, 3), dice.randint(1, 9)
+    options = {"shuffle": dice.random() < 0.8, "seed": seed, "inner_steps": dice.randint(1, 3)}
+    sampler = Sampler(length, dice.randint(1, 7), epochs=epochs, **options)
+    seen, missing = collections.Counter(), dice.random() * 0.7
+    for _ in range(5000):
+        if dice.random() < 0.3:
+            size = dice.randint(1, 9)
+        if dice.random() < 0.2:
+            sampler = pulled(sampler)
+        used = [rank for rank in range(size) if dice.random() > missing]
+        seen.update(index for rank in used for index in share(sampler, rank, size))
+        sampler.advance(update(size, used))
+        assert min(seen[index] for index in range(length)) >= sampler.epoch
+        if sampler.done:
+            break
+    assert sampler.done and sampler.epoch == epochs and not sampler.batch(0, 1)
+    assert seen == dict.fromkeys(range(length), epochs)
+
+
+@pytest.mark.parametrize("size", [2, 3, 7])
+@pytest.mark.parametrize("nonfinite", [False, True])
+def test_a_worker_that_is_always_late_or_broken_holds_no_sample_back(size, nonfinite):
+    for bad in range(size):
+        sampler, seen = Sampler(50, 2), []
+        good = [rank for rank in range(size) if rank != bad]
+        for _ in range(60):
+            seen += [index for rank in good for index in sampler.batch(rank, size)]
+            sampler.advance(update(size, good, [bad] if nonfinite else []))
+        assert sampler.done and sorted(seen) == list(range(50))
+
+
+@pytest.mark.parametrize("size", [1, 2, 5])
+def test_a_sample_that_is_nan_everywhere_is_given_up_and_named(size, caplog):
+    sampler, seen = Sampler(20, 2, shuffle=False), []
+    for _ in range(20):
+        batches = [sampler.batch(rank, size) for rank in range(size)]
+        failed = [rank for rank in range(size) if 7 in batches[rank]]
+        used = [rank for rank in range(size) if rank not in failed]
+        seen += [index for rank in used for index in batches[rank]]
+        sampler.advance(update(size, used, failed))
+    assert sampler.done and sampler.skipped == 2 and "[6, 7]" in caplog.text
+    assert sorted(seen) == [index for index in range(20) if index not in (6, 7)]
+
+
+def test_the_order_depends_on_the_seed_and_the_epoch_alone():
+    first, second = Sampler(1000, 1000, epochs=2).forecast(0, 1)
+    assert sorted(first) == sorted(second) == list(range(1000))
+    other = Sampler(1000, 1000, seed=1).batch(0, 1)
+    for order in (second, other, range(1000)):
+        assert abs(np.corrcoef(first, order)[0, 1]) < 0.15
+    assert abs(np.corrcoef(first[1:], first[:-1])[0, 1]) < 0.15
+    # A checkpoint holds only a position, so the order may never change.
+    assert first[:5] == [168, 444, 627, 360, 917]
+
+
+def test_a_huge_data_set_needs_no_table():
+    batch = Sampler(10**18, 1000, epochs=None).batch(159, 160)
+    assert len(set(batch)) == 1000 and min(batch) >= 0 and 10**17 < max(batch) < 10**18
+
+
+def test_the_forecast_is_what_an_undisturbed_group_gets():
+    sampler = Sampler(100, 3, inner_steps=2, epochs=None)
+    sampler.advance(update(4, [0, 3]))
+    forecast = list(itertools.islice(sampler.forecast(1, 3), 20))
+    batches = []
+    for _ in range(10):
+        batches += [sampler.batch(1, 3, step) for step in range(2)]
+        sampler.advance(update(3, range(3)))
+    assert batches == forecast
+
+
+def test_bad_settings_are_named():
+    for name, value in [("length", 0), ("batch_size", 1.5), ("epochs", 0), ("seed", -1)]:
+        with pytest.raises(ConfigError, match=name):
+            Sampler(**{"length": 5, name: value})
+    sampler = Sampler(5)
+    with pytest.raises(ValueError, match="no rank 2"):
+        sampler.batch(2, 2)
+    sampler.state.update(Sampler(6).state)
+    with pytest.raises(ConfigError, match="same data set"):
+        sampler.batch(0, 1)
+
+
+LENGTH = 1501
+
+
+def train(config, fate, pipe, everyone_is_in):
+    """Each gradient is its batch's indices, so the state counts what the group really used."""
+    sampler = Sampler(LENGTH, 2, epochs=None)
+    state = {"data": sampler.state, "seen": np.zeros(LENGTH, np.int64), "last_epoch": None}
+
+    def apply(update):
+        for part in update.parts:
+            np.add.at(state["seen"], np.frombuffer(part, np.int64)[1:], 1)
+        sampler.advance(update)
+        if state["last_epoch"] is None and any(part[0] for part in update.parts):
+            state["last_epoch"] = sampler.state["epochs"] = sampler.epoch + 2
+
+    if config.neighbors:
+        worker = swarmfill.join(state, apply, config)
+    else:
+        worker = swarmfill.found(state, apply, config, reduction="gather")
+    with worker:
+        pipe.send(worker.address)
+        turns = 0
+        while not sampler.done:
+            time.sleep(0.005)
+            turns += everyone_is_in.is_set()
+            batch = sampler.batch(worker.rank, worker.size)
+            if turns == 10:
+                if fate == "leaves":
+                    return
+                if fate == "is killed":
+                    os.kill(os.getpid(), signal.SIGKILL)
+                if fate == "flips a bit":
+                    state["seen"][0] ^= 1 << 40
+            if turns == 20 and fate == "overflows":
+                worker.commit(None)
+                continue
+            mended = worker.statistics().reloads > 0 and fate == "flips a bit"
+            worker.commit(np.array([mended and turns > 20, *batch], np.int64))
+        pipe.send((state["seen"], state["last_epoch"]))
+
+
+def test_real_workers_join_leave_die_and_reload(tmp_path):
+    fates = ["leaves", "stays", "overflows", "flips a bit", "is killed"]
+    keys = throwaway_run(tmp_path / "run", [f"w{index}" for index in range(len(fates))])
+    context = multiprocessing.get_context("spawn")
+    everyone_is_in, addresses, pipes, processes = context.Event(), [], [], []
+    try:
+        for fate, key in zip(fates, keys.values(), strict=True):
+            config = swarmfill.Config(credentials=key, listen="127.0.0.1:0", neighbors=addresses[:])
+            ours, theirs = context.Pipe()
+            process = context.Process(target=train, args=(config, fate, theirs, everyone_is_in))
+            process.start()
+            processes.append(process)
+            theirs.close()
+            addresses.append(ours.recv())
+            pipes.append(ours)
+        everyone_is_in.set()
+        for pipe in pipes[1:4]:
+            assert pipe.poll(200)
+            seen, epochs = pipe.recv()
+            assert set(seen.tolist()) == {epochs}
+    finally:
+        for process in processes:
+            process.kill()
+            process.join()
