@@ -30,7 +30,9 @@ This is one small model over a short run, and top-k may do better with SGD or ov
 grows with the group, so two bits pay only up to 14 workers. Past that the answer is DiLoCo.
 
 The remainder is replaced only when the gradient was part of a step. Keeping dropped gradients in it
-would let a worker that has been late for a while send them all at once.
+would let a worker that has been late for a while send them all at once. After a reload the worker may
+not know whether its last gradient counted. Keeping the old remainder could send it twice, and taking the
+new one could make up for a rounding that never happened, so it drops both: one step's rounding error.
 
 ## DiLoCo
 

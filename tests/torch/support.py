@@ -1,5 +1,7 @@
 """Small models, and a group without a network: the adapter's own calls, in the core's order."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import torch
 from torch import nn
@@ -67,6 +69,19 @@ def train(members, steps, backward=None):
         for member in members:
             member[-1].apply(updates[-1])
     return updates
+
+
+def together(configs, trainings, loop):
+    """Runs `loop(index, worker)` on a real group, with a thread for each, and gives the results."""
+
+    def run(index):
+        training, config = trainings[index], configs[index]
+        worker = training.join(config) if index else training.found(config, size=len(trainings))
+        with worker:
+            return loop(index, worker)
+
+    with ThreadPoolExecutor(len(trainings)) as pool:
+        return list(pool.map(run, range(len(trainings))))
 
 
 def send(source, target):

@@ -1,7 +1,6 @@
 """The adapter on a real group: sidecars, sockets and all, with one thread for each trainer."""
 
 import contextlib
-import socket
 import subprocess
 import sys
 import threading
@@ -14,23 +13,10 @@ import torch
 
 import swarmfill
 from swarmfill.errors import LayoutMismatch, NotReproducible, WorkerClosed
-from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import DiLoCo, Quantized, Replica
 from tests.torch.support import Net, adamw, bits, loss_of, optimizer_bits, replicated
 
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
-
-
-@pytest.fixture
-def configs(tmp_path):
-    """The first founds the run, and the others list it."""
-    with socket.create_server(("127.0.0.1", 0)) as held:
-        first = f"127.0.0.1:{held.getsockname()[1]}"
-    founder, *others = throwaway_run(tmp_path / "run", ["w0", "w1", "w2"]).values()
-    return [swarmfill.Config(credentials=founder, listen=first)] + [
-        swarmfill.Config(credentials=each, listen="127.0.0.1:0", neighbors=[first])
-        for each in others
-    ]
 
 
 def step(model, worker):

@@ -19,11 +19,15 @@ class Dense:
     def encode(self, vector: Vector, weight: float) -> np.ndarray:
         return vector.whole()
 
+    def finite(self, vector: Vector) -> bool:
+        """Whether what `encode` has just given stands for finite values."""
+        return vector.finite()
+
     def decode(self, update: Update, vector: Vector) -> None:
         vector.take_mean(update)
 
-    def settle(self, applied: bool) -> None:
-        """Told whether what `encode` gave became part of an optimizer step."""
+    def settle(self, applied: bool | None) -> None:
+        """Told whether what `encode` gave became part of an optimizer step. None: not known."""
 
     def __repr__(self) -> str:
         return "Dense()"
@@ -33,7 +37,7 @@ class Quantized(Dense):
     """`bits` for each value, and a bfloat16 scale for each 64. Each worker receives every part.
 
     The rounding error is added to the next gradient. That remainder is local: a joiner starts with
-    none.
+    none, and so does a worker that cannot know whether it has been sent.
     """
 
     reduction: Reduction = "gather"
@@ -48,6 +52,7 @@ class Quantized(Dense):
         self._values_of_byte = codes.float() - (self._levels - 1) / 2
         self._vector: Vector | None = None
         self._remainder = self._next = torch.empty(0)
+        self._finite = True
 
     def encode(self, vector: Vector, weight: float) -> np.ndarray:
         blocks = vector.values.view(-1, BLOCK_VALUES)
@@ -68,7 +73,11 @@ class Quantized(Dense):
             codes.floor_().clamp_(0, self._levels - 1)
             packed[rows] = (codes.view(-1, len(places)) * places).sum(1).byte().view(len(codes), -1)
             wanted.sub_(codes.sub_((self._levels - 1) / 2).mul_(scale))
+        self._finite = bool(scales.isfinite().all())  # A scale is as finite as its whole block.
         return part.view(np.uint8)
+
+    def finite(self, vector: Vector) -> bool:
+        return self._finite
 
     def decode(self, update: Update, vector: Vector) -> None:
         """Adds the parts in order, one operation at a time, so that all get the same bits."""
@@ -90,8 +99,10 @@ class Quantized(Dense):
                 total.add_(values.mul_(scales.float().mul_(share)))
         vector.padding.zero_()
 
-    def settle(self, applied: bool) -> None:
-        if applied:
+    def settle(self, applied: bool | None) -> None:
+        if applied is None:
+            self._remainder.zero_()
+        elif applied:
             self._remainder, self._next = self._next, self._remainder
 
     def _layout(self, vector: Vector) -> np.dtype[np.void]:

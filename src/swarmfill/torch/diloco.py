@@ -13,16 +13,29 @@ import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.utils import _pytree as pytree
 
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.torch import optim
-from swarmfill.torch.member import Training, Worker, named, require_clip_norm
+from swarmfill.torch.finite import SeededGuard, all_finite
+from swarmfill.torch.gradients import GradientWatch
+from swarmfill.torch.member import (
+    NO_WEIGHT,
+    Training,
+    Worker,
+    named,
+    require_clip_norm,
+    sampler_parts,
+    weights_of,
+)
+from swarmfill.torch.scaling import expects_overflow, unscale, update_scale
 from swarmfill.torch.state import TorchState
 from swarmfill.torch.vector import Vector
 from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.results import Commit, Update
+from swarmfill.worker.sampler import Sampler
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +60,7 @@ class DiLoCo(Training):
         inner_steps: int,
         outer: Callable[[list[torch.Tensor]], Optimizer] = NESTEROV,
         clip_norm: float | None = None,
+        sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
         after_load: Callable[[], object] | None = None,
         probe: bool = True,
@@ -57,10 +71,13 @@ class DiLoCo(Training):
         self._schedulers = list(named("scheduler", scheduler, LRScheduler).values())
         if any(isinstance(each, ReduceLROnPlateau) for each in self._schedulers):
             raise ConfigError("DiLoCo needs a scheduler that depends on the step alone")
-        self._scaler = scaler or GradScaler("cpu", enabled=False)
+        self._scaler = scaler if scaler and scaler.is_enabled() else None
+        self._lazy = [not optimizer.state for optimizer in self._optimizers]
+        """Whether it makes its state in its first step. Adagrad has it from the start."""
         self._inner_steps, self._clip_norm = inner_steps, require_clip_norm(clip_norm)
         self._after_load = after_load
-        weights = Weights(model, constant_buffers)
+        weights = weights_of(model, constant_buffers)
+        samplers, settings = sampler_parts(sampler, inner_steps)
         self._params = self._trained(weights)
         masters = {
             name: param.detach().to("cpu", torch.float32, copy=True).contiguous()
@@ -70,13 +87,17 @@ class DiLoCo(Training):
         self._outer = outer(self._vector.params)
         self.state = TorchState(
             weights,
-            {"outer": self._outer},
+            {"outer": self._outer, **samplers},
             masters=masters,
-            settings={"inner_steps": inner_steps, "trained parameters": len(masters)},
+            settings={"inner_steps": inner_steps, "trained parameters": len(masters), **settings},
             after_load=self._loaded,
             probe=probe,
         )
-        self._done, self._weight, self._weighted_loss = 0, 0.0, 0.0
+        self.sampler, self.seeded = sampler, SeededGuard(weights)
+        self._watch = GradientWatch()
+        self._idle = self._failed = False
+        self._done = 0
+        self._weight = self._losses = self._losses_weight = 0.0
         self._scheduled = 0
 
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
@@ -90,60 +111,133 @@ class DiLoCo(Training):
     def step_of(self, core: api.Worker) -> int:
         return core.step * self._inner_steps + self._done
 
+    def place(self, core: api.Worker) -> tuple[int, int, int]:
+        return core.rank, core.size, self._done
+
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits for the group only at the end of a round. A joiner sits out the one it came in."""
+        if not core.ranked:
+            return self._finish_step(core, used=False)
+        self._watch.check(self._params, self._idle)
         self._wind_schedulers(self.step_of(core))
-        result: Commit | None
-        if core.ranked:
-            self._inner_step(loss, weight)
-            result = core.poll() if self._done < self._inner_steps else self._end_round(core)
-        else:
-            result = core.commit(self._vector.whole())
-        for optimizer in self._optimizers:
-            optimizer.zero_grad()
-        step = self.step_of(core)
-        self._wind_schedulers(step)
-        return dataclasses.replace(result, step=step) if result else Commit(step, True, (), False)
+        if used := self._inner_step(core):
+            self._weight += weight
+            if loss is not None and math.isfinite(loss):
+                self._losses += weight * loss
+                self._losses_weight += weight
+        self._failed |= not used
+        return self._finish_step(core, used)
+
+    def sit_out(self, core: api.Worker) -> Commit:
+        return self._finish_step(core, used=False)
 
     def apply(self, update: Update) -> None:
-        self._vector.take_mean(update)
-        self.loss = self._vector.loss
-        if self._vector.finite():
-            self._vector.hand_out()
+        vector = self._vector
+        if update.nonfinite:
+            names = ", ".join(update.nonfinite)
+            log.warning("Round %d left out %s: the training was not finite.", update.step, names)
+        if update.contributors:
+            vector.take_mean(update)
+        self.loss = vector.loss if update.contributors else math.nan
+        self._idle = bool(update.contributors) and not vector.values.any()
+        if update.contributors and vector.finite():
+            vector.hand_out()
             self._outer.step()
-            self._vector.clear()
+            vector.clear()
         else:
-            log.warning("Skipped round %d: a worker's parameters are not finite.", update.step)
+            log.warning("Skipped round %d: the group has no finite update.", update.step)
+        if self.sampler:
+            self.sampler.advance(update)
         self._start_round()
 
-    def _inner_step(self, loss: float | None, weight: float) -> None:
-        if self._clip_norm:
+    def _inner_step(self, core: api.Worker) -> bool:
+        """False if the gradient is not finite. The weights and the optimizer never see that one."""
+        scaler = self._scaler
+        gradients = [param.grad for param in self._params.values() if param.grad is not None]
+        if not gradients:
+            return True
+        unscale(scaler, self._optimizers)
+        if finite := all_finite(gradients):
+            if self._clip_norm:
+                torch.nn.utils.clip_grad_norm_(self._params.values(), self._clip_norm)
             for optimizer in self._optimizers:
-                self._scaler.unscale_(optimizer)
-            torch.nn.utils.clip_grad_norm_(self._params.values(), self._clip_norm)
+                optimizer.step()
+        else:
+            log.log(
+                logging.DEBUG if expects_overflow(scaler) else logging.WARNING,
+                "Skipped step %d on %s: the gradient is not finite.",
+                *(self.step_of(core) + 1, core.name),
+            )
+        update_scale(scaler, finite, gradients[0].device)
+        return finite
+
+    def _finish_step(self, core: api.Worker, used: bool) -> Commit:
+        self._watch.take(self._params)
         for optimizer in self._optimizers:
-            self._scaler.step(optimizer)
-        self._scaler.update()
-        self._done += 1
-        self._weight += weight
-        self._weighted_loss += weight * (math.nan if loss is None else loss)
+            optimizer.zero_grad()
+        share = core.rank, core.size
+        result: Commit | None
+        if core.ranked:
+            self._done += 1
+            result = core.poll() if self._done < self._inner_steps else self._end_round(core)
+        else:
+            result = self._commit_nothing(core)
+        # A recovery can deal new ranks inside a round, which makes its data another worker's.
+        if self._done >= self._inner_steps or (self.sampler and share != (core.rank, core.size)):
+            self._start_round()
+        step = self.step_of(core)
+        self._wind_schedulers(step)
+        if result is None:
+            return Commit(step, used, (), False)
+        if result.reloaded:  # The state that it has learned from may have been wrong.
+            self._reset_optimizers()
+        return dataclasses.replace(result, step=step, used=used and result.used)
 
     def _end_round(self, core: api.Worker) -> Commit:
+        if not self._weight:
+            return core.commit(None) if self._failed else self._commit_nothing(core)
         vector = self._vector
-        vector.fill(list(self._params.values()), self._weighted_loss / self._weight)
+        loss = self._losses / self._losses_weight if self._losses_weight else None
+        vector.fill(list(self._params.values()), loss)
         for master, view in zip(vector.params, vector.views, strict=True):
             torch.sub(master, view, out=view)
-        return core.commit(vector.whole(), self._weight)
+        return core.commit(vector.whole() if vector.finite() else None, self._weight)
+
+    def _commit_nothing(self, core: api.Worker) -> Commit:
+        self._vector.fill([None] * len(self._params), None)
+        return core.commit(self._vector.whole(), NO_WEIGHT)
 
     def _start_round(self) -> None:
+        if self._done:
+            self._reset_if_spoiled()
         for master, param in zip(self._vector.params, self._params.values(), strict=True):
             param.detach().copy_(master)
-        self._done, self._weight, self._weighted_loss = 0, 0.0, 0.0
+        self._done, self._failed = 0, False
+        self._first_scale = self._scaler.state_dict() if self._scaler else {}
+        self._weight = self._losses = self._losses_weight = 0.0
+
+    def _reset_if_spoiled(self) -> None:
+        """A finite gradient can still overflow the optimizer, which would spoil every round."""
+        states = [list(optimizer.state.values()) for optimizer in self._optimizers]
+        if not all_finite([*self._params.values(), *pytree.tree_leaves(states)]):
+            log.warning("Reset the inner optimizer: it or the weights were not finite.")
+            self._reset_optimizers()
+            if self._scaler:  # It has backed off at every step since.
+                self._scaler.load_state_dict(self._first_scale)
+
+    def _reset_optimizers(self) -> None:
+        for optimizer, lazy in zip(self._optimizers, self._lazy, strict=True):
+            if lazy:
+                optimizer.state.clear()
+            for value in pytree.tree_leaves(list(optimizer.state.values())):
+                if isinstance(value, torch.Tensor):
+                    value.zero_()
 
     def _loaded(self) -> None:
         self._start_round()
         if self._after_load:
             self._after_load()
+        self.seeded.keep()
 
     def _wind_schedulers(self, step: int) -> None:
         with warnings.catch_warnings(action="ignore"):  # "called before optimizer.step()"

@@ -4,29 +4,42 @@ from __future__ import annotations
 
 import contextlib
 import gc
+import logging
 import math
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import torch
+from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
+from swarmfill.errors import ConfigError, SwarmfillError, UnsupportedValue, WorkerClosed
 from swarmfill.group.events import Reduction
+from swarmfill.torch.finite import SeededGuard
+from swarmfill.torch.loader import Loader
 from swarmfill.torch.state import TorchState
+from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
+from swarmfill.worker.sampler import Sampler
+
+log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
+NO_WEIGHT = 1e-20
+"""For a worker that has no data. The group takes no weight of 0, and float32 rounds this away."""
 _NEVER = (1 << 31) - 1
+_REPLICATE = "torch.distributed._composable.replicate"
 
 
 class Training(ABC):
     """A model and the rule by which the group changes it."""
 
     state: TorchState
+    seeded: SeededGuard
+    sampler: Sampler | None
     reduction: Reduction = "mean"
     loss = math.nan
     """The contributors' mean loss in the last update."""
@@ -50,6 +63,18 @@ class Training(ABC):
     def step_of(self, core: api.Worker) -> int:
         return core.step
 
+    def place(self, core: api.Worker) -> tuple[int, int, int]:
+        """The rank, size and inner step that the next batch is for."""
+        return core.rank, core.size, 0
+
+    def repair_seeded(self, core: api.Worker) -> None:
+        """Comes before every call to the core, which may copy seeded state for a joiner."""
+        if names := self.seeded.repair():
+            log.warning(
+                "Put back %d values on %s that were not finite after step %d, such as %r.",
+                *(len(names), core.name, self.step_of(core), names[0]),
+            )
+
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
         """Spans the life of a `Worker`."""
@@ -62,6 +87,10 @@ class Training(ABC):
     @abstractmethod
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit: ...
 
+    @abstractmethod
+    def sit_out(self, core: api.Worker) -> Commit:
+        """Commits for a worker that has no batch, so that the group need not wait for it."""
+
 
 class Worker:
     """A member of the group. Leaving the `with` block leaves the group."""
@@ -69,25 +98,57 @@ class Worker:
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
         self._closed = False
+        self._commits = 0
         self._exit = contextlib.ExitStack()
         self._exit.enter_context(core)
         self._exit.enter_context(training.training())
+        training.seeded.keep()
 
     def commit(self, loss: torch.Tensor | float | None = None, weight: float = 1.0) -> Commit:
         """Takes the place of clipping, of each `step()` and `update()`, and of `zero_grad()`.
 
         `weight` is this gradient's share of the mean, such as its number of tokens.
         """
-        if self._closed:
-            raise WorkerClosed("This worker has left the group. Join again.")
         if not 0 < weight < math.inf:
             raise ValueError(f"A gradient's weight must be positive and finite, not {weight}.")
         number = loss.item() if isinstance(loss, torch.Tensor) else loss
-        try:
+        with self._committing():
             return self._training.commit(self.core, number, weight)
+
+    def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
+        """Yields this worker's batches until the sampler is done. Call `commit` once for each.
+
+        `options` are those of `DataLoader`, such as `num_workers` and `collate_fn`.
+        """
+        if not (sampler := self._training.sampler):
+            raise ConfigError("batches() needs a sampler: pass sampler=swarmfill.Sampler(...)")
+        return self._batches(sampler, Loader(sampler, dataset, options))
+
+    def _batches(self, sampler: Sampler, loader: Loader) -> Iterator[Any]:
+        while not sampler.done:
+            place, commits = self._training.place(self.core), self._commits
+            if sampler.batch(*place):
+                yield loader.load(*place)
+            else:
+                with self._committing():
+                    self._training.sit_out(self.core)
+            if self._commits != commits + 1:
+                raise ValueError(
+                    f"Call commit() once for each batch, not {self._commits - commits} times. To "
+                    "accumulate gradients, split the batch."
+                )
+
+    @contextlib.contextmanager
+    def _committing(self) -> Iterator[None]:
+        if self._closed:
+            raise WorkerClosed("This worker has left the group. Join again.")
+        try:
+            self._training.repair_seeded(self.core)
+            yield
         except SwarmfillError:
             self.close()
             raise
+        self._commits += 1
 
     @property
     def step(self) -> int:
@@ -174,6 +235,32 @@ def named(name: str, given: T | Sequence[T] | None, kind: type[T]) -> dict[str, 
         if not isinstance(each, kind):
             raise ConfigError(f"{key} must be a {kind.__name__}, not {type(each).__name__}")
     return found
+
+
+def weights_of(model: torch.nn.Module, constant_buffers: Sequence[str]) -> Weights:
+    weights = Weights(model, constant_buffers)
+    for path, module in model.named_modules(prefix="model"):
+        replicated = any(kind.__module__ == _REPLICATE for kind in type(module).__mro__)
+        if replicated or isinstance(module, DistributedDataParallel):
+            raise UnsupportedValue(
+                path,
+                "it is wrapped in DistributedDataParallel, whose other ranks would not get the "
+                "group's updates. Nothing was started. Remove DDP, and make each process a worker",
+            )
+    return weights
+
+
+def sampler_parts(
+    sampler: Sampler | None, inner_steps: int
+) -> tuple[dict[str, Sampler], dict[str, int]]:
+    """What a sampler adds to a `TorchState`'s objects and settings."""
+    if sampler is None:
+        return {}, {}
+    if not isinstance(sampler, Sampler):
+        raise ConfigError(f"sampler must be a swarmfill.Sampler, not {type(sampler).__name__}")
+    if sampler.state["inner_steps"] != inner_steps:
+        raise ConfigError(f"make the sampler with inner_steps={inner_steps}")
+    return {"sampler": sampler}, {"the sampler's length": sampler.length}
 
 
 def require_clip_norm(clip_norm: float | None) -> float | None:

@@ -10,22 +10,34 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import torch
-from torch.amp.grad_scaler import GradScaler, OptState
+from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmfill.errors import ConfigError, NotReproducible
 from swarmfill.torch import portable
 from swarmfill.torch.compression import Dense
-from swarmfill.torch.member import Training, named, require_clip_norm
+from swarmfill.torch.finite import SeededGuard
+from swarmfill.torch.gradients import GradientWatch
+from swarmfill.torch.member import (
+    NO_WEIGHT,
+    Training,
+    named,
+    require_clip_norm,
+    sampler_parts,
+    weights_of,
+)
 from swarmfill.torch.parts import Stateful
+from swarmfill.torch.scaling import expects_overflow, unscale, update_scale
 from swarmfill.torch.state import TorchState
 from swarmfill.torch.vector import Vector
-from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.results import Commit, Update
+from swarmfill.worker.sampler import Sampler
 
 log = logging.getLogger(__name__)
+
+_NAME_AGAIN_STEPS = 100
 
 
 class Replica(Training):
@@ -45,6 +57,7 @@ class Replica(Training):
         *,
         clip_norm: float | None = None,
         compression: Dense | None = None,
+        sampler: Sampler | None = None,
         extra: Mapping[str, Stateful] | None = None,
         seeded: Mapping[str, Stateful] | None = None,
         constant_buffers: Sequence[str] = (),
@@ -56,6 +69,8 @@ class Replica(Training):
         self._schedulers = named("scheduler", scheduler, LRScheduler)
         objects: dict[str, Stateful] = {**self._optimizers, **self._schedulers}
         objects |= named("scaler", scaler, GradScaler)
+        samplers, settings = sampler_parts(sampler, inner_steps=1)
+        objects |= samplers
         if taken := objects.keys() & (extra or {}).keys():
             raise ConfigError(f"the name {min(taken)!r} is taken; choose another")
         self._scaler = scaler if scaler and scaler.is_enabled() else None
@@ -63,16 +78,20 @@ class Replica(Training):
         self._compression = compression or Dense()
         self.reduction = self._compression.reduction
         self._after_step, self._after_load = after_step, after_load
-        self._weights = Weights(model, constant_buffers)
+        self._weights = weights_of(model, constant_buffers)
         self.state = TorchState(
             self._weights,
             {**objects, **(extra or {})},
             seeded=seeded,
-            settings={"clip_norm": self._clip_norm, "compression": self._compression},
+            settings={"clip_norm": self._clip_norm, "compression": self._compression, **settings},
             after_load=self._loaded,
             probe=probe,
         )
+        self.sampler, self.seeded = sampler, SeededGuard(self._weights, seeded)
         self._vector = Vector(self._trained())
+        self._watch = GradientWatch()
+        self._idle = False
+        self._named: tuple[int, tuple[str, ...]] | None = None
         self._marks = self._mark()
         self._applying = False
         self._skipped: set[int] = set()
@@ -80,6 +99,15 @@ class Replica(Training):
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         if loss is None and self._needs_loss():
             raise ValueError("ReduceLROnPlateau follows the group's loss: call commit(loss).")
+        if core.ranked:
+            self._watch.check(self._vector.named, self._idle)
+        return self._commit(core, loss, weight)
+
+    def sit_out(self, core: api.Worker) -> Commit:
+        self._vector.clear()
+        return self._commit(core, None, NO_WEIGHT)
+
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         if changed := self._changed():
             raise NotReproducible(
                 f"{changed!r} changed outside commit(), where a joiner cannot replay it, so this "
@@ -89,21 +117,19 @@ class Replica(Training):
         step = core.step
         contribution = self.contribution(loss, weight)
         self._skipped.clear()
-        result = core.commit(contribution, weight)
-        self._compression.settle(result.used and step + 1 not in self._skipped)
+        finite = self._compression.finite(self._vector)
+        result = core.commit(contribution if finite else None, weight)
+        applied = result.used and step + 1 not in self._skipped
+        # A state that had to be reloaded may have been wrong, and so may its remainder.
+        self._compression.settle(None if result.reloaded else applied)
         return result
 
     def contribution(self, loss: float | None = None, weight: float = 1.0) -> Any:
         """Takes the gradients off the parameters, and gives what is sent for them."""
         vector = self._vector
-        if self._scaler:
-            stages = self._scaler._per_optimizer_states
-            for optimizer in self._optimizers.values():
-                if stages[id(optimizer)]["stage"] is OptState.READY:
-                    self._scaler.unscale_(optimizer)
-            stages.clear()  # An overflow here reaches the mean, and the group decides from that.
+        unscale(self._scaler, self._optimizers.values())
         vector.fill([param.grad for param in vector.params], loss)
-        vector.clear()
+        self._watch.take(vector.named)
         return self._compression.encode(vector, weight)
 
     def apply(self, update: Update) -> None:
@@ -113,19 +139,20 @@ class Replica(Training):
 
     def _apply(self, update: Update) -> None:
         vector = self._vector
-        self._compression.decode(update, vector)
-        self.loss = vector.loss
-        if finite := self._clip():
+        if update.contributors:
+            self._compression.decode(update, vector)
+        self.loss = vector.loss if update.contributors else math.nan
+        self._idle = bool(update.contributors) and not vector.flags.any()
+        if finite := bool(update.contributors) and self._clip():
             vector.hand_out()
             self._step_optimizers()
             vector.clear()
         else:
             self._skipped.add(update.step)
-            level = logging.DEBUG if self._scaler else logging.WARNING
-            log.log(level, "Skipped step %d: the group's gradient is not finite.", update.step)
-        if self._scaler:
-            _update_scale(self._scaler, finite, vector.values.device)
+        self._handle_overflow(update, finite)
         self._step_schedulers(finite)
+        if self.sampler:
+            self.sampler.advance(update)
         if self._after_step:
             self._after_step(update.step)
             self._follow_freezing()
@@ -135,10 +162,24 @@ class Replica(Training):
     def training(self) -> Iterator[None]:
         self._follow_freezing()
         self._marks = self._mark()
+        self._compression.settle(None)  # An earlier life may have ended inside a commit.
         with contextlib.ExitStack() as hooks:
             for optimizer in self._optimizers.values():
                 hooks.enter_context(optimizer.register_step_pre_hook(self._refuse_own_step))
             yield
+
+    def _handle_overflow(self, update: Update, stepped: bool) -> None:
+        """Names those that were left out, and backs the loss scale off on every worker alike."""
+        expected = bool(update.nonfinite or not stepped) and expects_overflow(self._scaler)
+        level = logging.DEBUG if expected else logging.WARNING
+        news = (level, update.nonfinite) != self._named or update.step % _NAME_AGAIN_STEPS == 0
+        self._named = level, update.nonfinite
+        if update.nonfinite and news:
+            names = ", ".join(update.nonfinite)
+            log.log(level, "Step %d left out %s: the gradient is not finite.", update.step, names)
+        if not stepped:
+            log.log(level, "Skipped step %d: the group has no finite gradient.", update.step)
+        update_scale(self._scaler, stepped and not expected, self._vector.values.device)
 
     def _clip(self) -> bool:
         """Whether the gradient is finite. PyTorch's own norm depends on the machine."""
@@ -180,6 +221,7 @@ class Replica(Training):
     def _loaded(self) -> None:
         if self._after_load:
             self._after_load()
+        self.seeded.keep()
         self._follow_freezing()
         self._marks = self._mark()
 
@@ -223,13 +265,3 @@ class Replica(Training):
             ):
                 return name
         return None
-
-
-def _update_scale(scaler: GradScaler, finite: bool, device: torch.device) -> None:
-    """Shows the scaler one stand-in gradient, so that its own rule acts on the group's verdict."""
-    stand_in = torch.zeros((), device=device)
-    stand_in.grad = scaler.scale(torch.full_like(stand_in, 0.0 if finite else math.inf))
-    holder = object.__new__(Optimizer)
-    holder.param_groups = [{"params": [stand_in]}]
-    scaler.unscale_(holder)
-    scaler.update()

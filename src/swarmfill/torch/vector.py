@@ -13,12 +13,17 @@ from swarmfill.worker.results import Update
 
 BLOCK_VALUES = 64
 """The header and the values are each padded to a multiple of this."""
+_LOSS_VALUES = 2
+_MAX_LOSS = 1e20
+"""Above this, a loss could overflow the header once it is weighted and summed."""
 
 
 class Vector:
-    """A header, then each parameter's values. The header is the loss and a flag per parameter.
+    """A header, then each parameter's values. The header is the loss, and flags.
 
-    A flag's mean is above 0 if any worker had a gradient for that parameter. One that nobody had
+    The header is always finite, since the group leaves out a contribution that is not. So a loss
+    that is missing or not finite is sent as 0, with its flag at 0. Each parameter has a flag too.
+    Its mean is above 0 if any worker had a gradient for that parameter. One that nobody had
     keeps `grad=None`, so that the optimizer leaves it alone, as it would without Swarmfill.
     """
 
@@ -28,13 +33,15 @@ class Vector:
         for name, param in params.items():
             if not param.is_floating_point():
                 raise UnsupportedValue(name, f"gradients travel as float32, not as {param.dtype}")
-        self.params = list(params.values())
+        self.named, self.params = dict(params), list(params.values())
         device = self.params[0].device
         sizes = [param.numel() for param in self.params]
-        start, count = (-(-n // BLOCK_VALUES) * BLOCK_VALUES for n in (1 + len(sizes), sum(sizes)))
+        header = _LOSS_VALUES + len(sizes)
+        start, count = (-(-n // BLOCK_VALUES) * BLOCK_VALUES for n in (header, sum(sizes)))
         whole = torch.zeros(start + count, device="cpu", pin_memory=device.type == "cuda")
         self._whole, self._host = whole.numpy(), whole[start:]
-        self.header = self._whole[: 1 + len(sizes)]
+        self.header = self._whole[:header]
+        self.flags = self.header[_LOSS_VALUES:]
         self.values = self._host.to(device)
         *pieces, self.padding = torch.split(self.values, [*sizes, count - sum(sizes)])
         self.views = [piece.view(p.shape) for piece, p in zip(pieces, self.params, strict=True)]
@@ -45,12 +52,15 @@ class Vector:
 
     @property
     def loss(self) -> float:
-        return float(self.header[0])
+        """The mean over those who gave one."""
+        total, share = self.header[:_LOSS_VALUES].tolist()
+        return float(total / share) if share > 0 else math.nan
 
     @torch.no_grad()
     def fill(self, sources: Sequence[torch.Tensor | None], loss: float | None) -> None:
-        self.header[0] = math.nan if loss is None else loss
-        self.header[1:] = [source is not None for source in sources]
+        known = loss is not None and abs(loss) < _MAX_LOSS
+        self.header[:_LOSS_VALUES] = (loss, 1) if known else (0, 0)
+        self.flags[:] = [source is not None for source in sources]
         views, present = [], []
         for view, source in zip(self.views, sources, strict=True):
             if source is None:
@@ -81,7 +91,7 @@ class Vector:
 
     def hand_out(self) -> None:
         """Makes the values the parameters' gradients."""
-        flags = (self.header[1:] > 0).tolist()
+        flags = (self.flags > 0).tolist()
         for param, view, flag, direct in zip(
             self.params, self.views, flags, self._direct, strict=True
         ):

@@ -1,0 +1,58 @@
+"""Notices a loop whose gradients do not reach the parameters, which would learn nothing."""
+
+from __future__ import annotations
+
+import logging
+import weakref
+from collections.abc import Mapping
+
+import torch
+
+log = logging.getLogger(__name__)
+
+MAX_EMPTY_COMMITS = 3
+"""Fewer in a row are an empty batch, or a backward pass that the loop chose to skip."""
+_REMEDY = (
+    "commit() sets every .grad to None, so call backward() before each commit and take "
+    "zero_grad() out of the loop. If a CUDA graph or a bucket writes into fixed tensors, keep "
+    "them, and assign them to .grad again before each commit."
+)
+
+
+class GradientWatch:
+    def __init__(self) -> None:
+        self._taken: dict[str, tuple[weakref.ref[torch.Tensor], int]] = {}
+        self._empty_commits = 0
+
+    def check(self, params: Mapping[str, torch.Tensor], group_is_idle: bool) -> None:
+        """Raises `ValueError`. `group_is_idle`: nobody had a gradient for the last update."""
+        missing = [name for name, param in params.items() if param.grad is None]
+        for name in filter(self._written, missing):
+            raise ValueError(
+                f"The gradient of {name!r} was written to a tensor that is no longer its .grad. "
+                f"Nothing was committed. {_REMEDY}"
+            )
+        self._empty_commits = self._empty_commits + 1 if len(missing) == len(params) else 0
+        problem = f"No parameter has had a gradient in {self._empty_commits} commits in a row."
+        if self._empty_commits >= MAX_EMPTY_COMMITS and group_is_idle:
+            raise ValueError(
+                f"{problem} The group is not learning. Nothing was committed. {_REMEDY}"
+            )
+        if self._empty_commits == MAX_EMPTY_COMMITS:
+            log.warning("%s This worker adds only zeros to the mean. %s", problem, _REMEDY)
+
+    def take(self, params: Mapping[str, torch.Tensor]) -> None:
+        """Sets every `.grad` to None. The references are weak, so that the memory is freed."""
+        for name, param in params.items():
+            if (grad := param.grad) is not None:
+                if not grad.is_inference():  # Such a tensor has no version.
+                    self._taken[name] = weakref.ref(grad), grad._version
+                param.grad = None
+
+    def _written(self, name: str) -> bool:
+        """A CUDA graph's writes leave no such trace. They show as commits with no gradient."""
+        reference, version = self._taken.pop(name, (None, 0))
+        grad = reference() if reference else None
+        if grad is None or grad._base is not None:  # A view shares its siblings' version.
+            return False
+        return grad._version != version and bool(grad.any())

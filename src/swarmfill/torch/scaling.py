@@ -1,0 +1,42 @@
+"""Loss scaling, with the verdict on an overflow made outside the `GradScaler`."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+
+import torch
+from torch.amp.grad_scaler import GradScaler, OptState
+from torch.optim import Optimizer
+
+MIN_SCALE = 1.0
+"""A gradient that is not finite at this scale is taken for a fault, and not for an overflow."""
+_LEAST_SCALE = 2.0**-24
+"""The scaler's own rule goes on to 0, where every gradient unscales to NaN for ever."""
+
+
+def unscale(scaler: GradScaler | None, optimizers: Iterable[Optimizer]) -> None:
+    """Unscales whatever the loop has not, and makes the scaler forget the overflows that it saw."""
+    if scaler:
+        stages = scaler._per_optimizer_states
+        for optimizer in optimizers:
+            # A worker that has had no batch yet has no gradient, and no scale on its device.
+            if scaler._scale is not None and stages[id(optimizer)]["stage"] is OptState.READY:
+                scaler.unscale_(optimizer)
+        stages.clear()
+
+
+def expects_overflow(scaler: GradScaler | None) -> bool:
+    return scaler is not None and scaler.get_scale() > MIN_SCALE
+
+
+def update_scale(scaler: GradScaler | None, finite: bool, device: torch.device) -> None:
+    """Shows the scaler one stand-in gradient, so that its own rule acts on the verdict."""
+    if scaler:
+        finite = finite or scaler.get_scale() <= _LEAST_SCALE
+        stand_in = torch.zeros((), device=device)
+        stand_in.grad = scaler.scale(torch.full_like(stand_in, 0.0 if finite else math.inf))
+        holder = object.__new__(Optimizer)
+        holder.param_groups = [{"params": [stand_in]}]
+        scaler.unscale_(holder)
+        scaler.update()
