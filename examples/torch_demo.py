@@ -39,7 +39,7 @@ def work(options, seed, folder, listen, pipe):
 @torch.no_grad()
 def evaluate(job):
     job.model.eval()
-    loss = sum(job.loss(step, rank=4095).item() for step in range(8)) / 8
+    loss = job.loss(job.windows[:: len(job.windows) // 128]).item()
     job.model.train()
     return loss
 

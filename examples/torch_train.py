@@ -42,15 +42,18 @@ class Job:
     def __init__(self, options):
         self.steps = options.steps
         if options.model == "small":
-            self.model, rate, self.batch = Transformer(), 5e-3, BATCH
-            self.data = torch.tensor(list(TEXT.encode("ascii", "replace")))
+            self.model, rate, batch = Transformer(), 5e-3, BATCH
+            tokens = torch.tensor(list(TEXT.encode("ascii", "replace")))
         else:
             from transformers import AutoModelForCausalLM, AutoTokenizer
 
             self.model = AutoModelForCausalLM.from_pretrained(options.model).train()
-            rate, self.batch = 1e-4, BATCH // 2
+            rate, batch = 1e-4, BATCH // 2
             tokenizer = AutoTokenizer.from_pretrained(options.model)
-            self.data = torch.tensor(tokenizer(TEXT, verbose=False).input_ids)
+            tokens = torch.tensor(tokenizer(TEXT, verbose=False).input_ids)
+        self.windows = tokens.unfold(0, CONTEXT + 1, 1)
+        inner_steps = options.inner_steps if options.scheme == "diloco" else 1
+        sampler = swarmfill.Sampler(len(self.windows), batch, epochs=None, inner_steps=inner_steps)
         kind = optim.AdamW if options.portable else torch.optim.AdamW
         self.optimizer = kind(self.model.parameters(), lr=rate)
         scheduler = torch.optim.lr_scheduler.CosineAnnealingLR(
@@ -61,17 +64,13 @@ class Job:
             # The default momentum of 0.9 is for hundreds of rounds, and this run has 20.
             outer = functools.partial(optim.SGD, lr=0.7, momentum=0.6, nesterov=True)
             self.replica = DiLoCo(
-                *parts, clip_norm=1.0, inner_steps=options.inner_steps, outer=outer
+                *parts, clip_norm=1.0, sampler=sampler, inner_steps=inner_steps, outer=outer
             )
         else:
             compression = Quantized() if options.scheme == "quantized" else None
-            self.replica = Replica(*parts, clip_norm=1.0, compression=compression)
+            self.replica = Replica(*parts, clip_norm=1.0, sampler=sampler, compression=compression)
 
-    def loss(self, step, rank):
-        """The batch follows from the step and the rank, so no loader's state has to be copied."""
-        random = torch.Generator().manual_seed(step << 12 | rank)
-        starts = torch.randint(len(self.data) - CONTEXT, (self.batch, 1), generator=random)
-        window = self.data[starts + torch.arange(CONTEXT + 1)]
+    def loss(self, window):
         output = self.model(window[:, :-1])
         logits = getattr(output, "logits", output)
         return nn.functional.cross_entropy(logits.flatten(0, 1), window[:, 1:].flatten())
@@ -83,8 +82,9 @@ class Job:
             replica.join(config) if config.neighbors else replica.found(config, size=size) as worker
         ):
             yield worker
+            batches = worker.batches(self.windows)
             while worker.step < self.steps:
-                loss = self.loss(worker.step, worker.rank)
+                loss = self.loss(next(batches))
                 loss.backward()
                 worker.commit(loss)
                 yield worker
