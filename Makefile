@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE := $(wildcard native/*/*.c native/*/*.h)
 
-.PHONY: demo demo-torch test lint bench clean
+.PHONY: demo demo-torch test lint sanitize bench clean
 
 demo: .venv/.installed
 	$(BIN)/swarmfill demo
@@ -18,6 +18,9 @@ lint: .venv/.torch
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+sanitize: .venv/.installed
+	PYTHON=$(BIN)/python native/sanitize
 
 bench: .venv/.installed
 	$(BIN)/python -m benchmarks.compare --install
