@@ -61,6 +61,7 @@ class Fellowship:
         """What we have offered stays on offer: it is a copy, which replay does not touch."""
         if self._mirror:
             self._mirror.cancel()
+            self._mirror = None  # Its traceback would hold the copy in a cycle.
         for feed in self.feeds.values():
             feed.peer.watch(None)
             feed.peer.task.cancel()
