@@ -168,3 +168,14 @@ def test_forks_during_a_pull_cost_it_nothing(rig):
     with rig.puller(rig.start(STATE, STATE)) as puller:
         pulled = puller.pull(Tree(ours := blank(STATE)), on_pinned=fork, on_progress=fork)
     assert same(ours, STATE) and pulled.retries == 0
+
+
+def test_a_child_that_closes_a_server_leaves_the_parents_serving(rig):
+    def misuse():
+        with pytest.raises(WorkerClosed, match="forked child cannot use its parent's server"):
+            member.publish(make_state(6))
+        member.server.close()
+
+    (member,) = rig.start(STATE)
+    in_child(misuse)
+    assert rig.pull(ours := blank(STATE), [member]).retries == 0 and same(ours, STATE)

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from swarmfill.net import address as addresses
+from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.state.layout import State
@@ -39,7 +40,7 @@ class Server:
         host = addresses.parse(listen)[0]
         host = socket.gethostname() if host in addresses.WILDCARDS else host
         self.address = addresses.join(host, self._listener.port)
-        ours, self._channel = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        ours, self._channel = map(forks.private, socket.socketpair(type=socket.SOCK_SEQPACKET))
         self.keeper = Keeper(ours, budget_bytes)
         self._donor = Donor(self._channel, self._listener, credentials, group)
         self._background = Background("swarmfill-server")
@@ -53,30 +54,36 @@ class Server:
 
     def publish(self, step: int, state: AnyState) -> None:
         """The state must not change from now until `changing` or `withdraw` is called."""
+        self._background.owner.require()
         self.keeper.publish(step, _state(state).capture())
 
     def changing(self) -> AbstractContextManager[None]:
         """Waits for any copy under way. Pulls that have begun go on from the copy."""
+        self._background.owner.require()
         return self.keeper.changing()
 
     def withdraw(self) -> None:
         """Ends the pulls under way too."""
+        self._background.owner.require()
         self.keeper.withdraw()
 
     def hinted(self, note: bytes) -> None:
         """Takes a note from another server's `Directory.announce`, on any thread."""
+        self._background.owner.require()
         self._task.get_loop().call_soon_threadsafe(self._donor.hinted, note)
 
     def statistics(self) -> DonorStatistics:
         async def read() -> DonorStatistics:
             return self._donor.statistics()
 
+        self._background.owner.require()
         return asyncio.run_coroutine_threadsafe(read(), self._task.get_loop()).result()
 
     def close(self) -> None:
-        self._background.close()
-        self._channel.close()
-        self.keeper.close()
+        if self._background.owner.is_here:
+            self._background.close()
+            self._channel.close()
+            self.keeper.close()
 
     async def _start(self) -> asyncio.Task[None]:
         self._listener.start()

@@ -5,13 +5,13 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import gc
-import os
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
 from swarmfill.config import Config
 from swarmfill.errors import JoinRefused, LayoutMismatch, UnsupportedValue, WorkerClosed
 from swarmfill.group import events
+from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.transfer import Keeper, Progress, Puller
@@ -46,7 +46,7 @@ class Engine:
         self._on_progress = on_progress
         self.report: JoinReport | None = None
         self.closed = False
-        self._pid = os.getpid()
+        self._owner = forks.Owner("worker")
         self._puller: Puller | None = None
         self._pulls_at_join = 0
         self._torn = False
@@ -66,8 +66,7 @@ class Engine:
 
     def run(self, flow: Flow[T]) -> T:
         """Any exception may leave the state between two steps, so it ends the worker."""
-        if os.getpid() != self._pid:
-            raise WorkerClosed("A forked child cannot use its parent's worker.")
+        self._owner.require()
         if self.closed:
             raise WorkerClosed("This worker has left the group. Join again.")
         try:
@@ -92,7 +91,7 @@ class Engine:
             raise
 
     def close(self) -> None:
-        if not self.closed and os.getpid() == self._pid:  # A fork shares the parent's sockets.
+        if not self.closed and self._owner.is_here:  # A fork shares the parent's sockets.
             self.closed = True
             self._release_puller()
             self._exit.close()
