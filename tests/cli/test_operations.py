@@ -1,10 +1,12 @@
 """The operator's commands against real workers, which run the job in deploy/."""
 
 import contextlib
+import functools
 import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -137,7 +139,8 @@ def test_a_revocation_reaches_members_open_links_and_later_joiners(site):
     assert site.run("revoke", "oslo/b", "a", "--authority", "lima").exit_code == 2
     assert "will stop" in site.run("revoke", "oslo/", "a", "--authority=run", input="n").output
 
-    def revoke(*_):
+    @functools.cache  # The thief may pin again, at c, which has ended before a second `revoke`.
+    def revoke():
         assert "shut out: lima/c" in site.run("revoke", "lima/", "c", "--authority=run").stdout
 
     state = {"weights": np.zeros(256, np.float32), "ballast": np.zeros(2_000_000, np.float32)}
@@ -145,10 +148,11 @@ def test_a_revocation_reaches_members_open_links_and_later_joiners(site):
         Puller(Credentials.load("thief"), [site.addresses["a"]], patience_s=1) as pinned,
         pytest.raises(SwarmfillError, match="lima/thief has been revoked"),
     ):
-        pinned.pull(Tree(state), on_pinned=revoke)
+        pinned.pull(Tree(state), on_pinned=lambda *_: revoke())
     assert not state["ballast"].any()
     assert site.status("b")["revoked"] == ["lima/"]
     eventually(lambda: site.members("b") == ["oslo/a", "oslo/b"])
+    assert site.jobs["c"].wait(60) == 2  # Which systemd does not restart.
     refused = site.run("pull", "stolen", "b", "--credentials", "thief")
     assert (refused.exit_code, "lima/thief has been revoked" in refused.stderr) == (2, True)
 
@@ -181,10 +185,14 @@ def test_a_run_is_recovered_from_a_revoked_majority_that_trains_on(site):
     site.start("a")
     site.start("b", "c", via="a")
     eventually(lambda: site.members("a", "voter") == [True] * 3)
+    Authority.create(Path("other"))
+    for name in "bc":  # They can no longer check a revocation, so they do not heed their own.
+        shutil.copy("other/run.pem", name)
     assert site.run("revoke", "lima/", "a", "--authority=run", "--yes").exit_code == 0
     eventually(lambda: site.run("status", "a").exit_code == 3)
     assert "starts from oslo/a" in site.run("recover", "a", "b", "--yes").stdout
     assert site.members("a") == ["oslo/a"]
+    assert site.jobs["b"].poll() is site.jobs["c"].poll() is None
 
 
 def test_a_standby_shows_and_the_metrics_are_the_manuals(site):

@@ -15,6 +15,7 @@ from swarmfill.net.authority import Authority, read_chain
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
 from swarmfill.worker import admin_wire as wire
+from swarmfill.worker.admin_trust import adopt
 
 _SPREAD_S = 60.0
 
@@ -64,6 +65,10 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
     messengers = [e.address for e in staying] if signed.covers(seen.name) else config.neighbors
     request = wire.Share(signed.digest, tuple(signed.entries), spread=True)
     shared = ask(messengers or config.neighbors, request, wire.Shared)
+    # Until they know, the revoked go on serving the run's state to each other.
+    notice = wire.Share(signed.digest, tuple(signed.entries))
+    asyncio.run(wire.ask_all([each.address for each in going], credentials, notice, wire.Shared))
+    adopt(credentials, signed.entries)  # So that `pull` and `recover` carry it into a new run.
     click.echo(f"Revoked {entry.name}. Workers that have confirmed it: {shared.told}.")
     click.echo(f"Members shut out: {', '.join(each.name for each in going) or 'none'}.")
     for address in shared.unreached:

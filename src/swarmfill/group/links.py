@@ -18,7 +18,7 @@ from swarmfill.group.messages import Envelope, Message
 from swarmfill.group.records import Payload, Text
 from swarmfill.group.status import Traffic
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import HANDSHAKE_S, Link, Service, TurnedAway, connect
+from swarmfill.net.link import HANDSHAKE_S, Link, Service, TurnedAway, connect, report_failure
 
 log = logging.getLogger(__name__)
 
@@ -28,6 +28,7 @@ _WAITING_MESSAGES = 64
 _CROSSED_S = 2.0
 """Two links made within this time of each other were dialled from both ends at once."""
 _IDLE_S = 20.0
+_REMEMBERED_REFUSALS = 1000
 
 
 class Hello(Message, frozen=True):
@@ -58,6 +59,7 @@ class Links:
         self._by_token: dict[int, Connection] = {}
         self._waiting: dict[str, deque[tuple[Envelope, Payload]]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+        self._turned_away: deque[str] = deque(maxlen=_REMEMBERED_REFUSALS)
         self._closed = False
         self.traffic = Traffic()
 
@@ -142,6 +144,7 @@ class Links:
         task = asyncio.create_task(job)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(report_failure)
 
     async def _dial(self, address: str) -> None:
         try:
@@ -151,6 +154,9 @@ class Links:
                 )
         except (OSError, ConfigError) as error:
             log.debug("Cannot reach %s: %r", address, error)
+            if isinstance(error, TurnedAway) and address not in self._turned_away:
+                log.warning("No link can be made. %s", error)
+                self._turned_away.append(address)
             self._waiting.pop(address, None)
             if address not in self._open:
                 refused = isinstance(error, ConnectionRefusedError | TurnedAway)

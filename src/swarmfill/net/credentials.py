@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from swarmfill.errors import CredentialsError
-from swarmfill.net.revocation import Revocations
+from swarmfill.net.revocation import Revocations, Revoked
 
 RUN_FILE = "run.pem"
 CERTIFICATE_FILE = "worker.pem"
@@ -75,11 +75,8 @@ class Credentials:
     def check(self, identity: Identity) -> None:
         with contextlib.suppress(OSError, CredentialsError):  # A damaged list must not stop a run.
             self.revocations.reread()
-        if self.revocations.covers(identity.name):
-            raise CredentialsError(
-                f"The certificate of {identity.name} has been revoked. "
-                "Ask the run's operator for one under a new name."
-            )
+        if entry := self.revocations.find(identity.name):
+            raise Revoked(identity.name, entry)
 
     def _check_files(self) -> None:
         for path in (self.run_path, self.certificate_path, self.key_path):

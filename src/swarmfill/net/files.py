@@ -19,12 +19,12 @@ def write(path: Path, data: bytes, mode: int = 0o644) -> None:
 
 def publish(draft: Path, path: Path) -> None:
     """Renames `draft` to `path`, so that even a power cut leaves the old file or the new."""
-    _sync(draft)
+    sync(draft)
     draft.replace(path)
-    _sync(path.parent)
+    sync(path.parent)
 
 
-def _sync(path: Path) -> None:
+def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

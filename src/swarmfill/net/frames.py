@@ -36,7 +36,10 @@ def decode(decoder: msgspec.msgpack.Decoder[T], message: bytes) -> T:
 
 def allocate(size: int) -> memoryview:
     """Memory for a large payload, whose page faults would otherwise cost more than its cipher."""
-    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    try:
+        memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    except OSError as error:  # Callers would take an `OSError` for a lost connection.
+        raise MemoryError(f"no room for a payload of {size:,} bytes") from error
     with contextlib.suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
     return memoryview(memory)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import enum
 import socket
 import ssl
@@ -11,17 +12,22 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any, ClassVar
 
-from swarmfill.errors import CredentialsError
+import msgspec
+
+from swarmfill.errors import CredentialsError, ProtocolError
 from swarmfill.net import address as addresses
-from swarmfill.net import frames, tcp
+from swarmfill.net import forks, frames, tcp
 from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials, Identity
+from swarmfill.net.revocation import Revocation, Revoked
 
 HANDSHAKE_S = 10.0
 PREAMBLE_BYTES = 4
 _Target = tuple[socket.AddressFamily, Any]
 _REDIAL_S = (0.1, 0.15, 0.25)
 _TURNED_AWAY = b"\xc0"  # MessagePack's nil, which no service sends.
+_MAX_REFUSAL_BYTES = 8192
+_PROOF = msgspec.msgpack.Decoder(Revocation)
 
 
 class Service(bytes, enum.Enum):
@@ -64,7 +70,8 @@ class Link(Channel):
             self.peer = self.credentials.identify(self._transport.get_extra_info("ssl_object"))
         except CredentialsError as error:
             self._inbox.clear()
-            self.send(None, str(error).encode())
+            proof = msgspec.msgpack.encode(error.entry) if isinstance(error, Revoked) else b""
+            self.send(None, str(error).encode() + b"\0" + proof)
             self.close()
             raise
         Link.live.add(self)
@@ -72,7 +79,10 @@ class Link(Channel):
     async def _next_frame(self) -> frames.Frame:
         message, payload = await super()._next_frame()
         if message == _TURNED_AWAY:
-            reason = payload[:500].decode(errors="replace")
+            words, _, proof = payload[:_MAX_REFUSAL_BYTES].partition(b"\0")
+            with contextlib.suppress(ProtocolError):
+                self.credentials.revocations.alleged.append(frames.decode(_PROOF, proof))
+            reason = words[:500].decode(errors="replace")
             self.abort(error := TurnedAway(f"{self.peer.name} refused this worker: {reason}"))
             raise error
         return message, payload
@@ -80,6 +90,13 @@ class Link(Channel):
 
 class TurnedAway(CredentialsError, ConnectionError):
     """The two ends do not accept each other. To a caller with other peers, just a lost link."""
+
+
+def report_failure(task: asyncio.Task[None]) -> None:
+    """For a connection's finished task, which nobody awaits."""
+    if not task.cancelled() and (error := task.exception()):
+        context = {"message": "Dropped a connection after an error", "exception": error}
+        task.get_loop().call_exception_handler(context)
 
 
 async def connect(
@@ -151,7 +168,7 @@ async def _dial(host: str, port: int) -> socket.socket:
 
 
 async def _call(family: socket.AddressFamily, target: Any) -> socket.socket:
-    sock = socket.socket(family)
+    sock = forks.private(socket.socket(family))
     try:
         tcp.tune(sock)
         await asyncio.get_running_loop().sock_connect(sock, target)

@@ -4,19 +4,23 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import resource
 import socket
 from collections.abc import Awaitable, Callable
 
 from swarmfill.errors import ConfigError, CredentialsError, ProtocolError
 from swarmfill.net import address as addresses
-from swarmfill.net import tcp
+from swarmfill.net import forks, tcp
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import HANDSHAKE_S, PREAMBLE_BYTES, Link, Service
+from swarmfill.net.link import HANDSHAKE_S, PREAMBLE_BYTES, Link, Service, report_failure
 
 log = logging.getLogger(__name__)
 
 MAX_STRANGERS = 512
 """Connections that have yet to authenticate. Beyond this the oldest is dropped."""
+_STRANGERS_SHARE = 4
+"""Under a low limit on descriptors, they get one in this many."""
+_REFUSAL_S = 2.0
 
 
 def bind(address: str) -> socket.socket:
@@ -30,7 +34,19 @@ def bind(address: str) -> socket.socket:
     tcp.tune(sock)  # Accepted sockets inherit the options.
     # Accept only once the preamble is there, which saves a turn of the loop for each stream.
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_S))
-    return sock
+    return forks.private(sock)
+
+
+async def _authenticate(link: Link) -> None:
+    """One that is refused stays a stranger while it is told why, so that it counts as one."""
+    try:
+        link.authenticate()
+    except CredentialsError:
+        try:
+            await asyncio.sleep(_REFUSAL_S)
+        finally:
+            link.abort()
+        raise
 
 
 class Listener:
@@ -45,6 +61,8 @@ class Listener:
         self._raw_handlers: dict[bytes, Callable[[socket.socket], None]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        self._max_strangers = min(MAX_STRANGERS, descriptors // _STRANGERS_SHARE)
         self._loop: asyncio.AbstractEventLoop | None = None
 
     def handle(self, service: Service, handler: Callable[[Link], Awaitable[None]]) -> None:
@@ -81,8 +99,8 @@ class Listener:
                 loop.remove_reader(self._socket)
                 loop.call_later(1.0, self._resume)
                 return
-            sock.setblocking(False)
-            if len(self._strangers) >= MAX_STRANGERS:
+            forks.private(sock).setblocking(False)
+            if len(self._strangers) >= self._max_strangers:
                 oldest = next(iter(self._strangers))
                 del self._strangers[oldest]
                 oldest.cancel()
@@ -94,8 +112,7 @@ class Listener:
     def _forget(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)
         self._strangers.pop(task, None)
-        if not task.cancelled() and (error := task.exception()):
-            log.error("Dropped a connection after an error", exc_info=error)
+        report_failure(task)
 
     async def _serve(self, sock: socket.socket) -> None:
         try:
@@ -108,7 +125,7 @@ class Listener:
                 await asyncio.get_running_loop().connect_accepted_socket(
                     lambda: link, sock, ssl=self._credentials.server_context
                 )
-            link.authenticate()
+            await _authenticate(link)
             if task := asyncio.current_task():
                 self._strangers.pop(task, None)
             try:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
+from collections import deque
 from collections.abc import Container, Iterable
 from pathlib import Path
 
@@ -28,9 +29,32 @@ class Revocation(msgspec.Struct, frozen=True, omit_defaults=True):
     """The certificate of the lab that signed, in PEM. Empty for the run's authority."""
 
 
+restored: set[Revocation] = set()
+"""Those in the checkpoints that this process has restored, for the workers that it starts next.
+
+`restore` has no credentials to check them against, so each worker takes only those of its own run.
+"""
+
+
+class Revoked(CredentialsError):
+    def __init__(self, name: str, entry: Revocation) -> None:
+        super().__init__(name, entry)
+        self.name, self.entry = name, entry
+
+    def __str__(self) -> str:
+        return (
+            f"The certificate of {self.name} has been revoked. "
+            "Ask the run's operator for one under a new name."
+        )
+
+
 def covers(revoked: Container[str], name: str) -> bool:
+    return _covering(revoked, name) is not None
+
+
+def _covering(revoked: Container[str], name: str) -> str | None:
     lab, slash, _ = name.partition("/")
-    return name in revoked or lab + slash in revoked
+    return next((each for each in (name, lab + slash) if each in revoked), None)
 
 
 def read(path: Path) -> list[Revocation]:
@@ -46,6 +70,8 @@ class Revocations:
     def __init__(self, run_path: Path) -> None:
         self.path = run_path.with_name(REVOKED_FILE)
         self._entries: dict[str, Revocation] = {}
+        self.alleged: deque[Revocation] = deque(maxlen=16)
+        """Unverified: what peers have shown as their reason for refusing this worker."""
         self._read_at_ns = 0
         self.reread()
 
@@ -67,6 +93,10 @@ class Revocations:
     def covers(self, name: str) -> bool:
         return covers(self._entries, name)
 
+    def find(self, name: str) -> Revocation | None:
+        """The entry that covers a name."""
+        return self._entries.get(_covering(self._entries, name) or "")
+
     def unknown(self, entries: Iterable[Revocation]) -> list[Revocation]:
         return [entry for entry in entries if entry.name not in self._entries]
 
@@ -77,4 +107,6 @@ class Revocations:
         self._entries = merged
 
     def save(self) -> None:
+        with contextlib.suppress(CredentialsError):  # A damaged list is replaced.
+            self.reread()  # Another process may share the folder.
         files.write(self.path, msgspec.json.format(msgspec.json.encode(self.entries)) + b"\n")

@@ -3,16 +3,67 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
+import logging
+import socket
 import threading
 from collections.abc import Callable, Iterator
-from socketserver import BaseServer
+from socketserver import BaseServer, ThreadingMixIn
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 
-from prometheus_client import CollectorRegistry, ProcessCollector, start_http_server
+from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from swarmfill.net import address as addresses
 from swarmfill.worker.admin_wire import PATIENCE_S, Status
+
+log = logging.getLogger(__name__)
+
+MAX_CONNECTIONS = 16
+
+
+class _Handler(WSGIRequestHandler):
+    timeout = PATIENCE_S
+
+    def log_message(self, format: str, *args: Any) -> None:
+        log.debug(format, *args)
+
+
+class _Server(ThreadingMixIn, WSGIServer):
+    """Anyone may connect, so beyond `MAX_CONNECTIONS` the oldest is dropped.
+
+    Prometheus's own server keeps a thread and a descriptor for each, without limit.
+    """
+
+    daemon_threads = True
+    request_queue_size = 128
+
+    def __init__(self, address: str) -> None:
+        found = socket.getaddrinfo(*addresses.parse(address), type=socket.SOCK_STREAM)
+        self.address_family = found[0][0]
+        self._open: list[socket.socket] = []  # Oldest first.
+        self._changed = threading.Condition()
+        super().__init__(addresses.parse(address), _Handler)
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        with self._changed:
+            while len(self._open) >= MAX_CONNECTIONS:
+                with contextlib.suppress(OSError):
+                    self._open[0].shutdown(socket.SHUT_RDWR)
+                self._changed.wait()
+            self._open.append(request)
+        super().process_request(request, client_address)
+
+    def close_request(self, request: Any) -> None:
+        with self._changed:
+            request.close()
+            self._open.remove(request)
+            self._changed.notify()
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        log.debug("A scrape from %s failed", client_address, exc_info=True)
 
 
 async def serve(address: str, status: Callable[[], Status]) -> None:
@@ -29,8 +80,9 @@ async def serve(address: str, status: Callable[[], Status]) -> None:
     registry = CollectorRegistry()
     registry.register(Scrape())
     ProcessCollector(registry=registry)
-    host, port = addresses.parse(address)
-    server, _ = start_http_server(port, host, registry)
+    server = _Server(address)
+    server.set_app(make_wsgi_app(registry))
+    threading.Thread(target=server.serve_forever, name="swarmfill-metrics", daemon=True).start()
     try:
         await asyncio.Event().wait()
     finally:

@@ -11,13 +11,16 @@ from typing import Any
 import msgspec
 
 from swarmfill.group import events
-from swarmfill.net import frames
+from swarmfill.net import forks, frames
+from swarmfill.net.revocation import Revocation
 
 
 class Start(events.Event, frozen=True):
     config: dict[str, Any]
     address: str
     log_level: int
+    revocations: tuple[Revocation, ...]
+    """Unverified, from the checkpoints that the trainer has restored."""
 
 
 class Figures(events.Event, frozen=True):
@@ -55,10 +58,11 @@ TO_TRAINER: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(
 _LARGE_BYTES = 1 << 20
 
 
-def pair() -> tuple[socket.socket, socket.socket]:
-    ends = socket.socketpair()
+def pair(kind: socket.SocketKind = socket.SOCK_STREAM) -> tuple[socket.socket, socket.socket]:
+    ends = socket.socketpair(type=kind)
     for end in ends:
-        end.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * _LARGE_BYTES)
+        end.setblocking(True)  # Whatever the program has given to `socket.setdefaulttimeout`.
+        forks.private(end).setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * _LARGE_BYTES)
     return ends
 
 
@@ -71,7 +75,7 @@ def split(message: events.Event) -> tuple[events.Event, bytes]:
 
 def read(stream: io.BufferedReader, decoder: msgspec.msgpack.Decoder[Any]) -> Any:
     """Blocks for the next message. None once the other process is gone."""
-    with contextlib.suppress(OSError, struct.error):
+    with contextlib.suppress(ConnectionError, struct.error):
         message_bytes, payload_bytes = frames.HEADER.unpack(stream.read(frames.HEADER.size))
         encoded = stream.read(message_bytes)
         payload: bytes | memoryview

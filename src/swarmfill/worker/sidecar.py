@@ -12,18 +12,22 @@ import signal
 import socket
 import sys
 import threading
+import traceback
 from typing import Any
 
 import uvloop
 
 from swarmfill.config import Config
+from swarmfill.errors import SwarmfillError
 from swarmfill.group import GroupService, events
 from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.transfer.donor import Donor
-from swarmfill.worker import pipe
+from swarmfill.worker import admin_trust, lifeline, pipe
 from swarmfill.worker.admin import Admin
+
+log = logging.getLogger(__name__)
 
 LEAVE_S = 5.0
 _MAX_UNREAD_LOG_BYTES = 1 << 20
@@ -45,10 +49,13 @@ class Sidecar:
         self, trainer: Channel, start: pipe.Start, listening: socket.socket, keeper: socket.socket
     ) -> None:
         config = Config(**start.config)
-        credentials = Credentials.load(config.credentials)
+        self._credentials = credentials = Credentials.load(config.credentials)
+        admin_trust.adopt(credentials, start.revocations)
+        credentials.check(credentials.identity)
         self._trainer = trainer
         self._figures: dict[str, float] = {}
-        self._commands: asyncio.Queue[Any] = asyncio.Queue()  # None says that the trainer is gone.
+        self._commands: asyncio.Queue[Any] = asyncio.Queue()
+        """None says that the trainer is gone, and an exception that this process cannot go on."""
         self._left = asyncio.Event()
         self._listener = listener = Listener(listening, credentials)
         self._group = GroupService(
@@ -60,13 +67,22 @@ class Sidecar:
         )
 
     async def run(self, trainer_pid: int, commands: io.BufferedReader) -> None:
-        jobs = self._group.run(), self._donor.run(), self._admin.run(), self._watch(trainer_pid)
+        asyncio.get_running_loop().set_exception_handler(self._unhandled)
+        jobs = (
+            self._group.run(),
+            self._donor.run(),
+            self._admin.run(),
+            self._watch(trainer_pid),
+            admin_trust.end_with_certificate(self._credentials, self._group.status),
+        )
         async with asyncio.TaskGroup() as tasks:
             running = [tasks.create_task(job) for job in jobs]
             self._listener.start()
             arguments = commands, asyncio.get_running_loop()
             threading.Thread(target=self._read, args=arguments, daemon=True).start()
             while message := await self._commands.get():
+                if isinstance(message, Exception):
+                    raise message
                 self._obey(message)
                 del message
             self._group.submit(events.Leave())
@@ -77,10 +93,22 @@ class Sidecar:
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:
         """On a thread, so that a large gradient is copied once, and not on the event loop."""
-        while message := pipe.read(commands, pipe.TO_SIDECAR):
-            loop.call_soon_threadsafe(self._commands.put_nowait, message)
-            del message
-        loop.call_soon_threadsafe(self._commands.put_nowait, None)
+        failure = None
+        try:
+            while message := pipe.read(commands, pipe.TO_SIDECAR):
+                loop.call_soon_threadsafe(self._commands.put_nowait, message)
+                del message
+        except Exception as error:
+            failure = error
+        loop.call_soon_threadsafe(self._commands.put_nowait, failure)
+
+    def _unhandled(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        """One connection's error costs only that one. But a lack of memory would return with each
+        new connection, and no step would ever arrive."""
+        if isinstance(error := context.get("exception"), MemoryError):
+            self._commands.put_nowait(error)
+        else:
+            log.error("%s", context["message"], exc_info=error)
 
     async def _watch(self, trainer_pid: int) -> None:
         """A trainer's forked children can hold the pipe open after its death."""
@@ -118,13 +146,31 @@ async def _serve(
         await Sidecar(trainer, start, *sockets).run(trainer_pid, commands)
 
 
+async def _live(trainer_pid: int, line: int, commands: socket.socket, *rest: socket.socket) -> None:
+    pulse = asyncio.create_task(lifeline.pulse(line))
+    try:
+        await _serve(trainer_pid, commands.makefile("rb"), *rest)
+    except Exception as error:
+        try:
+            cause = _first(error)
+            if not isinstance(cause, SwarmfillError | MemoryError):
+                traceback.print_exception(error)
+            lifeline.report(line, cause)
+        finally:
+            os._exit(1)  # An orderly end would wait for threads, with the port still open.
+    pulse.cancel()
+
+
+def _first(error: BaseException) -> BaseException:
+    return _first(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
+
+
 def main() -> None:
     # A signal to the whole process group is the trainer's to act on.
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1):
         signal.signal(number, signal.SIG_IGN)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    trainer_pid, *descriptors = map(int, sys.argv[1:])
-    commands, *sockets = (socket.socket(fileno=each) for each in descriptors)
-    uvloop.run(_serve(trainer_pid, commands.makefile("rb"), *sockets))
+    trainer_pid, line, *descriptors = map(int, sys.argv[1:])
+    uvloop.run(_live(trainer_pid, line, *(socket.socket(fileno=each) for each in descriptors)))
     os._exit(0)  # A thread may still be reading the pipe, and nothing is left to save.

@@ -1,0 +1,160 @@
+"""Whatever fails between a trainer and its sidecar, `commit` says so and does not wait for good."""
+
+import errno
+import logging
+import resource
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+import numpy as np
+import psutil
+import pytest
+
+import swarmfill
+from swarmfill.net.authority import throwaway_run
+from swarmfill.worker import launcher, lifeline
+
+pytestmark = pytest.mark.timeout(90)
+LARGE = np.ones(1 << 20, np.float32)
+
+
+@pytest.fixture
+def keys(tmp_path):
+    return throwaway_run(tmp_path, ["a", "b"])
+
+
+@pytest.fixture
+def found(keys):
+    def found():
+        before = set(psutil.Process().children())
+        config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+        worker = swarmfill.found({}, id, config)
+        (sidecar,) = set(psutil.Process().children()) - before
+        return worker, sidecar
+
+    return found
+
+
+def train(worker, gradient=LARGE):
+    while True:
+        worker.commit(gradient)
+
+
+def cap_memory(process, spare_bytes):
+    process.rlimit(resource.RLIMIT_AS, (process.memory_info().vms + spare_bytes,) * 2)
+
+
+def test_a_trainer_with_no_room_for_an_update_is_told(found, monkeypatch):
+    def no_room(*_):
+        raise OSError(errno.ENOMEM, "Cannot allocate memory")
+
+    worker, sidecar = found()
+    assert worker.commit(LARGE).used
+    monkeypatch.setattr("mmap.mmap", no_room)
+    with pytest.raises(swarmfill.WorkerClosed, match=r"out of memory .* 4,194,304 bytes"):
+        train(worker)
+    assert not sidecar.is_running()
+
+
+def test_a_sidecar_with_no_room_for_a_gradient_says_so(found):
+    worker, sidecar = found()
+    assert worker.commit(LARGE).used
+    cap_memory(sidecar, 16 << 20)
+    with pytest.raises(swarmfill.WorkerClosed, match="sidecar failed: out of memory"):
+        train(worker, np.ones(32 << 20, np.float32))
+    assert not sidecar.is_running()
+
+
+def test_a_sidecar_with_no_room_for_a_peers_update_says_so(found, keys):
+    worker, _ = found()
+    config = swarmfill.Config(
+        credentials=keys["b"], listen="127.0.0.1:0", neighbors=[worker.address]
+    )
+    before = set(psutil.Process().children())
+    with worker, swarmfill.standby({}, id, config) as spare:
+        (spares_sidecar,) = set(psutil.Process().children()) - before
+        spare._engine.sidecar.members()  # Waits until it has started up.
+        cap_memory(spares_sidecar, 16 << 20)
+        worker.commit(np.ones(32 << 20, np.float32))
+        with pytest.raises(swarmfill.WorkerClosed, match="sidecar failed: out of memory"):
+            spare.wait()
+
+
+def test_a_log_filter_that_raises_ends_the_wait(found, caplog, monkeypatch):
+    def broken(record):
+        raise RuntimeError("broken filter")
+
+    with caplog.at_level(logging.DEBUG, "swarmfill"):
+        worker, _ = found()
+        monkeypatch.setattr(logging.getLogger("swarmfill.net.listener"), "filters", [broken])
+        with socket.create_connection(worker.address.split(":")) as stranger:
+            stranger.sendall(b"GET /")  # Which the sidecar logs.
+            with pytest.raises(swarmfill.WorkerClosed, match="RuntimeError: broken filter"):
+                train(worker)
+
+
+def test_a_write_that_fails_is_not_taken_for_sent(found, monkeypatch):
+    def no_buffers(*_):
+        raise OSError(errno.ENOBUFS, "No buffer space available")
+
+    worker, _ = found()
+    monkeypatch.setattr(socket.socket, "sendall", no_buffers)
+    with pytest.raises(swarmfill.WorkerClosed, match=r"cannot write to .*No buffer space"):
+        train(worker)
+
+
+def test_a_default_socket_timeout_does_not_reach_the_pipes(found):
+    socket.setdefaulttimeout(0.05)
+    try:
+        worker, _ = found()
+    finally:
+        socket.setdefaulttimeout(None)
+    with worker:
+        time.sleep(0.3)
+        assert worker.commit(LARGE).used
+
+
+def test_a_death_is_noticed_while_another_process_holds_the_sidecars_ends(keys, monkeypatch):
+    def spawn(descriptors):
+        idle = [sys.executable, "-c", "input()"]
+        holders.append(subprocess.Popen(idle, stdin=subprocess.PIPE, pass_fds=descriptors))
+        holders.append(real_spawn(descriptors))
+        return holders[-1]
+
+    holders, real_spawn = [], launcher._spawn
+    monkeypatch.setattr(launcher, "_spawn", spawn)
+    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+    worker = swarmfill.found({}, id, config)
+    holders[1].kill()
+    try:
+        with pytest.raises(swarmfill.WorkerClosed, match="exit status -9"):
+            train(worker)
+    finally:
+        holders[0].communicate(b"\n")
+
+
+def test_a_sidecar_that_cannot_start_says_why(keys, monkeypatch):
+    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+    monkeypatch.setattr(sys, "executable", str(keys["a"] / "python"))
+    with pytest.raises(swarmfill.WorkerClosed, match=r"Cannot start the sidecar: .*python"):
+        swarmfill.found({}, id, config)
+
+
+def test_a_paused_sidecar_is_named_and_costs_only_time(found, caplog, monkeypatch):
+    def resume_once_named():
+        deadline = time.monotonic() + 30
+        while "has been silent" not in caplog.text and time.monotonic() < deadline:
+            time.sleep(0.01)
+        sidecar.resume()
+
+    worker, sidecar = found()
+    with worker:
+        sidecar.suspend()
+        caplog.clear()
+        monkeypatch.setattr(lifeline, "PULSE_S", 0.05)
+        threading.Thread(target=resume_once_named).start()
+        assert worker.commit(LARGE).used
+    assert f"The sidecar (process {sidecar.pid}) has been silent" in caplog.text
