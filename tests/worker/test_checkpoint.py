@@ -15,6 +15,7 @@ from swarmfill.worker import checkpoint
 from swarmfill.worker.checkpoint_draft import Draft
 
 VERSION_1 = Path(__file__).parent / "data/version-1.safetensors"
+VERSION_2 = VERSION_1.with_stem("version-2")
 
 
 def sample(scale):
@@ -72,7 +73,7 @@ def noise(megabytes):
 
 def test_the_library_opens_it_and_restore_brings_back_everything(donor):
     state, seeded = sample(3)
-    pulled = donor.pull(41, state, seeded)
+    pulled, _ = donor.pull(41, state, seeded)
     with safe_open(donor.path, "numpy") as file:
         assert file.metadata()["swarmfill.step"] == "41"
         assert file.metadata()["swarmfill.root"] == pulled.root.hex()
@@ -84,14 +85,16 @@ def test_the_library_opens_it_and_restore_brings_back_everything(donor):
     assert contents(blank, blank_seeded) == contents(state, seeded)
 
 
-def test_version_1_stays_readable():
+@pytest.mark.parametrize("path", [VERSION_1, VERSION_2])
+def test_every_version_stays_readable(path):
     state, seeded = sample(0)
-    assert swarmfill.restore(state, VERSION_1, seeded) == 41
+    assert swarmfill.restore(state, path, seeded) == 41
     assert contents(state, seeded) == contents(*sample(3))
 
 
-def test_any_damage_is_refused_before_anything_is_loaded(tmp_path):
-    good, draw = VERSION_1.read_bytes(), random.Random(0)
+@pytest.mark.parametrize("path", [VERSION_1, VERSION_2])
+def test_any_damage_is_refused_before_anything_is_loaded(tmp_path, path):
+    good, draw = path.read_bytes(), random.Random(0)
     places = [*range(130), *range(len(good) - 90, len(good)), *draw.sample(range(len(good)), 200)]
     damaged = [good + b"\0"]
     for at in places:
@@ -108,9 +111,9 @@ def test_any_damage_is_refused_before_anything_is_loaded(tmp_path):
 
 
 def test_a_newer_format_and_another_layout_are_named(tmp_path):
-    newer = VERSION_1.read_bytes().replace(b'version":"1"', b'version":"2"')
+    newer = VERSION_1.read_bytes().replace(b'version":"1"', b'version":"3"')
     (tmp_path / "newer").write_bytes(newer)
-    with pytest.raises(swarmfill.ConfigError, match="version '2'"):
+    with pytest.raises(swarmfill.ConfigError, match="version '3'"):
         swarmfill.restore({}, tmp_path / "newer")
     state, seeded = sample(0)
     with pytest.raises(swarmfill.LayoutMismatch, match="scalar"):
@@ -122,7 +125,7 @@ def test_resume_fetches_only_what_differs_even_when_the_header_grows(donor):
     donor.pull(1, state)
     state["w"][12345] = 0
     state["log"] = "x" * 50_000
-    assert donor.pull(2, state, resume=True).wire_bytes <= 2 << 20
+    assert donor.pull(2, state, resume=True)[0].wire_bytes <= 2 << 20
     donor.assert_holds(2, state)
     for step, other in enumerate([noise(3), noise(5)], 3):
         donor.pull(step, other, resume=True)
@@ -142,7 +145,7 @@ def test_an_interrupted_pull_keeps_the_last_file_and_is_resumed(donor):
     assert donor.path.read_bytes() == before
     with pytest.raises(swarmfill.ConfigError, match="not a checkpoint"):
         swarmfill.restore(state, f"{donor.path}.partial")
-    assert donor.pull(2, state, resume=True).wire_bytes < 10 << 20
+    assert donor.pull(2, state, resume=True)[0].wire_bytes < 10 << 20
     donor.assert_holds(2, state)
 
 

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import dataclasses
+import sys
 import time
 from pathlib import Path
 
@@ -15,6 +17,8 @@ from swarmfill.config import Config
 from swarmfill.transfer import Progress
 from swarmfill.worker import checkpoint
 
+SAVED_BESIDE = 4
+
 
 @click.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
@@ -24,12 +28,22 @@ from swarmfill.worker import checkpoint
     is_flag=True,
     help="Fetch only the blocks that differ from an interrupted pull's, or else from FILE's.",
 )
+@click.option(
+    "--also",
+    metavar="ADDRESS",
+    multiple=True,
+    help="Ask this worker too, besides the settings' neighbors.",
+)
 @json_option
-def pull(config: Config, file: Path, resume: bool, as_json: bool) -> None:
-    """Write one verified step of a running group to FILE, as safetensors.
+def pull(config: Config, file: Path, resume: bool, also: tuple[str, ...], as_json: bool) -> None:
+    """Write one verified step of a group to FILE, as safetensors.
 
-    The group goes on training. FILE is replaced only once the new one is whole and on disk.
+    The group goes on training.
+
+    FILE is replaced only once the new one is whole and on disk. If FILE holds a later step, or the
+    state has gained NaN or infinity, the new one is saved beside it, and the exit status is 4.
     """
+    config = dataclasses.replace(config, neighbors=(*config.neighbors, *also))
     started = time.monotonic()
     console = Console(stderr=True)
     columns = bars.BarColumn(), bars.DownloadColumn(), bars.TransferSpeedColumn()
@@ -41,14 +55,23 @@ def pull(config: Config, file: Path, resume: bool, as_json: bool) -> None:
         def show(now: Progress) -> None:
             bar.update(task, completed=now.verified_bytes, total=now.total_bytes)
 
-        pulled = checkpoint.pull(config, file, resume=resume, on_progress=show)
+        pulled, placed = checkpoint.pull(config, file, resume=resume, on_progress=show)
     took_s = time.monotonic() - started
     if as_json:
         fields = "step", "state_bytes", "wire_bytes", "bytes_by_source"
         rest = {"run": pulled.run.hex(), "root": pulled.root.hex(), "pull_s": took_s}
-        echo_json({name: getattr(pulled, name) for name in fields} | rest)
+        paths = {"path": str(placed.path), "kept": placed.kept and str(placed.kept)}
+        echo_json({name: getattr(pulled, name) for name in fields} | rest | paths)
     else:
         click.echo(
-            f"Wrote step {pulled.step} ({decimal(pulled.state_bytes)}) to {file} "
-            f"in {took_s:.2f} s. Fetched {decimal(pulled.wire_bytes)}."
+            f"Wrote step {pulled.step} ({decimal(pulled.state_bytes)}) to "
+            f"{placed.path if placed.reason else file} in {took_s:.2f} s. "
+            f"Fetched {decimal(pulled.wire_bytes)}."
         )
+        if placed.kept:
+            click.echo(f"The earlier file is kept as {placed.kept}.")
+    if placed.reason:
+        click.echo(
+            f"{file} is unchanged: {placed.reason}. To prefer the new one, rename it.", err=True
+        )
+        sys.exit(SAVED_BESIDE)

@@ -2,17 +2,23 @@
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
-import mmap
+import logging
 from collections.abc import Callable
 from pathlib import Path
 
 from swarmfill.config import Config
+from swarmfill.net import revocation
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.transfer import Progress, Pulled, Puller
+from swarmfill.worker import admin_trust
 from swarmfill.worker import checkpoint_format as form
 from swarmfill.worker.checkpoint_draft import Draft
+from swarmfill.worker.checkpoint_shelf import Placed
+
+log = logging.getLogger(__name__)
 
 
 def pull(
@@ -21,29 +27,37 @@ def pull(
     *,
     resume: bool = False,
     on_progress: Callable[[Progress], None] | None = None,
-) -> Pulled:
-    """Replaces `path` with one verified step of the neighbors' group, or leaves it as it was."""
+) -> tuple[Pulled, Placed]:
+    """Saves one verified step of the neighbors' group as `path`, or beside a better one there."""
     credentials = Credentials.load(config.credentials)
     with (
         contextlib.closing(Draft(path, resume)) as draft,
         Puller(
-            credentials, config.neighbors, shards=config.shards, discovery=config.discovery
+            credentials,
+            config.neighbors,
+            shards=config.shards,
+            discovery=config.discovery,
         ) as puller,
     ):
+        with contextlib.suppress(OSError, ValueError):
+            admin_trust.adopt(credentials, form.read(form.open_file(path)).revocations)
+        # Before, so as to take nothing from the revoked. After, since a pull can take minutes.
+        asyncio.run(admin_trust.exchange(config.neighbors, credentials))
         pulled = puller.pull(draft, reuse=resume, on_progress=on_progress)
-        draft.publish(pulled.step, pulled.run, pulled.root)
-    return pulled
+        donors = [source.address for source in pulled.sources.values()]
+        if pulled.run and not asyncio.run(admin_trust.exchange(donors, credentials)):
+            log.warning("No donor told its revocations, so the checkpoint may lack the latest.")
+        return pulled, draft.publish(pulled, credentials.revocations.entries)
 
 
 def restore(state: State, path: Path | str) -> int:
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
     A truncated or altered file, or one of another layout, raises before anything is loaded.
+    Workers that this process starts from now on refuse the names that the checkpoint's run did.
     """
     try:
-        with open(path, "rb") as stream:
-            file = memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ))
-        contents = form.check(file)
+        contents = form.check(file := form.open_file(path))
     except (OSError, ValueError) as error:
         reason = error.strerror if isinstance(error, OSError) else error
         raise form.BadCheckpoint(f"Cannot restore {path}: {reason}. Nothing was loaded.") from None
@@ -53,4 +67,5 @@ def restore(state: State, path: Path | str) -> int:
         if data:
             buffer.cast("B")[:] = data
     load.finish(contents.description)
+    revocation.restored.update(contents.revocations)
     return contents.step

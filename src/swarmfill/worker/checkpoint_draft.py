@@ -6,13 +6,16 @@ import fcntl
 import mmap
 import os
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn
 
 from swarmfill.errors import ConfigError, SwarmfillError
-from swarmfill.net import files
+from swarmfill.net.revocation import Revocation
 from swarmfill.state.layout import Description
+from swarmfill.transfer import Pulled
 from swarmfill.worker import checkpoint_format as form
+from swarmfill.worker.checkpoint_shelf import Placed, place
 
 _PAGE_BYTES = 4096
 
@@ -70,8 +73,16 @@ class Draft:
     def finish(self, description: Description) -> None:
         self._description = description
 
-    def publish(self, step: int, run: bytes, root: bytes) -> None:
-        text = form.header(form.Contents(self._description, step, run, root))
+    def publish(self, pulled: Pulled, revocations: Sequence[Revocation]) -> Placed:
+        contents = form.Contents(
+            self._description,
+            pulled.step,
+            pulled.run,
+            pulled.root,
+            (),
+            tuple(revocations),
+        )
+        text = form.header(contents)
         (room,) = form.LENGTH.unpack_from(self._map)
         if len(text) > room:  # The values have grown since the room was set aside.
             more = _room_for(text)
@@ -80,8 +91,15 @@ class Draft:
             self._map.move(start + more, start + room, self._description.nbytes)
         form.seal(memoryview(self._map), text)
         self._map.flush()
-        files.publish(self._path, self._target)
+        try:
+            placed = place(self._path, self._target)
+        except OSError as error:
+            raise SwarmfillError(
+                f"Cannot put the checkpoint in place: {error}. No earlier one was lost. If "
+                f"{self._path} is there, it is whole: rename it."
+            ) from None
         self._release()
+        return placed
 
     def _release(self) -> None:
         if not self._file.closed:

@@ -8,17 +8,21 @@ from __future__ import annotations
 
 import base64
 import itertools
+import mmap
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 
 import msgspec
 import xxhash
 
 from swarmfill.errors import ConfigError
+from swarmfill.net.revocation import Revocation
 from swarmfill.state.layout import Description, Tensor
 
-VERSION = "1"
+VERSION = "2"
+_READABLE = ("1", VERSION)
 LENGTH = struct.Struct("<Q")
 MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens no more.
 
@@ -50,6 +54,9 @@ class Contents:
     step: int
     run: bytes
     root: bytes
+    witnesses: tuple[str, ...] = ()
+    """The workers that vouched for the root. Version 1 has none."""
+    revocations: tuple[Revocation, ...] = ()
 
 
 class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -63,6 +70,8 @@ class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     """Their true types and shapes, in the order of the state's byte stream."""
     values: str = ""
     seeded: str = ""
+    witnesses: str = "[]"
+    revocations: str = "[]"
 
 
 class _Header(msgspec.Struct):
@@ -81,6 +90,8 @@ def header(contents: Contents) -> bytes:
         msgspec.json.encode(tensors).decode(),
         base64.b64encode(contents.description.values).decode(),
         base64.b64encode(contents.description.seeded).decode(),
+        msgspec.json.encode(contents.witnesses).decode(),
+        msgspec.json.encode(contents.revocations).decode(),
     )
     entries: dict[str, object] = {_METADATA: metadata}
     for tensor, start in zip(tensors, _offsets(tensors), strict=True):
@@ -109,8 +120,26 @@ def seal(file: memoryview, text: bytes) -> None:
     file[_CHECKSUM] = _checksum(file)
 
 
+def open_file(path: Path | str) -> memoryview:
+    """Raises `OSError`, or `ValueError` for an empty file."""
+    with open(path, "rb") as stream:
+        return memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ))
+
+
 def check(file: memoryview) -> Contents:
     """Raises `ValueError`, with the reason, unless every byte is as it was sealed."""
+    contents = read(file)
+    if not intact(file):
+        raise ValueError("it was altered: its checksum does not match")
+    return contents
+
+
+def intact(file: memoryview) -> bool:
+    return file[_CHECKSUM] == _checksum(file)
+
+
+def read(file: memoryview) -> Contents:
+    """What the header claims, without a look at the data. Raises `ValueError`, with the reason."""
     if file[LENGTH.size : _CHECKSUM.start] != _OPENING:
         raise ValueError("it is not a checkpoint from `swarmfill pull`, or it was rewritten")
     start = LENGTH.size + LENGTH.unpack_from(file)[0]
@@ -118,20 +147,29 @@ def check(file: memoryview) -> Contents:
         raise ValueError("it is truncated within its header, or altered")
     try:
         metadata = msgspec.json.decode(file[LENGTH.size : start], type=_Header).metadata
-        if metadata.version != VERSION:
-            raise ValueError(
-                f"its format is version {metadata.version[:20]!r}, and this release reads {VERSION}"
-            )
-        tensors = msgspec.json.decode(metadata.tensors, type=tuple[Tensor, ...])
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        contents = _contents(metadata) if metadata.version in _READABLE else None
+    except (msgspec.DecodeError, ValueError, RecursionError):
         raise ValueError("its header was altered") from None
-    if len(file) < (size := start + sum(tensor.nbytes for tensor in tensors)):
+    if contents is None:
+        raise ValueError(
+            f"its format is version {metadata.version[:20]!r}, and this release reads "
+            f"{' and '.join(_READABLE)}"
+        )
+    if len(file) < (size := start + contents.description.nbytes):
         raise ValueError(f"it is truncated, to {len(file):,} of {size:,} bytes")
-    if file[_CHECKSUM] != _checksum(file):
-        raise ValueError("it was altered: its checksum does not match")
-    values, seeded = base64.b64decode(metadata.values), base64.b64decode(metadata.seeded)
-    run, root = bytes.fromhex(metadata.run), bytes.fromhex(metadata.root)
-    return Contents(Description(tensors, values, seeded), int(metadata.step), run, root)
+    return contents
+
+
+def _contents(metadata: _Metadata) -> Contents:
+    tensors = msgspec.json.decode(metadata.tensors, type=tuple[Tensor, ...])
+    return Contents(
+        Description(tensors, base64.b64decode(metadata.values), base64.b64decode(metadata.seeded)),
+        int(metadata.step),
+        bytes.fromhex(metadata.run),
+        bytes.fromhex(metadata.root),
+        msgspec.json.decode(metadata.witnesses, type=tuple[str, ...]),
+        msgspec.json.decode(metadata.revocations, type=tuple[Revocation, ...]),
+    )
 
 
 def _checksum(file: memoryview) -> bytes:

@@ -1,0 +1,201 @@
+"""Revocation and expiry, with real sidecars."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+import numpy as np
+import pytest
+import uvloop
+
+import swarmfill
+from swarmfill.group import GroupStatus
+from swarmfill.group.status import Traffic
+from swarmfill.net import revocation
+from swarmfill.net.authority import Authority, throwaway_run
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import Service
+from swarmfill.net.listener import Listener
+from swarmfill.worker import admin_trust, checkpoint
+from swarmfill.worker import admin_wire as wire
+
+pytestmark = pytest.mark.timeout(120)
+
+
+class Run:
+    def __init__(self, folder):
+        self.keys = throwaway_run(folder, ["a", "b", "c", "thief", "operator", "timer"])
+        self.authority = Authority.load(folder / "authority")
+        self.file = folder / "step.safetensors"
+
+    def config(self, name, *others):
+        neighbors = [getattr(each, "address", each) for each in others]
+        return swarmfill.Config(
+            credentials=self.keys[name], listen="127.0.0.1:0", neighbors=neighbors
+        )
+
+    def found(self, name, restore=False):
+        step = swarmfill.restore({}, self.file) if restore else 0
+        return swarmfill.found({}, id, self.config(name), step=step)
+
+    def ask(self, worker, request, kind):
+        operator = Credentials.load(self.keys["operator"])
+        return asyncio.run(wire.ask(worker.address, operator, request, kind))
+
+    def revoke(self, name, worker):
+        self.ask(worker, wire.Share(b"", (self.authority.revoke(name),), spread=True), wire.Shared)
+
+    def revoked_at(self, worker):
+        return self.ask(worker, wire.AskStatus(), wire.Status).revoked
+
+    def assert_thief_is_refused(self, worker):
+        with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+            swarmfill.join({}, id, self.config("thief", worker))
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    monkeypatch.setattr(revocation, "restored", set())
+    return Run(tmp_path)
+
+
+def train(worker):
+    while True:
+        worker.commit(np.ones(4))
+
+
+def test_a_revoked_standby_raises_and_cannot_start_again(run):
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("thief", a)) as spare:
+        run.revoke("thief", a)
+        with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+            spare.wait()
+        assert a.commit(np.ones(4)).used
+    with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+        Credentials.load(run.keys["thief"])
+
+
+def test_a_revoked_member_raises_in_commit(run):
+    with run.found("a") as a, swarmfill.join({}, id, run.config("thief", a)) as thief:
+        run.revoke("thief", a)
+        with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+            train(thief)
+
+
+def test_the_only_member_answers_its_own_revocation_first(run):
+    with run.found("a") as a:
+        run.revoke("a", a)
+        with pytest.raises(swarmfill.CredentialsError, match="a has been revoked"):
+            train(a)
+
+
+def test_a_refusal_that_the_run_has_not_signed_ends_nobody(run, tmp_path, monkeypatch):
+    monkeypatch.setattr(admin_trust, "_LOOK_EVERY_S", 0.01)
+    ours, mistaken = (Credentials.load(run.keys[name]) for name in "ab")
+    mistaken.revocations.add([Authority.create(tmp_path / "other").revoke("a")])
+
+    async def main():
+        with contextlib.closing(Listener("127.0.0.1:0", mistaken)) as listener:
+            listener.handle(Service.STATUS, None)
+            listener.start()
+            revoker = admin_trust.Revoker(ours, tuple)
+            assert not await revoker.compare(f"127.0.0.1:{listener.port}")
+            assert ours.revocations.alleged
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(revoker.run([]), 0.5)
+
+    uvloop.run(main())
+    assert not ours.revocations.alleged
+    assert not ours.revocations.entries
+
+
+def test_a_newcomer_teaches_a_run_what_it_has_forgotten(run):
+    admin_trust.adopt(Credentials.load(run.keys["b"]), [run.authority.revoke("thief")])
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("b", a)):
+        while not run.revoked_at(a):
+            time.sleep(0.05)
+        run.assert_thief_is_refused(a)
+
+
+def test_an_exchange_leaves_every_survivor_with_every_revocation(run):
+    operator = Credentials.load(run.keys["operator"])
+    admin_trust.adopt(operator, [run.authority.revoke("x")])
+    with run.found("a") as a, run.found("b") as b:
+        run.revoke("y", a)
+        run.revoke("z", b)
+        with run.found("c") as gone:
+            pass
+        assert (
+            asyncio.run(admin_trust.exchange([a.address, gone.address, b.address], operator)) == 2
+        )
+        assert run.revoked_at(a) == run.revoked_at(b) == ("x", "y", "z")
+
+
+def test_an_expired_worker_trains_on_until_it_is_cut_off(run, monkeypatch):
+    monkeypatch.setattr(admin_trust, "_LOOK_EVERY_S", 0.001)
+    credentials = Credentials.load(run.keys["a"])
+
+    def watch(group):
+        ending = admin_trust.end_with_certificate(credentials, lambda: group)
+        asyncio.run(asyncio.wait_for(ending, 1.0))
+
+    training = GroupStatus("a", Traffic(), member=True)
+    dropped = msgspec.structs.replace(training, member=False)
+    with pytest.raises(TimeoutError):
+        watch(dropped)
+    monkeypatch.setattr(time, "time", lambda: credentials.identity.expires_at_s + 1)
+    with pytest.raises(TimeoutError):
+        watch(training)
+    with pytest.raises(swarmfill.CredentialsError, match="a expired on"):
+        watch(dropped)
+
+
+def test_an_expired_member_that_loses_its_majority_raises(run):
+    run.keys["brief"] = run.keys["a"].with_name("brief")
+    with run.found("a") as a:
+        run.authority.issue(run.keys["brief"], "brief", days=10 / 86400)
+        with swarmfill.join({}, id, run.config("brief", a)) as brief:
+            a._engine.sidecar._process.result().kill()
+            with pytest.raises(swarmfill.CredentialsError, match="brief expired on"):
+                train(brief)
+
+
+def test_a_revocation_outlives_a_restore_on_a_machine_that_never_knew(run):
+    with run.found("a") as a:
+        run.revoke("thief", a)
+        checkpoint.pull(run.config("timer", a), run.file)
+    with run.found("b", restore=True) as b:
+        run.assert_thief_is_refused(b)
+    with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+        run.found("thief", restore=True)
+
+
+def test_a_pull_carries_revocations_from_the_last_file_into_a_run_that_lacks_them(run):
+    with run.found("a") as a:
+        run.revoke("thief", a)
+        checkpoint.pull(run.config("timer", a), run.file)
+    with run.found("b") as b:
+        checkpoint.pull(run.config("c", b), run.file)
+        run.assert_thief_is_refused(b)
+    with run.found("operator", restore=True) as again:
+        run.assert_thief_is_refused(again)
+
+
+def test_a_restore_under_another_authority_revokes_nobody_there(run, tmp_path):
+    with run.found("a") as a:
+        run.revoke("thief", a)
+        checkpoint.pull(run.config("timer", a), run.file)
+    other = Run(tmp_path / "other")
+    other.file = run.file
+    with other.found("thief", restore=True) as namesake:
+        assert other.revoked_at(namesake) == ()
+
+
+def test_a_pull_takes_nothing_from_a_revoked_neighbor(run):
+    with run.found("a") as a, run.found("thief") as thief:
+        run.revoke("thief", a)
+        for _ in range(3):
+            thief.commit(np.ones(4))
+        pulled, _ = checkpoint.pull(run.config("timer", thief, a), run.file)
+    assert pulled.step == 0
+    assert Credentials.load(run.keys["timer"]).revocations.covers("thief")
