@@ -1,8 +1,11 @@
 import asyncio
 import contextlib
 import random
+import socket
+import types
 
 import msgspec
+import psutil
 import pytest
 import uvloop
 
@@ -12,6 +15,7 @@ from swarmfill.net import listener as listening
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
+from swarmfill.net.revocation import Revocation
 
 TEXT = msgspec.msgpack.Decoder(str)
 
@@ -126,3 +130,40 @@ def test_a_closed_port_is_refused(keys):
         address = f"localhost:{closed.getsockname()[1]}"
     with pytest.raises(OSError, match=r"refused|Connect call failed"):
         uvloop.run(connect(address, Service.STATUS, keys["b"]))
+
+
+def test_another_release_is_named_at_both_ends(keys, caplog):
+    earlier = types.SimpleNamespace(value=b"SF\x01S")
+
+    async def main():
+        async with echo_server(keys["a"]) as address:
+            for _ in range(2):
+                with pytest.raises(ConnectionError, match="another release"):
+                    await connect(address, earlier, keys["b"])
+
+    uvloop.run(main())
+    assert caplog.text.count("speaks version 1 of the protocol") == 1
+
+
+def test_the_refused_count_as_strangers_until_they_are_gone(keys, monkeypatch):
+    monkeypatch.setattr(listening, "MAX_STRANGERS", 4)
+    monkeypatch.setattr(listening, "_REFUSAL_S", 60)
+    keys["a"].revocations.add([Revocation("b", b"")])
+
+    def greet(address):
+        """It never answers the goodbye, which would hold the descriptor."""
+        sock = socket.create_connection(address.split(":"))
+        sock.sendall(Service.STATUS.value)
+        secured = keys["b"].client_context.wrap_socket(sock)
+        assert b"revoked" in secured.recv(1000)
+        return secured
+
+    async def main():
+        async with echo_server(keys["a"]) as address:
+            with contextlib.ExitStack() as held:
+                before = psutil.Process().num_fds()
+                for _ in range(20):
+                    held.enter_context(await asyncio.to_thread(greet, address))
+                assert psutil.Process().num_fds() - before < 20 + 10
+
+    uvloop.run(main())

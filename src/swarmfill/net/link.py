@@ -31,12 +31,12 @@ _PROOF = msgspec.msgpack.Decoder(Revocation)
 
 
 class Service(bytes, enum.Enum):
-    """A connection's first bytes, the only ones in clear: `SF`, the protocol version, a letter."""
+    """A connection's first bytes, the only ones in clear: `SF`, the service's version, a letter."""
 
-    GROUP = b"SF\x01G"
-    TRANSFER = b"SF\x01T"
+    GROUP = b"SF\x02G"
+    TRANSFER = b"SF\x02T"
     BULK = b"SF\x01B"
-    STATUS = b"SF\x01S"
+    STATUS = b"SF\x02S"
 
 
 class Link(Channel):
@@ -133,6 +133,11 @@ async def connect(
             ) from None
         except CredentialsError as error:
             raise TurnedAway(f"{address}: {error}") from None
+        except ConnectionResetError:
+            raise ConnectionResetError(
+                "it hung up during the handshake, as a worker does that is ending, or that runs "
+                "another release of Swarmfill"
+            ) from None
     return link
 
 

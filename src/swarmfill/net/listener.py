@@ -61,6 +61,7 @@ class Listener:
         self._raw_handlers: dict[bytes, Callable[[socket.socket], None]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._other_versions: set[bytes] = set()
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._max_strangers = min(MAX_STRANGERS, descriptors // _STRANGERS_SHARE)
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -135,6 +136,19 @@ class Listener:
         except (OSError, ProtocolError, CredentialsError) as error:
             log.debug("Connection ended: %r", error)
 
+    def _name_other_release(self, preamble: bytes) -> None:
+        for service in Service:
+            ours, version = service.value, preamble[2:3]
+            other = preamble != ours and preamble == ours[:2] + version + ours[3:]
+            if other and version not in self._other_versions:
+                self._other_versions.add(version)
+                log.warning(
+                    "Refused a peer that speaks version %d of the protocol, where this worker "
+                    "speaks %d. Every worker and command of a run needs the same release.",
+                    version[0],
+                    ours[2],
+                )
+
     async def _read_preamble(self, sock: socket.socket) -> bytes:
         """Closes the socket unless it names a service."""
         preamble = b""
@@ -148,6 +162,7 @@ class Listener:
                     break
                 preamble += more
             if preamble not in self._handlers and preamble not in self._raw_handlers:
+                self._name_other_release(preamble)
                 raise ProtocolError(f"unknown service or protocol version {preamble!r}")
         except BaseException:
             sock.close()
