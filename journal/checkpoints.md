@@ -28,3 +28,30 @@ What that choice forced:
 
 A half-filled draft never opens as safetensors, since its header is written last. It is locked, so that a
 timer's pull and a person's cannot interleave.
+
+## Which copy gets the name
+
+The first release replaced the file with whatever it had verified. A run that was founded again by
+mistake put its step 0 over step 570, and a run with one NaN gradient put NaN over its only good
+copy, both within a timer's 15 minutes. Verified means that the members agree, not that it is good.
+
+| option | verdict |
+| --- | --- |
+| Refuse, and offer `--force` | After every recovery the timer would fail until a person came, and nothing of the new run would be saved. |
+| Always replace, and rotate the last few | A timer rotates the good one out within the hour, and a restore loads the bad one. |
+| Record each run's parent, and replace only a descendant | A restore from an older file is a descendant too. And `found` is not told which file its state came from. |
+| The furthest state that has not gone bad keeps the name, and the other lies beside it | Chosen. Every pull saves something, and a restore needs no judgement. |
+
+The price is one file for each earlier run, which only a person deletes.
+
+- **"Not finite" was too blunt.** Masks hold minus infinity from the first step. So each tensor is
+  compared with itself in the old file, and only a turn for the worse counts.
+- **The scan is cheap.** On one core of a busy AMD EPYC, five scans of 1 GiB in memory ran at 10 to
+  16 GB/s for float32, and 6 to 12 for bfloat16. Types of 16 bits are compared as integers: numpy's
+  own `isfinite` gave 0.4 GB/s on float16. The old file's data is read only where the new one is
+  not finite, or when the old one is about to win or be kept.
+- **One witness is not three.** A lone survivor may be the one with a flipped bit, so its copy never
+  deletes a confirmed one. A property test then found two such copies of one step sharing a file
+  name, by which the confirmed one was lost a pull later. The name now tells them apart.
+- **The old file is kept by a hard link.** Two renames would leave a moment with no checkpoint, in
+  which a founder starts from step 0.

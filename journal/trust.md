@@ -65,3 +65,30 @@ Running it showed three things that the design had missed:
   and `revoke` asks before it stops a run.
 - A paused sole voter woke after a recovery and trained on alone. The new run now calls the missing
   members too, for 10 s. Nothing can rule this out for longer pauses, so `recover` asks first.
+
+## A revocation must outlive the run
+
+The list lived in the workers' folders. A run that was restored on a machine that had never run
+let a revoked worker in, and kept it: workers only asked for entries, and never offered theirs.
+
+| option | verdict |
+| --- | --- |
+| Tell operators to copy `revoked.json` | The default stays unsafe. |
+| Put the list in the replicated state | A stopped group could not revoke, and the digest would depend on it. |
+| `restore` returns it, for `found` | Released programs would silently drop it. So would a subclass of `int`, at the first sum. |
+| The checkpoint holds it, and `restore` leaves it for the process's next workers | Chosen. It is global, but harmless: entries are signed, and a worker takes only its own run's. |
+
+Lists are now compared both ways, by workers and by `pull` and `recover`.
+
+## Ending a revoked or expired worker
+
+Logging the refusal left the worker in `commit` for good. Ending it on a peer's word would let one
+mistaken peer end them all, so the refusal carries the signed entry and the worker checks that.
+
+A test of a thief in the middle of a pull had passed only because its callback was slow. With a quick
+one, the thief got blocks in 3 of 16 runs, from a member of its own revoked lab that had not yet heard.
+`revoke` now tells the revoked too before it returns, and that gave 0 of 24.
+
+Ending a worker at its certificate's last second was the obvious rule, and wrong: certificates signed
+together expire together, and the run would end with nothing able to connect and save it. Open
+connections still work, so a worker ends only once it is also cut off.

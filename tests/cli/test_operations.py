@@ -25,6 +25,7 @@ from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
+from swarmfill.worker import checkpoint_format
 
 ROOT = Path(__file__).parents[2]
 MANUAL = (ROOT / "docs/operations.md").read_text()
@@ -212,3 +213,47 @@ def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
     assert metrics["members"] == "1.0"
     table = MANUAL[MANUAL.index("| `swarmfill_`") : MANUAL.index("## Checkpoints")]
     assert set(re.findall(r"`(\w+)`", table)) == {"swarmfill_", *metrics}
+
+
+def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(site):
+    unit = (ROOT / "deploy/swarmfill-checkpoint.service").read_text()
+    words = re.search(r"^ExecStart=\S+ (.*)", unit, re.M)[1].split()
+    fine = [0, *map(int, re.findall(r"^SuccessExitStatus=(\d+)", unit, re.M))]
+    file = Path("checkpoint.safetensors")
+
+    def tick(local):
+        """On the machine of `local`, whose settings list only the founder."""
+        own = [site.addresses[local] if word == "localhost:7400" else word for word in words]
+        env = {"SWARMFILL_NEIGHBORS": site.addresses["a"]}
+        result = CliRunner().invoke(main, [*own, "--json"], env=env, catch_exceptions=False)
+        assert result.exit_code in fine, result.stderr
+        return json.loads(result.stdout)
+
+    def step_in(path):
+        return checkpoint_format.check(checkpoint_format.open_file(path)).step
+
+    site.issue(*"abcd")
+    site.start("a")
+    site.start("b", "c", via="a")
+    eventually(lambda: site.members("c", "voter") == [True] * 3)
+    tick("a")
+    shutil.copy(file, "d")
+    eventually(lambda: site.status("c")["group"]["step"] > step_in(file) + 60)
+    first = tick("c")
+
+    site.kill("a", "b")
+    eventually(lambda: site.run("status", "c").exit_code == 3)
+    eventually(lambda: site.run("recover", "c", "--yes").exit_code == 0)
+    eventually(lambda: site.status("c")["group"]["step"] > first["step"] + 3)
+    recovered = tick("c")
+    assert recovered["run"] != first["run"]
+    assert (step_in(file), step_in(recovered["kept"])) == (recovered["step"], first["step"])
+
+    site.kill("c")
+    site.start("d")  # From the early copy.
+    assert tick("d")["step"] < step_in(file) == recovered["step"]
+    eventually(lambda: site.status("d")["group"]["step"] > recovered["step"] + 1)
+    restored = tick("d")
+    steps = sorted(map(step_in, Path().glob("checkpoint*")))
+    assert steps == [first["step"], recovered["step"], restored["step"]]
+    assert step_in(file) == restored["step"]
