@@ -66,9 +66,28 @@ members were corrupted. Two of the lab's own checks were wrong too: one assumed 
 stale after two seconds, which is false on a starved machine, and one scenario ended before its links
 could have delivered the state. The fault tests now run until the group has settled, not for a set time.
 
+## Saying what was not judged
+
+Those exemptions were silent, and the summary said "No promise was broken" over donor pauses of 1.6 to
+3.8 s on a starved machine. Judging such runs anyway would cry wolf again, and failing them would make the
+exit status depend on the machine. So each judge now yields either a violation or the figure that it passed
+over, and the report keeps the worst for each reason. A join that was in time without healthy links is not
+listed, since it kept the promise regardless. Under a starved machine even short times are, because slow
+steps also mean fewer freezes and replays.
+
+## Flawed workers
+
+The first faults all came from outside, and every worker ran the same right program, so the lab could not
+find a newcomer that outvotes the members or a NaN that is averaged in. The trainer now notes on each offer
+what the lab knows to be wrong with it, and the checker looks for that offer among the contributors.
+Deriving the gradient from the state would be more lifelike, but then no update could be recomputed from the
+seed. Nothing had checked that a member which falls out comes back, either. A pair only fails to repair if
+the laggard wakes after the kept updates are gone and before it is dropped, which no fixed time hits on every
+machine, so a pause can end after a number of steps. All six such scenarios break a promise on 5155921.
+
 ## What the fault scenarios found
 
-No run has shown a wrong state or a second history. What they found was slowness and refusals:
+Faults from outside showed no wrong state and no second history. What they found was slowness and refusals:
 
 | scenario, at 300 MB | first run | after the fixes |
 | --- | --- | --- |

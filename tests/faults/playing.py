@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from swarmfill.lab import scenario
 from swarmfill.lab.cast import Options
 from swarmfill.lab.director import play
-from swarmfill.lab.history import Committed, Corrupted, Ended
+from swarmfill.lab.history import Committed, Corrupted, Ended, Offered
 from swarmfill.lab.report import report_of
 
 FOLDER = Path(__file__).parents[2] / "scenarios" / "faults"
@@ -34,7 +34,7 @@ def _slower(part):
 
 
 def settled(run):
-    """Every event is over, every flipped bit repaired, and exactly the living contribute."""
+    """Every event is over, every flaw dealt with, and exactly the living contribute."""
     fired = run.stage.fired
     if len(fired) < len(run.stage.scenario.events) or not run.applied:
         return False
@@ -42,9 +42,14 @@ def settled(run):
         return False
     over_ms = max((at_ms + getattr(event, "for_ms", 0) for at_ms, event in fired), default=0)
     living = [each for each in run.histories if not each.first(Ended)]
+    if any(each.defect for each in living):
+        return False
     for history in living:
         last = history.all(Committed)[-2:]
         if len(last) < 2 or not all(x.used and run.ms(x.at_s) > over_ms for x in last):
+            return False
+        spoils = sum(isinstance(x, scenario.Spoil) and history.host in x.hosts for _, x in fired)
+        if sum(x.flaw in ("nan", "length") for x in history.all(Offered)[:-2]) < spoils:
             return False
         flipped_s = max((each.at_s for each in history.all(Corrupted)), default=None)
         if flipped_s and not any(x.reloaded and x.at_s > flipped_s for x in history.all(Committed)):

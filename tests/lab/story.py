@@ -41,25 +41,37 @@ class Story:
     def fire(self, event):
         self.fired.append((1000 * self.now_s, event))
 
-    def train(self, steps=1, *, contributors=None, summed=None, updates=(), size=None, ranks=None):
+    def train(
+        self,
+        steps=1,
+        *,
+        contributors=None,
+        summed=None,
+        updates=(),
+        size=None,
+        ranks=None,
+        flaws=(),
+    ):
         """`summed` are the gradients really in the update, and `updates` replace a host's."""
         for _ in range(steps):
             names = tuple(contributors or self.members)
             for rank, name in zip(ranks or range(99), self.members, strict=False):
-                self.note(name, h.Offered, self.step, rank, size or len(self.members))
+                flaw = dict(flaws).get(name)
+                self.note(name, h.Offered, self.step, rank, size or len(self.members), flaw)
             self.now_s += 0.4
             self.step += 1
             usual = Gradients(WORKLOAD).update_digest(summed or names, self.step)
             for name in self.members:
                 model, update = self.models[name], dict(updates).get(name, usual)
-                held, probes = model.step, model.advance(update)
+                odd = self.histories[name].defect == "apply"
+                held, probes = model.step, model.advance(update[::-1] if odd else update)
                 self.note(name, h.Applied, self.step, held, names, len(names), update, probes)
                 self.note(name, h.Committed, self.step, name in names, False, 0.0)
 
-    def call_join(self, neighbors=FOUNDERS):
-        event = scenario.Join("j0", tuple(neighbors), at_ms=1000 * self.now_s)
+    def call_join(self, neighbors=FOUNDERS, defect=None):
+        event = scenario.Join("j0", tuple(neighbors), defect=defect, at_ms=1000 * self.now_s)
         self.fire(event)
-        self._start("j0", "join")
+        self._start("j0", "join", defect)
         self.entries.append((event, self.histories["j0"]))
 
     def pull(self, name="j0", donor="w0", share=1.0):
@@ -79,8 +91,8 @@ class Story:
         self.note(name, h.Joined, self.step, None)
         self.hash(name, "join")
 
-    def join(self, donor="w0"):
-        self.call_join(self.members)
+    def join(self, donor="w0", defect=None):
+        self.call_join(self.members, defect)
         self.pull(donor=donor)
         self.admit()
 
@@ -114,7 +126,7 @@ class Story:
         )
         return Run(list(self.histories.values()), 0.0, end_s, stage)
 
-    def _start(self, name, role):
-        self.histories[name] = h.History(h.Started(name, WORKLOAD, at_s=self.now_s))
+    def _start(self, name, role, defect=None):
+        self.histories[name] = h.History(h.Started(name, WORKLOAD, defect, at_s=self.now_s))
         self.models[name] = Model(WORKLOAD, blank=role == "join")
         self.note(name, h.Called, role)

@@ -265,7 +265,7 @@ def test_check_accepts_skewed_missing_and_torn_histories(story, tmp_path):
         "but its history is missing or cut short",
         "UNJUDGED promise 6, w1: 5 steps since a hash, "
         "but its whole arrays were not hashed at the end",
-        "0 violations, and 2 checks not judged.",
+        "0 violations, and 2 unjudged.",
     ]
 
 

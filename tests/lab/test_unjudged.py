@@ -147,6 +147,23 @@ def test_steps_whose_predecessors_no_history_holds():
     assert unjudged(run) == {(6, "steps that were not recomputed", None): 1}
 
 
+def test_gradients_of_a_wrong_state_within_the_audits_window():
+    story = trained(state_bytes=300_000_000)
+    story.corrupt("w1")
+    story.train(5, flaws={"w1": "state"})
+    story.reload("w1", "w0")
+    assert unjudged(story.end()) == {(6, "gradients used from a wrong state", "w1"): 5}
+
+
+def test_a_member_that_a_cut_keeps_out():
+    story = trained()
+    story.fire(Partition((("w2",), ("w0", "w1"))))
+    story.note("w2", h.Offered, story.step, 2, 3)
+    story.members.remove("w2")
+    story.train(60)
+    assert unjudged(story.end())[3, "ms in a commit that never returned", "w2"] == 24_000
+
+
 def test_a_group_that_never_trains():
     assert unjudged(Story().end()) == {(6, "steps made", None): 0}
 

@@ -17,7 +17,7 @@ from swarmfill.lab.process import Process
 from swarmfill.lab.run import Run
 from swarmfill.lab.scenario import Join, Scenario
 from swarmfill.lab.trainer import Job
-from swarmfill.lab.workload import Workload
+from swarmfill.lab.workload import Defect, Workload
 from swarmfill.net.authority import throwaway_run
 
 PROCESS_BYTES = 50 << 20
@@ -117,13 +117,14 @@ class Cast:
 
     def _start_joiner(self, index: int) -> Process:
         join = self._coming.pop(index)
-        return self._start(join.host, "standby" if join.standby else "join")
+        return self._start(join.host, "standby" if join.standby else "join", join.defect)
 
-    def _start(self, host: str, role: Role) -> Process:
+    def _start(self, host: str, role: Role, defect: Defect | None = None) -> Process:
         job = Job(
             host=host,
             workload=self._workload,
             role=role,
+            defect=defect,
             step_ms=self._scenario.step_ms,
             compute_ms=self._scenario.compute_ms(host),
             apply_ms=self._scenario.apply_ms,

@@ -4,9 +4,12 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
+
+import msgspec
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.lab import machine
@@ -24,11 +27,21 @@ from swarmfill.lab.history import (
     Waiting,
     now_s,
 )
-from swarmfill.lab.host import BePromoted, Finish, FlipBit, GoOn, Hold
+from swarmfill.lab.host import BePromoted, Finish, FlipBit, GoOn, Hold, SpoilGradient
 from swarmfill.lab.network import Load, Network, open_network
 from swarmfill.lab.process import Process
 from swarmfill.lab.run import Run, Stage
-from swarmfill.lab.scenario import Corrupt, Event, Join, Kill, Leave, Pause, Promote, Scenario
+from swarmfill.lab.scenario import (
+    Corrupt,
+    Event,
+    Join,
+    Kill,
+    Leave,
+    Pause,
+    Promote,
+    Scenario,
+    Spoil,
+)
 
 FOUNDING_S = 120.0
 FIRST_STEP_S = 1.0
@@ -64,7 +77,7 @@ class _Director:
         self._tasks = asyncio.TaskGroup()
         self._running: set[asyncio.Task[None]] = set()
         self._zero_s, self._playing = 0.0, False
-        self._stepped = asyncio.Event()
+        self._step, self._stepped = 0, asyncio.Event()
 
     async def run(self) -> Run:
         try:
@@ -156,7 +169,8 @@ class _Director:
 
     def _heard(self, process: Process, record: Record) -> None:
         self._options.watch(process.job.host, record)
-        if isinstance(record, Applied) and not self._playing:
+        if isinstance(record, Applied) and record.step > self._step:
+            self._step = record.step
             self._stepped.set()
         if self._playing and isinstance(record, Progressed):
             self._progressed(process, record.verified_bytes / record.total_bytes)
@@ -203,15 +217,31 @@ class _Director:
                 for process in self._processes(event.hosts):
                     process.terminate()
             case Pause():
-                for process in self._processes(event.hosts):
+                for process in (paused := self._processes(event.hosts)):
                     process.pause(event.trainer_only)
-                    self._spawn(_resume(process, event.for_ms))
+                self._spawn(self._resume(paused, event, len(self._fired) - 1))
+            case Spoil():
+                for process in self._processes(event.hosts):
+                    process.send(SpoilGradient(event.flaw))
             case Corrupt():
                 for process in self._processes(event.hosts):
                     bit = process.job.workload.draw("flip", index, process.job.host)
                     await process.ask(FlipBit(bit), Corrupted)
             case _:
                 self._network.apply(event)
+
+    async def _resume(self, paused: list[Process], event: Pause, place: int) -> None:
+        """A pause that ends early goes on record, at its `place`, with the time that it took."""
+        at_ms, last_step = self._fired[place][0], self._step + (event.for_steps or math.inf)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(event.for_ms / 1000):
+                while self._step < last_step:
+                    self._stepped.clear()
+                    await self._stepped.wait()
+            took_ms = round(1000 * (now_s() - self._zero_s) - at_ms, 1)
+            self._fired[place] = at_ms, msgspec.structs.replace(event, for_ms=took_ms)
+        for process in paused:
+            process.resume()
 
     def _processes(self, hosts: tuple[str, ...]) -> list[Process]:
         return [self._current[host] for host in hosts if host in self._current]
@@ -250,11 +280,6 @@ class _Director:
                     write = Recorder(file)
                     for record in process.history.records:
                         write(record)
-
-
-async def _resume(process: Process, after_ms: float) -> None:
-    await asyncio.sleep(after_ms / 1000)
-    process.resume()
 
 
 def _require_running(process: Process) -> None:

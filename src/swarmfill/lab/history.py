@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from swarmfill.errors import ConfigError
-from swarmfill.lab.workload import Workload
+from swarmfill.lab.workload import Defect, Flaw, Workload
 
 MAX_LINE_BYTES = 1 << 20
 _EPOCH_S = time.time() - time.monotonic()
@@ -22,7 +22,7 @@ _EPOCH_S = time.time() - time.monotonic()
 Role = Literal["found", "first", "join", "standby"]
 """A `first` member starts with the founder's state, and joins before the first step."""
 Occasion = Literal["join", "reload", "sample", "final"]
-Ending = Literal["finished", "refused", "diverged", "failed", "killed"]
+Ending = Literal["finished", "refused", "diverged", "rejected", "failed", "killed"]
 Digest = Annotated[str, msgspec.Meta(min_length=32, max_length=32)]
 
 
@@ -40,6 +40,7 @@ class Started(_Record):
 
     host: str
     workload: Workload
+    defect: Defect | None = None
 
 
 class Called(_Record):
@@ -98,6 +99,8 @@ class Offered(_Record):
     step: int
     rank: int | None
     size: int
+    flaw: Flaw | Literal["state"] | None = None
+    """What the lab knows to be wrong with the gradient, or with the state that it came from."""
 
 
 class Applied(_Record):
@@ -113,7 +116,7 @@ class Applied(_Record):
 
 class Committed(_Record):
     step: int
-    used: bool
+    used: bool | None
     reloaded: bool
     max_pause_s: float
 
@@ -193,6 +196,7 @@ class History:
 
     def __init__(self, started: Started) -> None:
         self.host, self.workload = started.host, started.workload
+        self.defect = started.defect
         self.records: list[Record] = [started]
         self._by_kind: defaultdict[type, list[Record]] = defaultdict(list)
 

@@ -15,6 +15,7 @@ import msgspec
 import swarmfill
 from swarmfill.lab.history import Recorder, Waiting
 from swarmfill.lab.trainer import Job, Trainer
+from swarmfill.lab.workload import Flaw
 
 
 class _Order(msgspec.Struct, frozen=True, tag=True):
@@ -46,6 +47,10 @@ class FlipBit(_Order, frozen=True):
     bit: int
 
 
+class SpoilGradient(_Order, frozen=True):
+    flaw: Flaw
+
+
 class Hold(_Order, frozen=True):
     """Stops at the present step. Answered by `Waiting`."""
 
@@ -57,7 +62,7 @@ class Finish(_Order, frozen=True):
     timeout_s: float
 
 
-Order = Enter | GoOn | BePromoted | FlipBit | Hold | Finish
+Order = Enter | GoOn | BePromoted | FlipBit | SpoilGradient | Hold | Finish
 
 
 class Host:
@@ -95,6 +100,8 @@ class Host:
                     self._trainer.promote()
                 case FlipBit():
                     self._trainer.corrupt(order.bit)
+                case SpoilGradient():
+                    self._trainer.spoil(order.flaw)
                 case Hold():
                     self._record(Waiting(self._trainer.hold()))
                 case Finish():

@@ -61,6 +61,7 @@ class Join(_Event, frozen=True, tag="join"):
     neighbors: Names
     shards: Annotated[int, Meta(ge=1, le=1 << 40)] | None = None
     standby: bool = False
+    defect: Literal["apply", "length"] | None = None
 
 
 class Promote(_Event, frozen=True, tag="promote"):
@@ -80,6 +81,7 @@ class Pause(_Event, frozen=True, tag="pause"):
     hosts: Names
     for_ms: Milliseconds
     trainer_only: bool = False  # The sidecar runs on, as beside a trainer that hangs.
+    for_steps: Annotated[int, Meta(ge=1)] | None = None  # Ends it sooner, if the group gets so far.
 
 
 class SetLink(_Event, frozen=True, tag="link"):
@@ -108,7 +110,14 @@ class Corrupt(_Event, frozen=True, tag="corrupt"):
     hosts: Names
 
 
-Event = Join | Promote | Kill | Leave | Pause | SetLink | SetNic | Partition | Heal | Corrupt
+class Spoil(_Event, frozen=True, tag="spoil"):
+    hosts: Names
+    flaw: Literal["nan", "length"]
+
+
+Event = (
+    Join | Promote | Kill | Leave | Pause | SetLink | SetNic | Partition | Heal | Corrupt | Spoil
+)
 
 
 class Scenario(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -232,6 +241,9 @@ def _check(scenario: Scenario) -> None:
             raise ConfigError(f"`{where}` promotes {event.host!r}, which is never a standby")
         if isinstance(event, SetLink) and (event.gbps, event.rtt_ms, event.loss) == (None,) * 3:
             raise ConfigError(f"`{where}` needs at least one of `gbps`, `rtt_ms` and `loss`")
+        spoils = isinstance(event, Spoil) or (isinstance(event, Join) and event.defect == "length")
+        if spoils and scenario.reduction == "gather":
+            raise ConfigError(f"`{where}` spoils a gradient, but a gather takes any bytes")
     scenario.link_table()
 
 

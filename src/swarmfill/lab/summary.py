@@ -70,7 +70,7 @@ def findings(report: Report) -> Iterator[str]:
         yield f"BROKEN {verdict(violation)}"
     yield from (f"UNJUDGED {doubt(each)}" for each in report.unjudged)
     if report.unjudged:
-        yield f"{len(report.violations)} violations, and {len(report.unjudged)} checks not judged."
+        yield f"{len(report.violations)} violations, and {len(report.unjudged)} unjudged."
     else:
         yield (
             f"{len(report.violations)} violations."

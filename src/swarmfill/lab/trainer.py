@@ -7,6 +7,7 @@ import math
 import signal
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
@@ -17,7 +18,7 @@ import swarmfill
 from swarmfill.lab import history, usage
 from swarmfill.lab.history import Account, Hashed, Occasion, Record, Role, now_s
 from swarmfill.lab.model import Model
-from swarmfill.lab.workload import Gradients, Workload, digest_of
+from swarmfill.lab.workload import Defect, Flaw, Gradients, Workload, digest_of
 
 MEASURE_EVERY_S = 0.5
 SAMPLED_BYTES_PER_S = 100e6
@@ -30,6 +31,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     host: str
     workload: Workload
     role: Role
+    defect: Defect | None = None
     step_ms: float
     compute_ms: float
     apply_ms: float = 0.0
@@ -53,10 +55,13 @@ class Trainer:
         self._hashing: Future[Hashed] | None = None
         self._standby: swarmfill.Standby | None = None
         self._promoted = False
+        self._flaws: deque[Flaw] = deque()
+        self._wrong = False
+        """The state is known to be wrong. After any load it is taken to be right."""
         self._meter = usage.Meter()
         # Asking for the names now makes a lazy package import them before the clock runs.
         self._api = swarmfill.found, swarmfill.join, swarmfill.standby
-        record(history.Started(job.host, job.workload))
+        record(history.Started(job.host, job.workload, job.defect))
 
     def run(
         self,
@@ -74,7 +79,7 @@ class Trainer:
                 self._train(worker, until)
             self.hash_final()
         except Exception as error:
-            self._record(_ending(error))
+            self._record(_ending(error, self._job.defect))
             raise
         else:
             self._record(history.Ended("finished"))
@@ -93,6 +98,11 @@ class Trainer:
         with self._changing:
             self._record(history.Corrupted())
             self._model.flip(bit)
+            self._wrong = True
+
+    def spoil(self, flaw: Flaw) -> None:
+        """Takes effect on the next gradient that is offered with a rank."""
+        self._flaws.append(flaw)
 
     def hold(self, step: int | None = None, timeout_s: float = 0.0) -> int:
         """Applies nothing past `step`, or past the present one. Returns the step it got to."""
@@ -142,21 +152,35 @@ class Trainer:
         occasion: Occasion | None = "join"
         start_s = time.monotonic()
         while not until(worker.step):
+            if occasion:
+                self._wrong = False
             self._hash_if_due(occasion)
             _sleep_until(start_s)
-            step, rank, size = worker.step, worker.rank if worker.ranked else None, worker.size
-            gradient = self._gradients.of(job.host, step)
-            if rank is not None:  # Without a rank there is no data to compute on.
+            if worker.ranked:  # Without a rank there is no data to compute on.
                 _sleep_until(start_s + job.compute_ms / 1000)
             self._collect_hash()
-            self._record(history.Offered(step, rank, size))
-            commit = worker.commit(gradient if job.workload.reduction == "mean" else gradient.data)
+            commit = self._offer(worker)
             pause_s = worker.statistics().max_pause_s
             self._record(history.Committed(commit.step, commit.used, commit.reloaded, pause_s))
             occasion = "reload" if commit.reloaded else None
             # A worker whose gradient was dropped is behind the group's beat. Waiting would keep
             # it there, where a real loop would go straight on.
-            start_s = max(time.monotonic(), start_s + job.step_ms / 1000 * commit.used)
+            start_s = max(time.monotonic(), start_s + job.step_ms / 1000 * bool(commit.used))
+
+    def _offer(self, worker: swarmfill.Worker) -> swarmfill.Commit:
+        job, step, rank = self._job, worker.step, worker.rank if worker.ranked else None
+        flaw = self._flaws.popleft() if self._flaws and rank is not None else None
+        flaw = "length" if job.defect == "length" else flaw
+        gradients = self._gradients
+        gradient = gradients.spoiled(job.host, step, flaw) if flaw else gradients.of(job.host, step)
+        known = flaw or ("state" if self._wrong else None)
+        self._record(history.Offered(step, rank, worker.size, known))
+        try:
+            return worker.commit(gradient if job.workload.reduction == "mean" else gradient.data)
+        except ValueError:
+            if flaw != "length" or job.defect:
+                raise
+            return swarmfill.Commit(worker.step, False, (), False)
 
     def _apply(self, update: swarmfill.Update) -> None:
         began_s = now_s()
@@ -168,7 +192,9 @@ class Trainer:
         with self._changing:
             self._changing.wait_for(lambda: update.step <= self._last_step)
             held = self._model.step
-            probes = self._model.advance(digest)
+            odd = self._job.defect == "apply"
+            probes = self._model.advance(digest_of([digest.encode()]) if odd else digest)
+            self._wrong |= odd
             names = tuple(self._job.aliases.get(name, name) for name in update.contributors)
             took_s = round(now_s() - began_s, 6)
             self._record(
@@ -217,7 +243,9 @@ class Trainer:
         return {self._job.aliases.get(name, name): value for name, value in by_name.items()}
 
 
-def _ending(error: Exception) -> history.Ended:
+def _ending(error: Exception, defect: Defect | None) -> history.Ended:
+    if defect == "length" and isinstance(error, ValueError):
+        return history.Ended("rejected", str(error))
     if isinstance(error, swarmfill.JoinRefused):
         return history.Ended("refused", str(error))
     if isinstance(error, swarmfill.NotReproducible):

@@ -16,6 +16,10 @@ PERIOD_WORDS = 65_521
 LARGEST_VALUE = 1024
 """Sums of up to 16,384 such whole numbers are exact in float32, in any order."""
 
+Flaw = Literal["nan", "length"]
+Defect = Literal["apply", "length"]
+"""What is wrong with a worker's program: its step, or the length of all its gradients."""
+
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):
     seed: int
@@ -59,6 +63,15 @@ class Gradients:
         """What `host` computes on the state of `step`."""
         start = self._workload.draw("gradient", host, step) % PERIOD_WORDS
         return self.table[start : start + self._words]
+
+    def spoiled(self, host: str, step: int, flaw: Flaw) -> NDArray[np.float32]:
+        """The same with one value that is not a number, or with one value more."""
+        gradient = self.of(host, step)
+        if flaw == "length":
+            return np.append(gradient, np.float32(1))
+        gradient = gradient.copy()
+        gradient[self._workload.draw("nan", host, step) % len(gradient)] = np.nan
+        return gradient
 
     def update_digest(self, contributors: Sequence[str], step: int) -> str:
         """The digest of the update that leads to `step`, if exactly these hosts contribute."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import NamedTuple
 
-from swarmfill.lab.checker import joins, states, steps
+from swarmfill.lab.checker import flaws, joins, states, steps
 from swarmfill.lab.checker.findings import Unjudged, Violation
 from swarmfill.lab.run import Run
 
@@ -18,6 +18,9 @@ JUDGES = (
     steps.no_early_gradients,
     steps.no_stray_ranks,
     states.right_states,
+    flaws.unusable_gradients,
+    flaws.gradients_of_wrong_states,
+    flaws.comebacks,
     joins.whole_snapshots,
     joins.reassigned,
     joins.undisturbed_donors,

@@ -5,9 +5,10 @@ from __future__ import annotations
 import math
 from collections.abc import Iterator
 
-from swarmfill.lab.history import Called, Corrupted, Joined
+from swarmfill.lab.history import Called, Corrupted, Ended, Joined
 from swarmfill.lab.run import Attempt, Run, Stage
 from swarmfill.lab.scenario import (
+    Corrupt,
     Event,
     Heal,
     Join,
@@ -18,6 +19,7 @@ from swarmfill.lab.scenario import (
     Promote,
     SetLink,
     SetNic,
+    Spoil,
     pair,
 )
 
@@ -28,6 +30,11 @@ UPDATE_SHARE = 0.25
 """Links that are healthy carry an update in this share of a step."""
 DENSE_BYTES_PER_S = 2e9
 """A cautious rate for replaying dense steps, which no link can speed up."""
+STUCK_S = 20.0
+"""A join that has verified nothing for this long has been given up, whatever it says."""
+
+UNSTAGED = "these histories say nothing of the links or the faults"
+LIMITED = "the machine set the pace"
 
 
 class Conditions:
@@ -46,6 +53,22 @@ class Conditions:
         others = (each.name for each in self._scenario.hosts if each.name != host)
         return not any(self._faults(start_s, end_s)) and all(
             self._link_is_healthy(host, other) for other in others
+        )
+
+    def calm(self, start_s: float, end_s: float) -> bool:
+        """Nothing but flipped bits was in effect."""
+        return all(isinstance(event, Corrupt) for event in self._faults(start_s, end_s))
+
+    def can_repair(self, host: str, start_s: float, end_s: float) -> bool:
+        """All was calm, and any one of the host's links could fill it in a quarter of the time."""
+        others = [each.name for each in self._scenario.hosts if each.name != host]
+        least_gbps = 8e-9 * self._scenario.state_bytes / ((end_s - start_s) / 4)
+        return (
+            self.calm(start_s, end_s)
+            and self._replay_is_cheap()
+            and not no_sound_majority(self._run, end_s)
+            and all(self._link_is_healthy(host, other) for other in others)
+            and all(self._gbps(host, other) >= least_gbps for other in others)
         )
 
     def lack(self, attempt: Attempt, limit_s: float) -> str | None:
@@ -90,7 +113,7 @@ class Conditions:
                     return []
         if join.host in touched or not self._replay_is_cheap():
             return []
-        members = run.members_at(start_s)
+        members = [each for each in run.members_at(start_s) if not each.defect]
         corrupt = {each.host for each in run.histories if each.time_of(Corrupted) <= end_s}
         if join.host in corrupt or 2 * len(corrupt) >= len(members):
             return []  # The members' digests may be tied.
@@ -110,7 +133,7 @@ class Conditions:
         """The events that were in effect at some time between the two."""
         for at_s, event in self._fired:
             match event:
-                case Join() | Promote() | Heal():
+                case Join() | Promote() | Heal() | Spoil():
                     continue
                 case Leave():
                     until_s = at_s
@@ -128,13 +151,34 @@ class Conditions:
 
     def _link_is_healthy(self, a: str, b: str) -> bool:
         scenario, link = self._scenario, self._links[pair(a, b)]
-        gbps = min(link.gbps, scenario.host(a).nic_gbps, scenario.host(b).nic_gbps)
         copies = len(scenario.hosts) if scenario.reduction == "gather" else 1
-        room_bytes = gbps * 1e9 / 8 * UPDATE_SHARE * scenario.step_ms / 1000
+        room_bytes = self._gbps(a, b) * 1e9 / 8 * UPDATE_SHARE * scenario.step_ms / 1000
         fits = copies * scenario.update_bytes <= room_bytes
         return fits and link.loss == 0 and link.rtt_ms <= LONGEST_RTT_MS
+
+    def _gbps(self, a: str, b: str) -> float:
+        nics_gbps = (self._scenario.host(name).nic_gbps for name in (a, b))
+        return min(self._links[pair(a, b)].gbps, *nics_gbps)
 
     def _replay_is_cheap(self) -> bool:
         scenario = self._scenario
         replay_ms = 1000 * scenario.state_bytes / DENSE_BYTES_PER_S * scenario.dense
         return replay_ms + scenario.apply_ms <= scenario.step_ms / 2
+
+
+def doubt(run: Run) -> str | None:
+    """Why no time of this run can be held against the scenario."""
+    if not run.stage:
+        return UNSTAGED
+    return LIMITED if run.stage.machine_limited else None
+
+
+def no_sound_majority(run: Run, before_s: float) -> bool:
+    """At some time the lab had corrupted half of the members. Stopping is then the right answer."""
+    changes = (each.time_of(kind) for each in run.histories for kind in (Joined, Ended))
+    flips = (flip.at_s for each in run.histories for flip in each.all(Corrupted))
+    for at_s in {each for each in (*changes, *flips) if each < before_s}:
+        members = [each for each in run.members_at(at_s) if not each.defect]
+        if members and 2 * sum(x.time_of(Corrupted) <= at_s for x in members) >= len(members):
+            return True
+    return False

@@ -7,7 +7,14 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from swarmfill.lab.checker.conditions import Conditions
+from swarmfill.lab.checker.conditions import (
+    LIMITED,
+    STUCK_S,
+    UNSTAGED,
+    Conditions,
+    doubt,
+    no_sound_majority,
+)
 from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
 from swarmfill.lab.history import Called, Committed, Corrupted, Ended, Following, Joined, Progressed
 from swarmfill.lab.run import Run
@@ -15,11 +22,6 @@ from swarmfill.lab.run import Run
 JOIN_LIMIT_S = 2.0
 LATE_SHARE = 0.05
 PAUSE_LIMIT_S = 1.0
-STUCK_S = 20.0
-"""A join that has verified nothing for this long has been given up, whatever it says."""
-
-UNSTAGED = "these histories say nothing of the links or the faults"
-LIMITED = "the machine set the pace"
 
 
 def whole_snapshots(run: Run) -> Iterator[Violation]:
@@ -42,7 +44,7 @@ def reassigned(run: Run) -> Iterator[Finding]:
     conditions = Conditions(run, run.stage) if run.stage else None
     for attempt in run.attempts:
         history = attempt.history
-        if not history or not (called := history.first(Called)):
+        if not history or history.defect or not (called := history.first(Called)):
             continue
         if min(history.time_of(Joined), history.time_of(Following)) <= run.end_s:
             continue
@@ -73,12 +75,12 @@ def reassigned(run: Run) -> Iterator[Finding]:
 def undisturbed_donors(run: Run) -> Iterator[Finding]:
     """Until the first fault, no donor has cause to reload its state."""
     conditions = Conditions(run, run.stage) if run.stage else None
-    for history in (each for each in run.histories if each.host in run.donors):
+    for history in (x for x in run.histories if x.host in run.donors and not x.defect):
         flipped_s = history.time_of(Corrupted)
         reloads = [x for x in history.all(Committed) if x.reloaded and x.at_s < flipped_s]
         if not reloads:
             continue
-        reason = _doubt(run)
+        reason = doubt(run)
         if (
             not reason
             and conditions
@@ -101,14 +103,14 @@ def quick_joins(run: Run) -> Iterator[Finding]:
     took_s: list[tuple[float, str]] = []
     for attempt in run.attempts:
         history = attempt.history
-        if not history or not history.first(Called):
+        if not history or history.defect or not history.first(Called):
             continue
         end_s = min(history.time_of(Joined), history.time_of(Following))
         until_s = min(run.end_s, run.last_alive_s(history))
         span_s = min(end_s, until_s) - history.time_of(Called)
         if end_s > until_s and span_s <= JOIN_LIMIT_S:
             continue  # It was over before it could be late. `reassigned` judges how it ended.
-        reason = _doubt(run) or (conditions and conditions.lack(attempt, JOIN_LIMIT_S))
+        reason = doubt(run) or (conditions and conditions.lack(attempt, JOIN_LIMIT_S))
         if not reason:
             took_s.append((span_s, attempt.host))
         elif span_s > JOIN_LIMIT_S or reason == LIMITED:
@@ -129,10 +131,10 @@ def short_pauses(run: Run) -> Iterator[Finding]:
     measure = "ms of a donor's pause"
     for history in run.histories:
         worst = max(history.all(Committed), key=lambda each: each.max_pause_s, default=None)
-        if not worst:
+        if not worst or not (run.attempts or worst.max_pause_s):
             continue
         host, pause_s = history.host, worst.max_pause_s
-        if _doubt(run) == LIMITED:
+        if doubt(run) == LIMITED:
             yield Unjudged(Promise.QUICK, LIMITED, measure, _ms(pause_s), host)
         elif pause_s >= PAUSE_LIMIT_S and host in stopped:
             yield Unjudged(Promise.QUICK, "the lab stopped that host", measure, _ms(pause_s), host)
@@ -148,9 +150,11 @@ def no_failures(run: Run) -> Iterator[Finding]:
         ended = history.first(Ended)
         if not ended or ended.how not in ("failed", "diverged"):
             continue
+        if (history.defect, ended.how) == ("apply", "diverged"):
+            continue
         if ended.at_s > run.end_s:
             excused["the lab was ending the run"].append(history.host)
-        elif ended.how == "diverged" and _no_sound_majority(run, ended.at_s):
+        elif ended.how == "diverged" and no_sound_majority(run, ended.at_s):
             excused["the lab had corrupted half of the members"].append(history.host)
         else:
             yield Violation(Promise.NO_FAILURE, history.host, None, f"it failed: {ended.reason}")
@@ -164,23 +168,5 @@ def whole_scenario(run: Run) -> Iterator[Unjudged]:
         yield Unjudged(Promise.NO_FAILURE, "the run ended first", "events that never fired", left)
 
 
-def _doubt(run: Run) -> str | None:
-    """Why no time of this run can be held against the scenario."""
-    if not run.stage:
-        return UNSTAGED
-    return LIMITED if run.stage.machine_limited else None
-
-
 def _ms(duration_s: float) -> float:
     return round(1000 * duration_s, 1)
-
-
-def _no_sound_majority(run: Run, before_s: float) -> bool:
-    """At some time the lab had corrupted half of the members. Stopping is then the right answer."""
-    changes = (each.time_of(kind) for each in run.histories for kind in (Joined, Ended))
-    flips = (flip.at_s for each in run.histories for flip in each.all(Corrupted))
-    for at_s in {each for each in (*changes, *flips) if each < before_s}:
-        members = run.members_at(at_s)
-        if members and 2 * sum(x.time_of(Corrupted) <= at_s for x in members) >= len(members):
-            return True
-    return False

@@ -18,14 +18,14 @@ REPAIR_STEPS = 50
 
 
 def right_states(run: Run) -> Iterator[Finding]:
-    """Every hash is that of the recomputed state, but for a host that the lab corrupted."""
+    """Every hash is that of the recomputed state, but where the lab itself made it wrong."""
     updates = _updates(run)
     probes, rests = _expected(run, updates)
     if beyond := len(run.applied) - len(updates):
         reason = f"no history holds step {len(updates) + 1}, so later states were only compared"
         yield Unjudged(Promise.ONE_HISTORY, reason, "steps that were not recomputed", beyond)
     trusted_until_s = _corrupted_alone_s(run)
-    for history in run.histories:
+    for history in (each for each in run.histories if each.defect != "apply"):
         yield from _unrepaired(run, history, lambda step: (probes[step], rests[step]))
         yield from _unhashed(run, history)
         proven, flips_s = False, []
@@ -75,7 +75,7 @@ def _unrepaired(
         later = [x.at_s for x in history.steps_as_member() if flip.at_s < x.at_s <= last.began_s]
         if len(later) < REPAIR_STEPS or later[-1] - later[0] < REPAIR_S:
             reason = "it had too little time to be repaired"
-        elif sum(not each.first(Corrupted) for each in run.members_at(later[-1])) < 2:
+        elif sum(not (x.first(Corrupted) or x.defect) for x in run.members_at(later[-1])) < 2:
             reason = "too few sound members were left to outvote it"
         else:
             message = f"its flipped bit was not repaired in {later[-1] - flip.at_s:.0f} s"
@@ -113,7 +113,7 @@ def _corrupted_alone_s(run: Run) -> float:
     for at_s in sorted(flips_s):
         later = (at_s, *(each.time_of(Joined) for each in run.histories))
         for moment_s in (each for each in later if at_s <= each < math.inf):
-            members = run.members_at(moment_s - 1e-6)
+            members = [each for each in run.members_at(moment_s - 1e-6) if not each.defect]
             if len(members) == 1 and members[0].time_of(Corrupted) <= moment_s:
                 return at_s
     return math.inf

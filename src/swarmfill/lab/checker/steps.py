@@ -63,13 +63,13 @@ def unbroken_sequences(run: Run) -> Iterator[Violation]:
 
 
 def honest_commits(run: Run) -> Iterator[Violation]:
-    """`commit` says truly whether the gradient was used."""
+    """`commit` says truly whether the gradient was used, and cannot tell only after a reload."""
     for history in run.histories:
         for offer, commit in zip(history.all(Offered), history.all(Committed), strict=False):
             step = offer.step + 1
             for _, record in run.applied.get(step, ())[:1]:
                 listed = history.host in record.contributors
-                if commit.used == listed or (listed and commit.reloaded):
+                if commit.used == listed or (commit.used is None and commit.reloaded):
                     continue
                 if commit.used or sum(x.host == history.host for x, _ in run.offered[step]) == 1:
                     message = f"commit said used={commit.used}, against the step's contributors"
