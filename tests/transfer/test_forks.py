@@ -8,6 +8,8 @@ import random
 import signal
 import socket
 import ssl
+import subprocess
+import sys
 import time
 import traceback
 from pathlib import Path
@@ -16,6 +18,7 @@ import pytest
 
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
+from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import local
 from tests.transfer.rig import blank, make_state, same
@@ -52,8 +55,12 @@ def descriptors():
 
 def connections():
     """The TCP sockets among them."""
-    rows = Path("/proc/self/net/tcp").read_text().splitlines()[1:]
-    return descriptors() & {f"socket:[{row.split()[9]}]" for row in rows}
+    found = set()
+    for path in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(OSError):
+            if os.getxattr(path, "system.sockprotoname") == b"TCP\0":
+                found.add(os.readlink(path))
+    return found
 
 
 @pytest.fixture
@@ -179,3 +186,20 @@ def test_a_child_that_closes_a_server_leaves_the_parents_serving(rig):
     (member,) = rig.start(STATE)
     in_child(misuse)
     assert rig.pull(ours := blank(STATE), [member]).retries == 0 and same(ours, STATE)
+
+
+def test_a_child_holds_no_port_or_link_of_a_server_or_a_puller(rig):
+    def check():
+        assert not ours & descriptors()
+
+    before = connections()
+    with rig.puller(rig.start(STATE)) as puller:
+        puller.pull(Tree(blank(STATE)))
+        assert len(ours := connections() - before) >= 3  # The port, and both ends of the link.
+        in_child(check)
+
+
+def test_children_of_a_joiner_and_its_donor_can_exit_in_the_ordinary_way(tmp_path):
+    keys = throwaway_run(tmp_path / "run", ["a", "b"])
+    program = Path(__file__).with_name("forking_trainer.py")
+    subprocess.run([sys.executable, program, *keys.values()], check=True, timeout=120)

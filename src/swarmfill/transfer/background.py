@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import queue
+import socket
 import threading
 from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
@@ -16,10 +17,22 @@ from swarmfill.net import forks
 T = TypeVar("T")
 
 
+class _Loop(uvloop.Loop):
+    async def getaddrinfo(self, host: Any, port: Any, *, flags: int = 0, **hints: int) -> Any:
+        """Keeps off libuv's thread pool, which uvloop would start even to dial a numeric address.
+
+        A forked child tries to join that pool's threads when it exits, and crashes.
+        """
+        try:
+            return socket.getaddrinfo(host, port, flags=flags | socket.AI_NUMERICHOST, **hints)
+        except socket.gaierror:
+            return await asyncio.to_thread(socket.getaddrinfo, host, port, flags=flags, **hints)
+
+
 class Background:
     def __init__(self, name: str) -> None:
         self.owner = forks.Owner(name.removeprefix("swarmfill-"))
-        self._loop = uvloop.new_event_loop()
+        self._loop = _Loop()
         self._errands: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
         self._closed = False
         self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
