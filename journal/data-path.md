@@ -73,8 +73,38 @@ also saves a round trip). The bound is 3.24 s.
 streams were slow for want of CPU, so it packed everything and stayed slow. Now a stream also packs
 only if its socket still has unsent data or it has just been idle. That needs no threshold for the link.
 
+## conda-forge's Pythons
+
+They are built for an old C library, and have no `os.memfd_create`, so nobody on them could be a donor.
+We compared the names in the system modules of their 3.11 and 3.13 with pyenv's 3.11. Of those that
+they lack we used two more, both in the lab: `os.pidfd_open` and `signal.pidfd_send_signal`.
+
+A file in `/dev/shm` would need no native code, but containers often give that folder 64 MB. So the
+native modules make the three system calls, and `ruff` bans the names. All tests outside `torch`,
+`faults` and `simulator` then passed on both Pythons.
+
+The module must be built by the Python that loads it, as `pip install` does. One that pyenv's Python
+built brings in the system's OpenSSL, which is too old for conda-forge's `ssl`.
+
+## A rejected block that never looked missing
+
+The uploader to a device learned of a rejection by seeing the block missing at its next look. A
+duplicate in flight could land between the rejection and that look. The host's copy was then right,
+the root matched, and the device kept the outvoted bytes. A test that delivers a real duplicate at that
+moment showed it. The uploader is now told of each rejection before the block is freed.
+
 ## Fuzzing
 
-`pack.c` ran under AddressSanitizer and UBSan on 1,056 round trips and 105,600 mutated blocks with
-no report. The tests mutate control messages and descriptions, and put 600 idle and malformed
-connections on the bulk port during a pull. The block header's checks have no fuzzer of their own.
+`tests/transfer/test_bulk_fuzz.py` is a donor that holds the key and writes mutated frames, plain and
+packed. A model in Python says which blocks must be stored. A harness around the parser alone would run
+faster and could be guided by coverage, but the header has four fields, and this way the real thread,
+TLS and sink are under test too. `make test` sends 400 streams, and `make sanitize` 20,000.
+
+Neither the fuzzer nor the sanitizers found a fault. To check them we planted three: each of the bounds
+on a frame's length and on its block number off by one, and a signed overflow. All three failed the
+short run, but the third at first left no report: gcc's shared UBSan runtime ignores `log_path` beside
+ASan's, so it is linked statically. OpenSSL, Zstandard and xxHash are not instrumented, and leaks are
+not checked.
+
+Other tests mutate control messages and descriptions, and put 600 idle and malformed connections on
+the bulk port during a pull.
