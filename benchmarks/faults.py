@@ -89,7 +89,7 @@ def mix(seed: int, state_bytes: int) -> s.Scenario:
             events.append(s.SetLink(victim, other, 0.1, loss=draw.choice([0, 0.02]), **moment))
         elif kind == "corrupt":
             events.append(s.Corrupt((victim,), **moment))
-    return replace(
+    drawn = replace(
         base,
         name=f"mix-{seed}",
         seed=seed,
@@ -101,8 +101,10 @@ def mix(seed: int, state_bytes: int) -> s.Scenario:
         reduction=draw.choice(["mean", "mean", "gather"]),
         duration_ms=MIX_FAULTS_MS + MIX_QUIET_MS,
         hosts=tuple(hosts),
-        events=tuple(events),
     )
+    for flaw in ("nan", "length", "nan") if drawn.reduction == "mean" else ():
+        events.append(s.Spoil((draw.choice(names),), flaw, at_ms=draw.randrange(MIX_FAULTS_MS)))
+    return replace(drawn, events=tuple(events))
 
 
 def problems(run: Run, report: Report) -> Iterator[str]:

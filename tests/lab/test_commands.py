@@ -11,7 +11,8 @@ from pathlib import Path
 import pytest
 
 from swarmfill.errors import ConfigError
-from swarmfill.lab import demo, scenario
+from swarmfill.lab import demo, history, machine, scenario
+from swarmfill.lab.cast import spare_count
 from swarmfill.net.authority import throwaway_run
 
 ODD_NAME = "../j <b>&é"
@@ -67,10 +68,14 @@ def wait_for(condition):
         time.sleep(0.05)
 
 
-@pytest.mark.parametrize("changes", [{}, {"dense": True, "reduction": "gather"}], ids=str)
+@pytest.mark.parametrize(
+    "changes", [{}, {"dense": True, "reduction": "gather", "apply_ms": 20}], ids=str
+)
 def test_run_writes_every_field_and_leaves_nothing(tmp_path, changes):
     (tmp_path / "s.json").write_text(json.dumps(SCENARIO | changes))
-    code, output = finish(start(tmp_path, "lab", "run", "s.json", "--json", "r.json"))
+    code, output = finish(
+        start(tmp_path, "lab", "run", "s.json", "--json", "r.json", "--keep", "k")
+    )
     assert code == 0, output
     report = json.loads((tmp_path / "r.json").read_bytes())
     join, never = report["joins"]
@@ -88,6 +93,8 @@ def test_run_writes_every_field_and_leaves_nothing(tmp_path, changes):
     assert report["violations"] == []
     assert "events that never fired" in {each["measure"] for each in report["unjudged"]}
     assert report["median_sync_ms"] > 0
+    (founder,) = history.read(tmp_path / "k" / "w0-0.jsonl")
+    assert min(x.took_s for x in founder.all(history.Applied)) >= changes.get("apply_ms", 0) / 1000
     assert (states_of_processes(tmp_path), os.listdir(tmp_path / "tmp")) == ([], [])
 
     assert finish(start(tmp_path, "lab", "report", "r.json"))[0] == 0
@@ -127,6 +134,16 @@ def test_bad_input_gets_one_line_and_exit_2(tmp_path, arguments, cause):
     code, output = finish(start(tmp_path, *arguments.split()))
     assert (code, len(output.splitlines())) == (2, 1)
     assert cause in output
+
+
+def test_the_first_joiner_must_fit_beside_the_members(monkeypatch):
+    large = scenario.parse(json.dumps(SCENARIO | {"state_bytes": 24e9}).encode())
+    members = sum(host.member for host in large.hosts)
+    monkeypatch.setattr(machine, "free_memory_bytes", lambda: (members + 1) * 25 * 10**9)
+    assert spare_count(large) == 1
+    monkeypatch.setattr(machine, "free_memory_bytes", lambda: members * 25 * 10**9)
+    with pytest.raises(ConfigError, match="GB of memory"):
+        spare_count(large)
 
 
 def test_workers_by_themselves_write_histories_that_check(tmp_path):

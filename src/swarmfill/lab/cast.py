@@ -41,12 +41,13 @@ def spare_count(scenario: Scenario) -> int:
     """How many joiners can wait in memory. Refuses a scenario that cannot fit at all."""
     each_bytes = scenario.state_bytes + scenario.update_bytes + PROCESS_BYTES
     members, free_bytes = sum(host.member for host in scenario.hosts), machine.free_memory_bytes()
-    if members * each_bytes > free_bytes:
-        raise ConfigError(
-            f"Cannot run {scenario.name!r}: its first members need {members * each_bytes / 1e9:.1f}"
-            f" GB of memory, and {free_bytes / 1e9:.1f} GB is free."
-        )
     joiners = {event.host for event in scenario.events if isinstance(event, Join)}
+    least = members + bool(joiners)  # A joiner has allocated before the clock starts.
+    if least * each_bytes > free_bytes:
+        raise ConfigError(
+            f"Cannot run {scenario.name!r}: its first {least} workers need "
+            f"{least * each_bytes / 1e9:.1f} GB of memory, and {free_bytes / 1e9:.1f} GB is free."
+        )
     fit = (free_bytes - 3 * members * each_bytes) // (2 * each_bytes)  # Leaves room for snapshots.
     return max(min(fit, MOST_SPARES), min(len(joiners), free_bytes // each_bytes - members), 1)
 

@@ -51,8 +51,9 @@ class Trainer:
         self._gradients.of(job.host, 0)
         self._changing = threading.Condition()
         self._last_step = math.inf
-        self._hasher = ThreadPoolExecutor(1)
+        self._hasher, self._prober = ThreadPoolExecutor(1), ThreadPoolExecutor(1)
         self._hashing: Future[Hashed] | None = None
+        self._probing: Future[str] | None = None
         self._standby: swarmfill.Standby | None = None
         self._promoted = False
         self._flaws: deque[Flaw] = deque()
@@ -187,6 +188,8 @@ class Trainer:
         time.sleep(self._job.apply_ms / 1000)
         is_mean = self._job.workload.reduction == "mean"
         digest = digest_of([update.mean.data] if is_mean else update.parts)
+        if self._probing:
+            self._probing.result()
         if self._model.dense and self._hashing:
             self._hashing.result()
         with self._changing:
@@ -218,9 +221,10 @@ class Trainer:
         return (step + turn) % every == 0
 
     def _begin_hash(self, occasion: Occasion, threads: int) -> Callable[[], Hashed]:
-        """Hashes the probes now, and returns the longer part of the work."""
-        began_s, step, probes = now_s(), self._model.step, self._model.probe_digest()
-        return lambda: Hashed(step, occasion, began_s, probes, self._model.rest_digest(threads))
+        """Starts on the probes, which the next step waits for. Returns the longer part."""
+        began_s, step, model = now_s(), self._model.step, self._model
+        probing = self._probing = self._prober.submit(model.probe_digest)
+        return lambda: Hashed(step, occasion, began_s, probing.result(), model.rest_digest(threads))
 
     def _collect_hash(self) -> None:
         if self._hashing and self._hashing.done():
