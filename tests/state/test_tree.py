@@ -3,14 +3,7 @@ import pytest
 
 from swarmfill.errors import LayoutMismatch, UnsupportedValue
 from swarmfill.state.tree import Tree
-
-
-def copy(source, target):
-    capture = source.capture()
-    load = target.load(capture.describe())
-    for ours, theirs in zip(load.buffers(), capture.buffers(), strict=True):
-        ours[:] = theirs
-    load.finish(capture.describe())
+from tests.state.support import copy
 
 
 def make(fill):

@@ -2,247 +2,233 @@
 
 from __future__ import annotations
 
-import functools
-import operator
+import logging
 import threading
+import weakref
 from collections.abc import Sequence
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
 from swarmfill.errors import LayoutMismatch, ProtocolError, UnsupportedValue
-from swarmfill.state import codec
+from swarmfill.state import arrays, codec, placement
+from swarmfill.state.arrays import Array
+from swarmfill.state.flat import Flat, Memory
 from swarmfill.state.layout import Description, Tensor, require_same
+from swarmfill.state.placement import Place, Placement
 
-_dtype_name = functools.cache(str)
-_CONTAINERS = (dict, list, tuple, set)
-_SCALARS = (np.number, np.bool_)
-_END = object()
-_NONE = memoryview(b"")
+log = logging.getLogger(__name__)
+
+_Odd = dict[str, tuple[Array, Place | None, Place | None]]
+"""Arrays that the caller laid out in a way of its own: each with its place, and the group's."""
 
 
 class Tree:
-    """Loads in place: the caller's arrays, dicts and lists stay the same objects."""
+    """Loads in place: the caller's arrays, dicts and lists stay the same objects.
+
+    The exception is an array that the group's `apply` has since added, removed or replaced with
+    one of another form. A load does the same here.
+    """
 
     def __init__(self, replicated: Any, seeded: Any = None) -> None:
-        for path, root in (("state", replicated), ("seeded", {} if seeded is None else seeded)):
-            if not isinstance(root, dict | list):
-                raise UnsupportedValue(path, "it must be a dict or a list, to be loaded in place")
-        self._replicated, self._seeded = replicated, seeded
-        self._failure: UnsupportedValue | None = None
-        self._flat: _Flat | None = None
-        self._lock = threading.Lock()
+        self._replicated = _Root("state", replicated)
+        self._seeded = None if seeded is None else _Root("seeded", seeded)
 
     def capture(self) -> _Capture:
-        if self._failure:
-            raise self._failure
-        seeded = b""
-        if self._seeded is not None:
-            flat = _Flat(self._seeded)
-            arrays = [(t.name, t.dtype, t.shape, a.tobytes()) for t, a in flat.pairs()]
-            seeded = codec.encode((flat.values, arrays))
-        return _Capture(self, seeded)
+        if self._replicated.failure:
+            raise self._replicated.failure
+        if self._seeded is None:
+            return _Capture(self._replicated, None)
+        flat = self._seeded.flatten()
+        pairs = zip(flat.memory.tensors, flat.memory.buffers(), strict=True)
+        contents = [(spec.name, spec.dtype, spec.shape, bytes(data)) for spec, data in pairs]
+        said = self._seeded.placement(flat).encode()
+        return _Capture(self._replicated, (flat.values, contents, said))
 
     def load(self, description: Description) -> _Load:
-        flat = self.flatten()
-        flat.require_loadable(description.tensors)
-        self._read_seeded(description)
-        return _Load(self, flat, description.tensors)
+        said, seeded = _read(description.seeded)
+        filling = self._replicated.load(description.tensors, said)
+        self.load_seeded(seeded)
+        return _Load(self, filling)
 
     def prepare(self) -> None:
-        """A pull calls this while it waits for its first answer."""
-        self.flatten()
+        """Called as a run is founded, and while a pull waits for its first answer."""
+        self._replicated.begin()
+        if self._seeded:
+            self._seeded.begin()
 
-    def flatten(self) -> _Flat:
+    def load_seeded(self, seeded: Any) -> tuple[_Filling, bytes, list[bytes]] | None:
+        """Checks and allocates. Gives the values and contents with which to finish."""
+        if (self._seeded is None) != (seeded is None):
+            sides = ("present", "missing") if seeded is None else ("missing", "present")
+            raise LayoutMismatch("seeded", *sides)
+        if self._seeded is None:
+            return None
+        try:
+            values, contents, said = seeded
+            specs = [Tensor(name, dtype, shape, len(data)) for name, dtype, shape, data in contents]
+            filling = self._seeded.load(specs, said and Placement.decode(said))
+        except (TypeError, ValueError) as error:
+            raise ProtocolError(f"malformed seeded state: {error}") from None
+        return filling, values, [data for *_, data in contents]
+
+
+class _Root:
+    """The replicated tree or the seeded one, and what it began as."""
+
+    def __init__(self, path: str, root: Any) -> None:
+        if not isinstance(root, dict | list):
+            raise UnsupportedValue(path, "it must be a dict or a list, to be loaded in place")
+        self._path, self._root = path, root
+        self.failure: UnsupportedValue | None = None
+        self._flat: Flat | None = None
+        self._lock = threading.Lock()
+        self._origin = b""
+        self._first: dict[str, weakref.ref[Array]] = {}
+        self._read_only: list[str] = []
+        self._odd: _Odd = {}
+
+    def flatten(self) -> Flat:
         """The last result serves again while the tree holds the very same objects."""
         with self._lock:
             if self._flat is None or not self._flat.current():
                 try:
-                    self._flat = _Flat(self._replicated)
+                    self._flat = Flat(self._root, self._flat)
                 except UnsupportedValue as error:
-                    self._failure = error  # The training thread raises it at its next step.
+                    self.failure = error  # The training thread raises it at its next step.
                     raise
             return self._flat
 
-    def load_seeded(self, description: Description) -> None:
-        if found := self._read_seeded(description):
-            flat, values, contents = found
-            for name, content in contents.items():
-                _fill(flat.arrays[name], content)
-            flat.take_values(values)
+    def begin(self) -> Flat:
+        """Like `flatten`, and the first call notes what the tree began as."""
+        flat = self.flatten()
+        if not self._origin:
+            self._origin = self.placement(flat).origin
+            self._first = dict(
+                zip(flat.arrays, map(weakref.ref, flat.arrays.values()), strict=True)
+            )
+            self._read_only = [name for name, a in flat.arrays.items() if not a.flags.writeable]
+        return flat
 
-    def _read_seeded(self, description: Description) -> tuple[_Flat, bytes, dict[str, Any]] | None:
-        if (self._seeded is None) != (not description.seeded):
-            sides = ("missing", "present") if description.seeded else ("present", "missing")
-            raise LayoutMismatch("seeded", *sides)
-        if self._seeded is None:
-            return None
-        flat = _Flat(self._seeded)
-        try:
-            values, arrays = codec.decode(description.seeded)
-            tensors = [Tensor(name, dtype, shape, len(data)) for name, dtype, shape, data in arrays]
-            flat.require_loadable(tensors)
-        except (TypeError, ValueError) as error:
-            raise ProtocolError(f"malformed seeded state: {error}") from None
-        return flat, values, {name: data for name, _, _, data in arrays}
+    def placement(self, flat: Flat) -> Placement:
+        """An odd array is given the group's place, or the others would replace theirs."""
+        places = flat.memory.places.copy()
+        for name, (array, own, usual) in self._odd.items():
+            if flat.arrays.get(name) is array and places.get(name) == own:
+                places.pop(name, None)
+                places |= {name: usual} if usual else {}
+        return Placement(self._origin or placement.fingerprint(flat.memory.tensors, places), places)
+
+    def load(self, specs: Sequence[Tensor], theirs: Placement | None) -> _Filling:
+        flat = self.begin()
+        ours = self.placement(flat)
+        follows = theirs is not None and theirs.origin == ours.origin
+        if not follows and tuple(specs) != flat.memory.tensors:
+            require_same(flat.memory.tensors, specs)
+        for name in self._read_only:
+            raise UnsupportedValue(name, "the array is read-only")
+        theirs = theirs or ours
+        kept = self._held(flat, specs, {*ours.places, *theirs.places})
+        plan = placement.plan(ours.places, theirs.places, kept, () if follows else kept)
+        for name in plan.moved:
+            del kept[name]
+        new = [spec for spec in specs if spec.name not in kept] if len(kept) < len(specs) else []
+        made = arrays.make(new, theirs.places, plan, kept)
+        odd = {name: each for name, each in self._odd.items() if kept.get(name) is each[0]}
+        for name in () if follows else {*ours.places, *theirs.places} & kept.keys():
+            own, usual = flat.memory.places.get(name), theirs.places.get(name)
+            if own != usual:
+                odd[name] = kept[name], own, usual
+        if made or tuple(specs) != flat.memory.tensors:  # Another `State` may order them otherwise.
+            made |= kept
+            return _Filling(self, flat, {s.name: made[s.name] for s in specs}, theirs.origin, odd)
+        return _Filling(self, flat, flat.arrays, theirs.origin, odd)
+
+    def loaded(self, origin: bytes, odd: _Odd) -> None:
+        if (new := odd.keys() - self._odd.keys()) and self._path == "state":
+            log.warning(
+                "%r has other strides or alignment here than in the group. A sum or a product of "
+                "it can then give other bits. If this worker is found to differ, build it as the "
+                "group does.",
+                min(new),
+            )
+        self._origin, self._odd = origin, odd
+
+    def _held(self, flat: Flat, specs: Sequence[Tensor], placed: set[str]) -> dict[str, Array]:
+        """Our arrays that can take the group's bytes, with those that matter most at the front."""
+        own = flat.memory.tensors
+        named = flat.arrays
+        if tuple(specs) != own:
+            named = {spec.name: named[spec.name] for spec in set(specs) & set(own)}
+        held = {name: array for name, array in named.items() if array.flags.writeable}
+
+        def rank(name: str) -> tuple[bool, int, str]:
+            # The program may refer to the arrays that it began with from outside the tree.
+            first = name in self._first and self._first[name]() is held[name]
+            return not first, -held[name].nbytes, name
+
+        front = {name: held[name] for name in sorted(placed & held.keys(), key=rank)}
+        return front | held if front else held
 
 
-class _Flat:
-    """A tree taken apart: its arrays by name, and the rest encoded, with names in their place."""
+class _Filling:
+    """One root's arrays, old and new, while they are written."""
 
-    def __init__(self, root: Any) -> None:
-        self._root = root
-        self.arrays: dict[str, NDArray[Any]] = {}
-        self._names: dict[int, str] = {}
-        self.values = codec.encode(root, self._reduce)
-        names = sorted(self.arrays)
-        self._ordered = [self.arrays[name] for name in names]
-        self.tensors = tuple(
-            Tensor(name, _dtype_name(array.dtype), array.shape, array.nbytes)
-            for name, array in zip(names, self._ordered, strict=True)
-        )
-        self._forms = _forms(self._ordered)
-        self._objects = _objects(root)
-        self._own_bytes = [_bytes_of(a) if a.flags.c_contiguous else _NONE for a in self._ordered]
-        self.strided = [at for at, own in enumerate(self._own_bytes) if own is _NONE]
+    def __init__(
+        self, root: _Root, flat: Flat, targets: dict[str, Array], origin: bytes, odd: _Odd
+    ) -> None:
+        self._root, self._flat, self._targets = root, flat, targets
+        self._origin, self._odd = origin, odd
+        self._memory = flat.memory if targets is flat.arrays else Memory(targets)
+        self.buffers = self._memory.buffers()
 
-    def current(self) -> bool:
-        objects = _objects(self._root)
-        return (
-            len(objects) == len(self._objects)
-            and all(map(operator.is_, objects, self._objects))
-            and _forms(self._ordered) == self._forms
-        )
-
-    def buffers(self) -> list[memoryview]:
-        """In the order of `tensors`."""
-        buffers = self._own_bytes.copy()
-        for at in self.strided:
-            buffers[at] = _bytes_of(self._ordered[at])
-        return buffers
-
-    def pairs(self) -> list[tuple[Tensor, NDArray[Any]]]:
-        return list(zip(self.tensors, self._ordered, strict=True))
-
-    def require_loadable(self, theirs: Sequence[Tensor]) -> None:
-        if tuple(theirs) != self.tensors:
-            require_same(self.tensors, theirs)
-        for name, array in self.arrays.items():
-            if not array.flags.writeable:
-                raise UnsupportedValue(name, "the array is read-only")
-
-    def take_values(self, values: bytes) -> None:
-        if values == self.values:
-            return
-        theirs = codec.decode(values, self._rebuild)
-        if _merge(self._root, theirs) is not self._root:
-            raise LayoutMismatch("state", type(self._root).__name__, type(theirs).__name__)
-
-    def _reduce(self, value: Any, path: str) -> Any:
-        if isinstance(value, _SCALARS):
-            return _dtype_name(value.dtype), value.tobytes()
-        if type(value) not in (np.ndarray, np.memmap):
-            return NotImplemented
-        if value.dtype.hasobject:
-            raise UnsupportedValue(path, "an array of Python objects has no bytes to send")
-        if id(value) not in self._names:  # An array that appears twice is sent once.
-            if path in self.arrays:
-                raise UnsupportedValue(path, "two arrays have this path; rename a key")
-            self._names[id(value)], self.arrays[path] = path, value
-        return self._names[id(value)]
-
-    def _rebuild(self, plain: Any) -> Any:
-        if isinstance(plain, str):
-            return self.arrays[plain]
-        dtype, content = plain
-        return np.frombuffer(content, dtype)[0]
+    def finish(self, values: bytes) -> None:
+        self._memory.write_back(self.buffers)
+        self._flat.take_values(values, self._targets)
+        self._root.loaded(self._origin, self._odd)
 
 
 class _Capture:
     """Walks the tree only when asked: most steps are never frozen, and only `apply` changes it."""
 
-    def __init__(self, tree: Tree, seeded: bytes) -> None:
-        self._tree, self._seeded = tree, seeded
-        self._flat: _Flat | None = None
+    def __init__(self, root: _Root, seeded: Any) -> None:
+        self._root, self._seeded = root, seeded
+        self._flat: Flat | None = None
 
     def describe(self) -> Description:
         flat = self._flatten()
-        return Description(flat.tensors, flat.values, self._seeded)
+        said = {"placement": self._root.placement(flat).encode(), "seeded": self._seeded}
+        return Description(flat.memory.tensors, flat.values, codec.encode(said))
 
     def buffers(self) -> list[memoryview]:
-        return self._flatten().buffers()
+        return self._flatten().memory.buffers()
 
-    def _flatten(self) -> _Flat:
-        self._flat = self._flat or self._tree.flatten()
+    def _flatten(self) -> Flat:
+        self._flat = self._flat or self._root.flatten()
         return self._flat
 
 
 class _Load:
-    def __init__(self, tree: Tree, flat: _Flat, tensors: Sequence[Tensor]) -> None:
-        self._tree, self._flat = tree, flat
-        self._buffers = flat.buffers()
-        self._copies = {flat.tensors[at].name: self._buffers[at] for at in flat.strided}
-        if tuple(tensors) != flat.tensors:  # Another kind of `State` may order them otherwise.
-            by_name = dict(zip((each.name for each in flat.tensors), self._buffers, strict=True))
-            self._buffers = [by_name[tensor.name] for tensor in tensors]
+    def __init__(self, tree: Tree, filling: _Filling) -> None:
+        self._tree, self._filling = tree, filling
 
     def buffers(self) -> list[memoryview]:
-        return self._buffers
+        return self._filling.buffers
 
     def finish(self, description: Description) -> None:
-        for name, buffer in self._copies.items():
-            _fill(self._flat.arrays[name], buffer)
-        self._flat.take_values(description.values)
-        self._tree.load_seeded(description)
+        self._filling.finish(description.values)
+        if found := self._tree.load_seeded(_read(description.seeded)[1]):
+            filling, values, contents = found
+            for buffer, content in zip(filling.buffers, contents, strict=True):
+                buffer[:] = content
+            filling.finish(values)
 
 
-def _objects(root: Any) -> list[Any]:
-    """Every key and value in a tree, level by level. Each container's end is marked."""
-    found: list[Any] = []
-    level = [root]
-    seen = set()  # A tree that has come to contain itself must still get to its error.
-    while level:
-        start = len(found)
-        for container in level:
-            if id(container) in seen:
-                continue
-            seen.add(id(container))
-            found += container
-            found += container.values() if isinstance(container, dict) else ()
-            found.append(_END)
-        level = [each for each in found[start:] if isinstance(each, _CONTAINERS)]
-    return found
-
-
-def _forms(arrays: list[NDArray[Any]]) -> list[Any]:
-    """What can change in an array that stays the same object."""
-    return list(map(operator.attrgetter("shape", "strides", "dtype"), arrays))
-
-
-def _bytes_of(array: NDArray[Any]) -> memoryview:
-    """The array's own memory if it is in C order, otherwise a copy that is."""
-    return array.ravel().view(np.uint8).data
-
-
-def _fill(array: NDArray[Any], content: bytes | memoryview) -> None:
-    array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
-
-
-def _merge(ours: Any, theirs: Any) -> Any:
-    """`theirs`, rebuilt inside our own containers wherever they are of the same type."""
-    if type(ours) is not type(theirs):
-        return theirs
-    if isinstance(ours, dict):
-        items = [(key, _merge(ours.get(key), item)) for key, item in theirs.items()]
-        ours.clear()
-        for key, item in items:
-            ours[key] = item
-        return ours
-    if isinstance(ours, list | tuple):
-        merged = [*map(_merge, ours, theirs), *theirs[len(ours) :]]
-        if isinstance(ours, tuple):
-            return tuple(merged)
-        ours[:] = merged
-        return ours
-    return theirs
+def _read(data: bytes) -> tuple[Placement | None, Any]:
+    """A description's placement and seeded state. Older checkpoints have only the second."""
+    match codec.decode(data) if data else None:
+        case None:
+            return None, None
+        case {"placement": bytes(said), "seeded": seeded}:
+            return Placement.decode(said), seeded
+        case (values, contents):
+            return None, (values, contents, None)
+    raise ProtocolError("malformed seeded state")

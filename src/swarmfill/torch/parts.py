@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from typing import Any, Protocol, runtime_checkable
 
 import torch
@@ -50,8 +50,10 @@ class Part:
     def check(self, theirs: Any) -> None:
         """Raises `LayoutMismatch` for what a comparison of tensors cannot show."""
 
-    def allocate(self, theirs: Any, specs: Mapping[str, Tensor]) -> dict[str, torch.Tensor]:
-        """Those of the group's tensors that this object has not made yet, each on its device."""
+    def allocate(
+        self, theirs: Any, specs: Mapping[str, Tensor], kept: Container[str]
+    ) -> dict[str, torch.Tensor]:
+        """Those of the group's tensors that this object does not keep, each on its device."""
         return {}
 
     def load(self, theirs: Any, loaded: Mapping[str, torch.Tensor]) -> None:
@@ -74,12 +76,15 @@ class OptimizerPart(Part):
         groups, state = self._groups(), dict(state_dict["state"])
         positions = (index for group in state_dict["param_groups"] for index in group["params"])
         forms, plain = [], {}
-        for position, name in zip(positions, itertools.chain(*groups), strict=True):
-            values = state.pop(position, {})
+        params = itertools.chain.from_iterable(group.items() for group in groups)
+        for position, (name, param) in zip(positions, params, strict=True):
+            values, in_order = state.pop(position, {}), param.is_contiguous()
             for key, value in values.items():
                 path = f"{self.name}.state.{name}.{key}"
                 if not (isinstance(value, torch.Tensor) and flat.add(path, value)):
                     plain[f"{name}.{key}"] = value
+                elif not in_order and value.shape == param.shape:
+                    flat.usual_strides[path] = torch.empty_like(param, device="meta").stride()
             forms.append(tuple(values))
         return {
             **state_dict,
@@ -105,15 +110,20 @@ class OptimizerPart(Part):
                 )
         raise LayoutMismatch(self.name, f"in {len(own)} groups", f"in {len(groups)}")
 
-    def allocate(self, theirs: Any, specs: Mapping[str, Tensor]) -> dict[str, torch.Tensor]:
+    def allocate(
+        self, theirs: Any, specs: Mapping[str, Tensor], kept: Container[str]
+    ) -> dict[str, torch.Tensor]:
         made = {}
         for name, param, keys, settings in self._entries(theirs):
-            held = self.target.state.get(param, ())
             device, in_order = param.device, param.is_contiguous()
             for key in keys:
-                if key in held or not (spec := specs.get(f"{self.name}.state.{name}.{key}")):
+                if not (spec := specs.get(f"{self.name}.state.{name}.{key}")):
+                    for inner in _specs_in(theirs["state"][f"{name}.{key}"]):
+                        if inner.name not in kept and inner.name not in made:
+                            made[inner.name] = tensors.allocate(inner, device)
+                elif spec.name in kept:
                     continue
-                if key == "step" and not (settings.get("fused") or settings.get("capturable")):
+                elif key == "step" and not (settings.get("fused") or settings.get("capturable")):
                     made[spec.name] = tensors.allocate(spec)
                 elif in_order or spec.shape != param.shape:
                     made[spec.name] = tensors.allocate(spec, device)
@@ -154,7 +164,7 @@ class OptimizerPart(Part):
             if stock:
                 self.target.state[params[position]] = values
             else:
-                _restore_dtypes(self.target.state[params[position]], values)
+                _uncast(self.target.state[params[position]], values)
 
     def _entries(self, theirs: Any) -> Iterator[tuple[str, torch.Tensor, Any, dict[str, Any]]]:
         """Each parameter's name, the parameter, the keys of its state, and its group's settings."""
@@ -182,8 +192,21 @@ class OptimizerPart(Part):
         }
 
 
-def _restore_dtypes(loaded: dict[str, Any], given: dict[str, Any]) -> None:
-    for key, tensor in given.items():
-        cast = loaded.get(key)
-        if isinstance(tensor, torch.Tensor) and isinstance(cast, torch.Tensor):
-            loaded[key] = cast if cast.dtype is tensor.dtype else tensor.to(cast.device)
+def _specs_in(value: Any) -> Iterator[Tensor]:
+    """The tensors in a value that is not one itself, such as SOAP's list of bases."""
+    if isinstance(value, Tensor):
+        yield value
+    elif isinstance(value, dict | list | tuple):
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _specs_in(item)
+
+
+def _uncast(loaded: Any, given: Any) -> Any:
+    """What `load_state_dict` made of `given`, but with the tensors that it cast as they were."""
+    if isinstance(loaded, torch.Tensor) and isinstance(given, torch.Tensor):
+        return loaded if loaded.dtype is given.dtype else given.to(loaded.device)
+    if isinstance(loaded, dict) and isinstance(given, dict):
+        loaded.update({key: _uncast(loaded[key], given[key]) for key in given if key in loaded})
+    elif type(loaded) is type(given) in (list, tuple) and len(loaded) == len(given):
+        return type(loaded)(map(_uncast, loaded, given))
+    return loaded

@@ -11,7 +11,7 @@ import math
 import platform
 import struct
 from collections import OrderedDict, defaultdict
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -19,7 +19,9 @@ import torch
 import xxhash
 
 from swarmfill.errors import NotReproducible, UnsupportedValue
+from swarmfill.state.placement import Strides
 from swarmfill.torch import tensors
+from swarmfill.torch.memory import assign
 
 _STEPS = 3
 _RATE = 0.0123
@@ -28,6 +30,9 @@ _GROUP_VALUES = 1 << 21
 _ODD_SHAPE: tuple[int, ...] = (131, 1031)
 """Large enough to be split between threads, and leaves every share with a scalar tail."""
 _UNPROBED = ("params", "param_names", "lr", "initial_lr", "max_lr", "min_lr")
+
+_Turned = Mapping[int, tuple[Strides, Strides]]
+"""For some parameters' ids: the strides to try, and the others with which they are compared."""
 
 
 class Probe:
@@ -62,11 +67,35 @@ class Probe:
                 "with plain arithmetic in after_step instead of with a scheduler."
             )
 
-    def _digests(self, settings: dict[str, list[dict[str, Any]]]) -> dict[str, bytes]:
+    def require_same_in(
+        self, theirs: dict[str, Any], turned: Mapping[str, tuple[torch.Tensor, Strides]]
+    ) -> None:
+        """Raises `NotReproducible` if it matters that these parameters have other strides there."""
+        optimized = {
+            id(p) for o in self._optimizers.values() for g in o.param_groups for p in g["params"]
+        }
+        turned = {name: each for name, each in turned.items() if id(each[0]) in optimized}
+        if not turned:
+            return
+        settings = tensors.unpack(theirs["settings"])
+        here = self._digests(settings, {id(p): (p.stride(), s) for p, s in turned.values()})
+        there = self._digests(settings, {id(p): (s, p.stride()) for p, s in turned.values()})
+        for owner in (name for name in here if here[name] != there[name]):
+            name, (param, strides) = next(iter(turned.items()))
+            raise NotReproducible(
+                f"Cannot join: {name!r} has strides {list(param.stride())} here but "
+                f"{list(strides)} in the group, and with that {owner!r} gives other bits, so the "
+                "replicas would drift apart. Nothing was loaded. Give the model the group's memory "
+                "format, or use an optimizer of swarmfill.torch.optim on every worker."
+            )
+
+    def _digests(
+        self, settings: dict[str, list[dict[str, Any]]], turned: _Turned | None = None
+    ) -> dict[str, bytes]:
         digests = {}
         for name, optimizer in self._optimizers.items():
             try:
-                digests[name] = _digest(optimizer, settings[name])
+                digests[name] = _digest(optimizer, settings[name], turned or {})
             except Exception as error:  # It runs the user's optimizer, which may raise anything.
                 raise UnsupportedValue(
                     name,
@@ -83,7 +112,9 @@ def _settings(optimizer: torch.optim.Optimizer) -> list[dict[str, Any]]:
     ]
 
 
-def _digest(optimizer: torch.optim.Optimizer, settings: Sequence[dict[str, Any]]) -> bytes:
+def _digest(
+    optimizer: torch.optim.Optimizer, settings: Sequence[dict[str, Any]], turned: _Turned
+) -> bytes:
     bits = np.random.PCG64(0)
     groups = []
     for own, chosen in zip(optimizer.param_groups, settings, strict=True):
@@ -93,6 +124,12 @@ def _digest(optimizer: torch.optim.Optimizer, settings: Sequence[dict[str, Any]]
             torch.nn.Parameter(_noise(bits, shape, dtype, device))
             for shape, dtype, device in _samples(own["params"])
         ]
+        kinds = ((p.shape, p.dtype, p.device, turned.get(id(p))) for p in own["params"])
+        for shape, dtype, device, strides in dict.fromkeys(kinds if turned else ()):
+            if strides and dtype.is_floating_point:
+                param = torch.empty_strided(shape, strides[0], dtype=dtype, device=device)
+                assign(param, _noise(bits, shape, dtype, device))
+                group["params"].append(torch.nn.Parameter(param))
         if isinstance(group.get("lr"), torch.Tensor):
             group["lr"].fill_(_RATE)
         elif group.get("lr") is not None:  # A warm-up starts at 0, which would prove nothing.
@@ -102,7 +139,9 @@ def _digest(optimizer: torch.optim.Optimizer, settings: Sequence[dict[str, Any]]
     params = [param for group in groups for param in group["params"]]
     for _ in range(_STEPS):
         for param in params:
-            param.grad = _noise(bits, param.shape, param.dtype, param.device)
+            param.grad = torch.empty_like(param).copy_(
+                _noise(bits, param.shape, param.dtype, param.device)
+            )
         trial.step()
     return xxhash.xxh3_128_digest(tensors.pack((params, [trial.state[p] for p in params])))
 

@@ -10,8 +10,10 @@ from typing import Any
 import torch
 
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
+from swarmfill.state import placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
-from swarmfill.torch import cuda, tensors
+from swarmfill.state.placement import Placement, Places, Plan
+from swarmfill.torch import cuda, places, tensors
 from swarmfill.torch.parts import OptimizerPart, Part, Stateful
 from swarmfill.torch.probe import Probe
 from swarmfill.torch.stream import TensorCapture
@@ -51,6 +53,7 @@ class TorchState:
             OptimizerPart(name, optimizers[name], names) if name in optimizers else Part(name, each)
             for name, each in objects.items()
         ]
+        self._fixed = ("model.", *(f"{part.name}." for part in self._parts if part.fixed))
         self._seeded = [Part(name, each) for name, each in (seeded or {}).items()]
         self._settings = {
             **{part.name: part.kind for part in self._parts},
@@ -68,12 +71,22 @@ class TorchState:
         flat = self._reader()()  # Refuses an unsupported value now, and not in the first join.
         self._gpus = cuda.gpus_of([*flat.tensors.values(), *self._weights.replicated.values()])
         tensors.pack(self._copy_seeded())
+        # An optimizer may have been stepped already, and the fixed tensors are always compared.
+        others = (*self._fixed, *(f"{name}." for name in optimizers))
+        first = [spec for spec in flat.specs if not spec.name.startswith(others)]
+        self._origin = placement.fingerprint([*first, *self._weights.seeded_specs()], {})
 
     def capture(self) -> TensorCapture:
         if self._last and self._last.failure:
             raise self._last.failure
-        seeded = self._copy_seeded()
-        self._last = cuda.capture(self._gpus, self._reader(), lambda: tensors.pack(seeded))
+        seeded, flatten = self._copy_seeded(), functools.cache(self._reader())
+        origin, fixed = self._origin, self._fixed
+
+        def pack() -> bytes:
+            said = Placement(origin, places.places_of(flatten(), fixed))
+            return tensors.pack({**seeded, "placement": said.encode()})
+
+        self._last = cuda.capture(self._gpus, flatten, pack)
         return self._last
 
     def load(self, description: Description) -> Load:
@@ -81,15 +94,25 @@ class TorchState:
         specs = {spec.name: spec for spec in description.tensors}
         try:
             theirs = tensors.rebuild(description.values, specs.__getitem__)
-            self._check(ours, description, theirs)
-            made: dict[str, torch.Tensor] = {}
+            self._check_settings(theirs)
+            seeded = tensors.unpack(description.seeded)
+            own = places.places_of(ours, self._fixed)
+            # An older checkpoint does not say how its tensors lay, so ours stay as they are.
+            said = Placement.decode(seeded["placement"]) if "placement" in seeded else None
+            follows = said is not None and said.origin == self._origin
+            self._check_tensors(ours.specs, description.tensors, follows)
+            self._weights.check_seeded(seeded, forms=not follows)
             for part in self._parts:
-                made |= part.allocate(theirs[part.name], specs)
+                part.check(theirs[part.name])
+            kept = {s.name: ours.tensors[s.name] for s in ours.specs if specs.get(s.name) == s}
+            said = said or Placement(self._origin, {n: p for n, p in own.items() if n in kept})
+            self._check_bits(theirs[_OWN]["probe"], own, said.places)
+            plan = self._plan(own, said.places, kept)
+            targets = self._allocate(theirs, specs, kept, ours)
         except (LookupError, TypeError, AttributeError) as error:
             raise ProtocolError(f"the group's state is not this adapter's: {error!r}") from error
-        made |= ours.tensors
-        targets = {n: made[n] if n in made else tensors.allocate(s) for n, s in specs.items()}
-        return cuda.load(list(targets.values()), functools.partial(self._finish, targets))
+        places.lay_out(targets, kept, said.places, plan)
+        return cuda.load(list(targets.values()), functools.partial(self._finish, targets, said))
 
     def _name_parameters(self, optimizers: dict[str, torch.optim.Optimizer]) -> dict[int, str]:
         """Also takes on parameters that are not the model's, such as master weights."""
@@ -119,7 +142,10 @@ class TorchState:
 
         return flatten
 
-    def _check(self, ours: tensors.Flat, description: Description, theirs: Any) -> None:
+    def _is_fixed(self, name: str) -> bool:
+        return name in self.tensors or name.startswith(self._fixed)
+
+    def _check_settings(self, theirs: Any) -> None:
         if not isinstance(theirs, dict) or _OWN not in theirs:
             raise LayoutMismatch("state", "a PyTorch model", "something else")
         settings = theirs[_OWN]["settings"]
@@ -129,35 +155,68 @@ class TorchState:
                 raise LayoutMismatch(
                     name, self._settings.get(name, absent), settings.get(name, absent)
                 )
-        self._check_tensors(ours.specs, description.tensors)
-        self._weights.check_seeded(tensors.unpack(description.seeded))
-        for part in self._parts:
-            part.check(theirs[part.name])
-        if self._probe:
-            self._probe.require_same(theirs[_OWN]["probe"])
 
-    def _check_tensors(self, ours: Sequence[Tensor], theirs: Sequence[Tensor]) -> None:
-        """An optimizer makes its tensors as it goes, so either side may lack some of those."""
-        fixed = ("model.", *(f"{part.name}." for part in self._parts if part.fixed))
+    def _check_bits(self, record: Any, ours: Places, theirs: Places) -> None:
+        if not self._probe:
+            return
+        self._probe.require_same(record)
+        turned = {}
+        for name in sorted((ours.keys() | theirs.keys()) & self.tensors.keys()):
+            param, strides = self.tensors[name], theirs[name].strides if name in theirs else None
+            if (strides := strides or placement.c_strides(tuple(param.shape))) != param.stride():
+                turned[name] = param, strides
+        self._probe.require_same_in(record, turned)
+
+    def _check_tensors(
+        self, ours: Sequence[Tensor], theirs: Sequence[Tensor], follows: bool
+    ) -> None:
+        """An optimizer makes its tensors as it goes, so either side may lack some of those.
+
+        If this worker `follows`, having begun as the run did, they may also have changed form.
+        """
         own, others = ({spec.name: spec for spec in side} for side in (ours, theirs))
         differing = [
             name
-            for name, spec in (own | others).items()
-            if (
-                own[name] != spec
-                if name in own and name in others
-                else name.startswith(fixed) or name in self.tensors
-            )
+            for name in own | others
+            if own.get(name) != others.get(name)
+            and (self._is_fixed(name) or (name in own and name in others and not follows))
         ]
         require_same(*([side[n] for n in differing if n in side] for side in (own, others)))
         for name, spec in zip(self.tensors, theirs, strict=False):
             if name != spec.name:  # Gradients and flags are sent by position.
                 raise LayoutMismatch(name, f"declared before {spec.name!r}", "after it")
 
-    def _finish(self, targets: dict[str, torch.Tensor], description: Description) -> None:
-        theirs = tensors.rebuild(description.values, targets.__getitem__)
+    def _plan(self, ours: Places, theirs: Places, kept: dict[str, torch.Tensor]) -> Plan:
+        """Takes the tensors that lie otherwise than the group's out of `kept`."""
+        placed = sorted((ours.keys() | theirs.keys()) & kept.keys())
+        held = dict.fromkeys(sorted(placed, key=lambda name: -kept[name].nbytes))
+        plan = placement.plan(ours, theirs, held, set(filter(self._is_fixed, held)))
+        for name in plan.moved:
+            del kept[name]
+        return plan
+
+    def _allocate(
+        self,
+        theirs: Any,
+        specs: dict[str, Tensor],
+        kept: dict[str, torch.Tensor],
+        ours: tensors.Flat,
+    ) -> dict[str, torch.Tensor]:
+        made = kept.copy()
+        for part in self._parts:
+            made |= part.allocate(theirs[part.name], specs, kept)
+        for name in (ours.tensors.keys() - kept.keys()) & specs.keys():
+            device = ours.tensors[name].device  # A replacement goes where its forerunner is.
+            if name not in made or made[name].device != device:
+                made[name] = tensors.allocate(specs[name], device)
+        return {n: made[n] if n in made else tensors.allocate(s) for n, s in specs.items()}
+
+    def _finish(
+        self, targets: dict[str, torch.Tensor], said: Placement, description: Description
+    ) -> None:
+        theirs = tensors.rebuild(description.values, targets.__getitem__, places=said.places)
         seeded = tensors.unpack(description.seeded)
-        self._record = theirs[_OWN]["probe"]
+        self._record, self._origin = theirs[_OWN]["probe"], said.origin
         for tensor, trained in zip(self.tensors.values(), theirs[_OWN]["trained"], strict=True):
             tensor.requires_grad, tensor.grad = bool(trained), None
         for part in self._parts:

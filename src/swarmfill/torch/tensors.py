@@ -12,8 +12,9 @@ import numpy as np
 import torch
 
 from swarmfill.errors import ProtocolError, UnsupportedValue
-from swarmfill.state import codec
+from swarmfill.state import arrays, codec, placement
 from swarmfill.state.layout import Tensor
+from swarmfill.state.placement import Places, Strides
 from swarmfill.torch.memory import HostViews, on_host
 
 _NAMES = {
@@ -75,6 +76,10 @@ class Flat:
         self.tensors = dict(named or {})
         self.values = b""
         self.specs: tuple[Tensor, ...] = ()
+        self.usual_strides: dict[str, Strides] = {}
+        """Of tensors that a joiner would not allocate in C order, if it were told nothing."""
+        self.arrays: dict[str, arrays.Array] = {}
+        """The numpy arrays among the values, numbered."""
         self._names = dict(zip(map(id, self.tensors.values()), self.tensors, strict=True))
         self._further = reduce
 
@@ -104,16 +109,22 @@ class Flat:
             return ["size", tuple(value)]
         if isinstance(value, np.ndarray | np.number | np.bool_) and value.dtype.kind in "biufc":
             shape = value.shape if isinstance(value, np.ndarray) else None
-            return ["numpy", value.dtype.str, shape, value.tobytes()]
+            if isinstance(value, np.ndarray):
+                self.arrays[f"#{len(self.arrays)}"] = value
+            return ["numpy", value.dtype.str, shape, bytes(arrays.bytes_of(value))]
         if type(value) is defaultdict and value.default_factory is dict:
             return ["defaultdict", dict(value)]
         return NotImplemented
 
 
 def rebuild(
-    values: bytes, tensor: Callable[[str], Any], further: Callable[[Any], Any] | None = None
+    values: bytes,
+    tensor: Callable[[str], Any],
+    further: Callable[[Any], Any] | None = None,
+    places: Places | None = None,
 ) -> Any:
     """The inverse of `Flat`, with `tensor(path)` in the place of each tensor."""
+    numbers = itertools.count()
 
     def one(plain: Any) -> Any:
         if isinstance(plain, str):
@@ -123,9 +134,12 @@ def rebuild(
                 return _DTYPES[name]
             case ["size", shape]:
                 return torch.Size(shape)
+            case ["numpy", dtype, None, content]:
+                return np.frombuffer(content, dtype)[0]
             case ["numpy", dtype, shape, content]:
-                array = np.frombuffer(content, dtype)
-                return array[0] if shape is None else array.reshape(shape).copy()
+                return _array(
+                    Tensor(f"#{next(numbers)}", dtype, shape, len(content)), content, places or {}
+                )
             case ["defaultdict", items]:
                 return defaultdict(dict, items)
             case ["further", inner] if further:
@@ -133,6 +147,13 @@ def rebuild(
         raise ValueError("unknown type")
 
     return codec.decode(values, one)
+
+
+def _array(spec: Tensor, content: bytes, places: Places) -> arrays.Array:
+    own = {spec.name: places[spec.name]} if spec.name in places else {}
+    (array,) = arrays.make([spec], own, placement.plan({}, own, ()), {}).values()
+    arrays.fill(array, content)
+    return array
 
 
 def pack(root: Any) -> bytes:

@@ -22,7 +22,8 @@ from torchft.checkpointing.transport import CheckpointTransport
 from swarmfill.errors import JoinRefused, UnsupportedValue
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Capture, Description, Load
-from swarmfill.torch import cuda, tensors
+from swarmfill.state.placement import Placement, Places, plan
+from swarmfill.torch import cuda, places, tensors
 from swarmfill.transfer import Progress, Pulled, Server, pull
 
 log = logging.getLogger(__name__)
@@ -136,8 +137,9 @@ class _Offered:
     def __init__(self, state_dict: Callable[[], Any]) -> None:
         in_use = torch.cuda.is_initialized()  # type: ignore[no-untyped-call]
         gpus = {torch.device("cuda", torch.cuda.current_device())} if in_use else set()
+        flatten = functools.cache(lambda: tensors.Flat(reduce=_reduce_sharded).of(state_dict()))
         self._capture = cuda.capture(
-            gpus, lambda: tensors.Flat(reduce=_reduce_sharded).of(state_dict())
+            gpus, flatten, lambda: Placement(b"", places.places_of(flatten())).encode()
         )
 
     def capture(self) -> Capture:
@@ -157,10 +159,16 @@ class _Received:
 
     def load(self, description: Description) -> Load:
         made = {spec.name: tensors.allocate(spec) for spec in description.tensors}
-        return cuda.load(list(made.values()), functools.partial(self._finish, made.__getitem__))
+        theirs = Placement.decode(description.seeded).places
+        places.lay_out(made, (), theirs, plan({}, theirs, ()))
+        return cuda.load(list(made.values()), functools.partial(self._finish, made, theirs))
 
-    def _finish(self, tensor: Callable[[str], torch.Tensor], description: Description) -> None:
-        self.state_dict = tensors.rebuild(description.values, tensor, _rebuild_sharded)
+    def _finish(
+        self, made: dict[str, torch.Tensor], theirs: Places, description: Description
+    ) -> None:
+        self.state_dict = tensors.rebuild(
+            description.values, made.__getitem__, _rebuild_sharded, theirs
+        )
 
 
 def _reduce_sharded(value: Any, path: str) -> Any:

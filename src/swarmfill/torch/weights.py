@@ -10,7 +10,7 @@ from typing import Any
 import torch
 
 from swarmfill.errors import ConfigError, UnsupportedValue
-from swarmfill.state.layout import require_same
+from swarmfill.state.layout import Tensor, require_same
 from swarmfill.torch.memory import assign
 from swarmfill.torch.tensors import spec_of
 
@@ -58,17 +58,23 @@ class Weights:
             "extra": {name: copy.deepcopy(m.get_extra_state()) for name, m in self._extra.items()},
         }
 
-    def check_seeded(self, theirs: dict[str, Any]) -> None:
-        require_same(
-            *(
-                [spec_of(*item) for item in side.items()]
-                for side in (self._live(), theirs["buffers"])
+    def seeded_specs(self) -> list[Tensor]:
+        return [spec_of(*item) for item in self._live().items()]
+
+    def check_seeded(self, theirs: dict[str, Any], forms: bool) -> None:
+        """Without `forms`, shapes and types may differ: a forward pass may have changed them."""
+        if forms or self._buffers.keys() != theirs["buffers"].keys():
+            require_same(
+                self.seeded_specs(), [spec_of(*item) for item in theirs["buffers"].items()]
             )
-        )
 
     def load_seeded(self, theirs: dict[str, Any]) -> None:
         for name, buffer in self._live().items():
-            assign(buffer, theirs["buffers"][name])
+            loaded = theirs["buffers"][name]
+            if (buffer.shape, buffer.dtype) == (loaded.shape, loaded.dtype):
+                assign(buffer, loaded)
+            else:
+                setattr(*self._buffers[name], loaded.to(buffer.device))
         for name, module in self._extra.items():
             module.set_extra_state(theirs["extra"][name])
 

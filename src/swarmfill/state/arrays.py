@@ -1,0 +1,133 @@
+"""Numpy arrays as bytes that depend on their values alone, and new arrays in given places."""
+
+from __future__ import annotations
+
+import ast
+import functools
+import math
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.lib.stride_tricks import as_strided
+from numpy.typing import NDArray
+
+from swarmfill.errors import ProtocolError
+from swarmfill.state import placement
+from swarmfill.state.layout import Tensor
+from swarmfill.state.placement import Place, Places, Plan, Strides
+
+Array = NDArray[Any]
+
+dtype_name = functools.cache(str)
+
+_ALIGNMENT_BYTES = 16
+"""Numpy's own allocations have no more than this in common."""
+_X87_MANTISSA_BITS, _X87_BYTES = 63, 10
+
+
+def spec_of(name: str, array: Array) -> Tensor:
+    return Tensor(name, dtype_name(array.dtype), array.shape, array.nbytes)
+
+
+def is_direct(array: Array) -> bool:
+    """Whether `bytes_of` gives the array's own memory."""
+    return array.flags.c_contiguous and _value_mask(array.dtype) is None
+
+
+def bytes_of(array: Array | np.generic) -> memoryview:
+    """The values in C order. Padding holds whatever was there before, so it is given as zeros."""
+    raw = np.asarray(array).ravel().view(np.uint8)
+    mask = _value_mask(array.dtype)
+    return (raw if mask is None else (raw.reshape(-1, len(mask)) & mask).ravel()).data
+
+
+def fill(array: Array, content: bytes | memoryview) -> None:
+    array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
+
+
+def places_of(arrays: Mapping[str, Array]) -> dict[str, Place]:
+    names, values = list(arrays), list(arrays.values())
+    unusual: dict[int, Strides | None] = {}
+    extents = [array.nbytes for array in values]
+    lows = [0] * len(values)
+    for at, array in enumerate(values):
+        if array.size and array.strides != placement.c_strides(array.shape, array.itemsize):
+            unusual[at] = array.strides
+            below, extents[at] = _reach(array.shape, array.strides, array.itemsize)
+            lows[at] = -below
+        elif not array.flags.aligned:
+            unusual[at] = None
+    if not unusual and all(array.base is None for array in values):
+        return {}
+    lows = [low + array.ctypes.data for low, array in zip(lows, values, strict=True)]
+
+    def skew(at: int) -> int:
+        return lows[at] % int(values[at].dtype.alignment)
+
+    return placement.survey(names, lows, extents, unusual, skew, _ALIGNMENT_BYTES)
+
+
+def make(
+    specs: Sequence[Tensor], places: Places, plan: Plan, kept: Mapping[str, Array]
+) -> dict[str, Array]:
+    """New arrays, of no particular values, where the plan has them."""
+    blocks = {home: np.empty(size, np.uint8) for home, size in plan.blocks.items()}
+    made: dict[str, Array] = {}
+    for spec in specs:
+        dtype, place = _dtype_of(spec), places.get(spec.name)
+        if place is None:
+            made[spec.name] = np.empty(spec.shape, dtype)
+            continue
+        if spec.name in plan.within:
+            outer, offset = plan.within[spec.name]
+            block = _memory_of(kept[outer])
+        else:
+            block, offset = blocks[place.home], place.offset_bytes
+        try:
+            below = _reach(spec.shape, place.strides, dtype.itemsize)[0] if place.strides else 0
+            made[spec.name] = np.ndarray(spec.shape, dtype, block, offset + below, place.strides)
+        except (TypeError, ValueError) as error:
+            raise ProtocolError(f"{spec.name!r} does not fit its place: {error}") from None
+    return made
+
+
+def _reach(shape: Sequence[int], strides: Strides, itemsize: int) -> tuple[int, int]:
+    """How far below its first value an array's memory begins, and that memory's size."""
+    spans = [(size - 1) * stride for size, stride in zip(shape, strides, strict=True)]
+    return -sum(span for span in spans if span < 0), sum(map(abs, spans)) + itemsize
+
+
+def _memory_of(array: Array) -> Array:
+    """Every byte from its lowest to its highest."""
+    lowest = tuple(slice(-1, None) if stride < 0 else slice(1) for stride in array.strides)
+    first = array[(*lowest, ...)].reshape(1).view(np.uint8)
+    return as_strided(first, (_reach(array.shape, array.strides, array.itemsize)[1],), (1,))
+
+
+def _dtype_of(spec: Tensor) -> np.dtype[Any]:
+    try:
+        structured = spec.dtype.startswith(("[", "{"))
+        dtype = np.dtype(ast.literal_eval(spec.dtype) if structured else spec.dtype)
+    except (TypeError, ValueError, SyntaxError):
+        raise ProtocolError(f"{spec.name!r} is {spec}, which this numpy cannot make") from None
+    if dtype.hasobject or math.prod(spec.shape) * dtype.itemsize != spec.nbytes:
+        raise ProtocolError(f"{spec.name!r} is {spec}, which is not {spec.nbytes} plain bytes")
+    return dtype
+
+
+@functools.cache
+def _value_mask(dtype: np.dtype[Any]) -> Array | None:
+    """255 for each byte of an item that is part of its value. None if they all are."""
+    mask = np.full(dtype.itemsize, 255, np.uint8)
+    if dtype.fields:
+        mask[:] = 0
+        for field, offset, *_ in dtype.fields.values():
+            inner = _value_mask(field)
+            mask[offset : offset + field.itemsize] |= 255 if inner is None else inner
+    elif dtype.subdtype and (inner := _value_mask(dtype.base)) is not None:
+        mask = np.resize(inner, dtype.itemsize)
+    elif dtype.char in "gG" and np.finfo(np.longdouble).nmant == _X87_MANTISSA_BITS:
+        numbers = mask.reshape(-1, np.dtype(np.longdouble).itemsize)
+        (numbers if dtype.isnative else numbers[:, ::-1])[:, _X87_BYTES:] = 0
+    return None if mask.all() else mask
