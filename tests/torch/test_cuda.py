@@ -1,10 +1,13 @@
 """State on a GPU. Skipped where there is none."""
 
+import gc
+
 import pytest
 import torch
 
-from swarmfill.torch import Quantized, Replica, cuda, optim
+from swarmfill.torch import Quantized, Replica, TorchState, cuda, optim
 from tests.torch.support import Net, bits, loss_of, optimizer_bits, replicated, send, train
+from tests.torch.test_places import Rotated
 
 pytestmark = pytest.mark.skipif(not torch.cuda.is_available(), reason="needs a GPU")
 
@@ -102,3 +105,35 @@ def test_stored_ranges_are_on_the_device_before_the_load_ends():
     assert bits([joiner[0].hidden.weight]) != bits([donor[0].hidden.weight])
     load.finish(capture.describe())
     assert bits(joiner[0].parameters()) == bits(donor[0].parameters())
+
+
+def test_a_detached_copy_is_freed_by_the_next_capture_without_the_collector(request):
+    request.addfinalizer(gc.enable)
+    gc.collect()
+    gc.disable()
+    state = TorchState(torch.nn.Linear(3000, 3000).cuda())
+    before = torch.cuda.memory_allocated()
+    assert state.capture().detach()
+    assert torch.cuda.memory_allocated() > before
+    state.capture()
+    assert torch.cuda.memory_allocated() == before
+
+
+def test_nested_state_lands_on_the_device_with_its_strides():
+    donor, joiner = (make(seed, kind=lambda params, lr: Rotated(params)) for seed in (0, 1))
+    train([donor], range(3))
+    send(donor[2].state, joiner[2].state)
+    (basis,) = joiner[1].state[joiner[0].hidden.weight]["bases"]
+    assert (basis.device.type, basis.stride()) == ("cuda", (1, 8))
+    train([donor, joiner], range(3, 30))
+    assert replicated(joiner[2].state) == replicated(donor[2].state)
+
+
+def test_a_storage_that_was_freed_under_a_capture_is_an_error_that_leaves_the_device_usable():
+    model = torch.nn.Linear(3000, 3000).cuda()
+    capture = TorchState(model).capture()
+    capture.buffers()
+    model.weight.untyped_storage().resize_(0)
+    with pytest.raises(RuntimeError, match="out of bounds"):
+        capture.buffers()
+    assert torch.ones(3, device="cuda").sum().item() == 3

@@ -95,6 +95,23 @@ def test_a_step_overtakes_an_export_only_if_the_capture_has_detached(folders, ro
     assert np.array_equal(received["w"], words)
 
 
+def test_sizing_a_slot_neither_copies_the_state_nor_holds_up_the_step(folders):
+    class SlowToSize(SlowDevice):
+        def describe(self):
+            if threading.current_thread() is not threading.main_thread():
+                self.exporting.set()
+                assert self.may_end.wait(60)
+            return super().describe()
+
+    device = SlowToSize(np.arange(9), room=True)
+    with Server(folders[0], "127.0.0.1:0") as server:
+        server.publish(1, device)
+        assert device.exporting.wait(60)
+        with server.changing():
+            device.may_end.set()
+    assert device.source is device.live
+
+
 @pytest.mark.parametrize("reuse", [False, True])
 def test_a_staged_load_hears_of_every_block_also_of_those_fetched_again(folders, reuse):
     words = np.arange(3_000_001)

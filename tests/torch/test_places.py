@@ -92,7 +92,7 @@ class Rotated(torch.optim.Optimizer):
         for param in self.param_groups[0]["params"]:
             if param.grad is not None and param.ndim == 2:
                 state, grad = self.state[param], param.grad
-                square = grad @ grad.T + torch.eye(len(grad))
+                square = grad @ grad.T + torch.eye(len(grad), device=grad.device)
                 (basis,) = state.get("bases", [square])
                 param.sub_(basis.sum(0)[:, None] * (basis.T @ grad).tanh(), alpha=0.01)
                 state["bases"] = [torch.linalg.qr(square @ basis).Q]

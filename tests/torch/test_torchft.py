@@ -120,3 +120,12 @@ def test_a_late_replica_heals_from_several_under_real_managers(transports):
     assert all(other == first for other in others)
     assert transports[3].pulled.step >= 2
     assert set(transports[3].pulled.sources) == {"r0", "r1", "r2"}
+
+
+def test_a_healed_tensor_has_its_sources_strides_and_overlaps(transports):
+    basis = torch.arange(6.0).view(2, 3).T
+    transports[0].send_checkpoint([1], 1, {"basis": basis, "row": basis[1]}, TIMEOUT)
+    got = transports[1].recv_checkpoint(0, transports[0].metadata(), 1, TIMEOUT)
+    assert torch.equal(got["basis"], basis)
+    assert got["basis"].stride() == basis.stride()
+    assert got["row"].data_ptr() == got["basis"][1].data_ptr()
