@@ -106,5 +106,8 @@ short run, but the third at first left no report: gcc's shared UBSan runtime ign
 ASan's, so it is linked statically. OpenSSL, Zstandard and xxHash are not instrumented, and leaks are
 not checked.
 
+The tests of forks are left out of `make sanitize`. One hung there, and so did 1 of 1,000 children in a
+loop. Its backtrace ended in ASan's own allocator, on a lock that a thread of the parent had held.
+
 Other tests mutate control messages and descriptions, and put 600 idle and malformed connections on
 the bulk port during a pull.
