@@ -37,6 +37,7 @@ CHANGES = {
     "add": lambda s: s.update(moment=np.full(5, 3, np.int16)),
     "append": lambda s: s["old"].append(s["w"].copy()),
     "remove": lambda s: s.pop("m", None),
+    "resize": lambda s: s.setdefault("log", np.ones(2)).resize(5, refcheck=False),
     "reshape": lambda s: s.update(m=np.ones((2, 7))),
     "retype": lambda s: s.update(m=np.ones((4, 6), ">f4")),
     "records": lambda s: s.update(m=np.zeros(3, np.dtype("u1, f8", align=True))),

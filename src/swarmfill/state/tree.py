@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import logging
 import threading
-import weakref
 from collections.abc import Sequence
 from typing import Any
 
@@ -82,7 +81,7 @@ class _Root:
         self._flat: Flat | None = None
         self._lock = threading.Lock()
         self._origin = b""
-        self._first: dict[str, weakref.ref[Array]] = {}
+        self._first_ids: set[int] = set()
         self._read_only: list[str] = []
         self._odd: _Odd = {}
 
@@ -102,9 +101,7 @@ class _Root:
         flat = self.flatten()
         if not self._origin:
             self._origin = self.placement(flat).origin
-            self._first = dict(
-                zip(flat.arrays, map(weakref.ref, flat.arrays.values()), strict=True)
-            )
+            self._first_ids = set(map(id, flat.arrays.values()))
             self._read_only = [name for name, a in flat.arrays.items() if not a.flags.writeable]
         return flat
 
@@ -162,8 +159,7 @@ class _Root:
 
         def rank(name: str) -> tuple[bool, int, str]:
             # The program may refer to the arrays that it began with from outside the tree.
-            first = name in self._first and self._first[name]() is held[name]
-            return not first, -held[name].nbytes, name
+            return id(held[name]) not in self._first_ids, -held[name].nbytes, name
 
         front = {name: held[name] for name in sorted(placed & held.keys(), key=rank)}
         return front | held if front else held
