@@ -36,6 +36,8 @@ def with_root(letter):
 def with_length(letter):
     if letter == "n":
         return Contribute(0, 1.0, b"", Flaw.NONFINITE, 8)
+    if letter == "p":
+        return Contribute(0, 1.0, bytes(8), proven=True)
     if letter == "d":
         return Contribute(0, 1.0, b"", Flaw.DECLARED)
     return Contribute(0, 1.0, bytes(LENGTHS[letter]))
@@ -62,7 +64,7 @@ def test_a_verdict_is_given_only_once_the_unheard_could_not_change_it(round, use
     assert letters(round, ruling.outvoted) == outvoted
 
 
-@pytest.mark.parametrize("round", ["AB..", ".bbb", "AB.a"])
+@pytest.mark.parametrize("round", ["AB..", ".bbb", "AB.a", "A.."])
 def test_an_audited_step_waits_while_the_jurors_heard_cannot_tell(round):
     assert isinstance(ruled(round, with_root, audited=True, length=8), jury.Undecided)
 
@@ -77,6 +79,7 @@ def test_an_audited_step_waits_while_the_jurors_heard_cannot_tell(round):
         ("BBB.a", 12, "BBB", "a"),
         ("BC", 8, "", "BC"),
         (".a", 8, "a", ""),
+        ("Bpp", 8, "pp", "B"),
         ("AN", 8, "A", ""),
         ("NDb", 8, "", "b"),
         ("DDB", 8, "", ""),
@@ -97,7 +100,7 @@ def test_a_new_length_waits_for_jurors_who_could_oppose_it(round):
 @pytest.mark.parametrize("seed", range(200))
 def test_newcomers_change_nothing_that_a_sound_jury_decides(seed):
     chance = random.Random(seed)
-    jurors = "".join(chance.choices("AAA.", k=chance.randint(1, 6))) + "A"
+    jurors = "".join(chance.choices("AAA.", k=chance.randint(1, 6))) + "AA"
     round = jurors + "".join(chance.choices("bc", k=chance.randint(1, 12)))
     for contribution, audited in ((with_root, True), (with_length, False)):
         ruling = ruled(round, contribution, audited=audited, length=8)

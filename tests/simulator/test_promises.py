@@ -149,6 +149,30 @@ def test_a_learner_that_cannot_keep_up_is_told_and_holds_nobody_up():
     assert "w3" not in view(world).members and max(gaps_s(world)) < 0.5
 
 
+@pytest.mark.parametrize("cleanly", [False, True])
+def test_a_run_is_recovered_from_a_standby_once_every_member_has_gone(cleanly):
+    world = group("aaa")
+    standby = world.join(Host("w3"), standby=True)
+    world.timeline.run(3)
+    for name in ("w0", "w1", "w2"):
+        world.leave(name) if cleanly else world.kill(name, silent=True)
+    world.timeline.run(20)
+    step = standby.life.step
+    world.recover([standby])
+    take_steps(world, 3)
+    assert step > 5 and standby.training and standby.life.step > step
+
+
+def test_gradients_that_are_not_finite_cost_only_themselves():
+    world = group("aab")
+    for name, left in (("w0", {"w1", "w2"}), ("w1", {"w2"}), ("w2", set())):
+        world.fault(name, "gives gradients that are not finite")
+        world.workers[name].defect = "nan"
+        take_steps(world, 3)
+        assert contributors(world, view(world).step - 1) == left
+    world.settle()
+
+
 def test_standbys_have_distinct_turns():
     world = group("aab")
     standbys = [world.join(host, standby=True) for host in hosts("abc", first=3)]

@@ -1,15 +1,20 @@
 """Each rule has a story that holds with it, and fails once the rule is patched out."""
 
+import msgspec
 import pytest
 
 from swarmfill.errors import JoinRefused, ProtocolError
-from swarmfill.group import events, records, voters
+from swarmfill.group import events, jury, records, recovery, status, voters
+from swarmfill.group.context import Context
+from swarmfill.group.follower import Failure
 from swarmfill.group.inquiry import Inquiry
+from swarmfill.group.leader import Leader
 from swarmfill.group.messages import Envelope, Offer, Prepare, Promise, Send, Vote, Wish
 from swarmfill.group.node import Node
 from swarmfill.group.paxos import Paxos
 from swarmfill.group.petitioner import Petitioner
 from swarmfill.group.reduction import Round
+from swarmfill.group.stalls import Stalls
 from swarmfill.group.sums import Sum
 from swarmfill.group.trainer import TrainerWatch
 from swarmfill.lab.simulator.checker import Violation
@@ -206,11 +211,203 @@ def joiner_hangs_on_the_doorstep():
     assert "w3" not in view(world).slots
 
 
+def odd_joiners_outnumber_the_members(defect="apply"):
+    world = group("aa")
+    take_steps(world, 3)
+    world.fault("the joiners", f"have a wrong {defect}")
+    for number in range(2, 7):
+        world.join(Host(f"w{number}", defect=defect), ["w0", "w1"])
+    world.timeline.run(10)
+    assert not world.checker.unwitnessed and world.workers["w0"].life.pulls == 0
+    world.settle()
+
+
+def seat_everybody(*_):
+    return ()
+
+
+def only_juror_pauses_beside_a_wrong_length():
+    world = group("a")
+    world.fault("w1", "has a wrong length")
+    world.join(Host("w1", defect="length"))
+    take_steps(world, 5)
+    world.pause("w0", 12.0, trainer_only=True)
+    world.timeline.run(10)
+    assert all(each.sidecar.status.stall_cause == "jury" for each in world.live())
+    assert "Waiting for: w0" in world.workers["w1"].sidecar.stalled
+    world.settle()
+    assert not world.checker.unwitnessed
+
+
+def commonest_length(kinds, *_):
+    return max(kinds, key=lambda kind: kinds[kind].bit_count()).length
+
+
+def bit_flips_in_a_member():
+    world = group("aaa")
+    take_steps(world, 3)
+    world.fault("w1", "has a bit flipped")
+    world.workers["w1"].flip_bit()
+    world.settle()
+
+
+def rootless(reduction, rank, contribution, of=Sum.of):
+    return of(reduction, rank, msgspec.structs.replace(contribution, root=b""))
+
+
+def survivor_is_corrupt():
+    world = group("a" * 9)
+    take_steps(world, 3)
+    for number in range(4, 9):
+        world.kill(f"w{number}", silent=True)
+    world.timeline.run(3)
+    world.workers["w0"].flip_bit()
+    world.settle()
+    assert world.checker.recoveries == 1 and not world.checker.unwitnessed
+
+
+def cut_off_member_is_recovered_and_the_cut_heals():
+    world = group("aaaaa")
+    world.cut(["w4"], world.workers)
+    world.timeline.run(5)
+    old = view(world).run
+    world.recover([world.workers["w4"]])
+    world.timeline.run(3)
+    world.heal()
+    world.timeline.run(15)
+    assert world.checker.recoveries == 1
+    assert all(world.workers[f"w{number}"].life.run == old for number in range(4))
+
+
+def always_move(node, address, moved):
+    node._fall_behind(Failure("moved"), (address,), moved.run)
+
+
+def stop_with_survivors(names):
+    world = group("a" * 7)
+    for name in world.workers.keys() - set(names):
+        world.kill(name, silent=True)
+    world.timeline.run(5)
+    return world
+
+
+def two_operators_recover_at_once():
+    world = stop_with_survivors(["w0", "w1", "w2"])
+    world.workers["w1"].sidecar.node.succession.reserve("w0")  # The first has got this far.
+    world.recover([world.workers["w1"], world.workers["w2"]])
+    assert world.checker.recoveries == 0
+    world.settle()
+    assert world.checker.recoveries == 1
+
+
+def survivor_wakes_long_after_the_recovery():
+    world = stop_with_survivors(["w0", "w1", "w2"])
+    world.cut(["w2"], world.workers)
+    world.recover([world.workers["w0"], world.workers["w1"]])
+    world.timeline.run(60)
+    world.heal()
+    world.timeline.run(30)
+    assert sorted(view(world).slots) == ["w0", "w1", "w2"]
+
+
+def summon_only_at_first(succession, address, run, summon=recovery.Succession.summon):
+    if succession._context.view.index == 0:
+        summon(succession, address, run)
+
+
+def every_trainer_hangs():
+    world = group("aab")
+    take_steps(world, 3)
+    for name in world.workers:
+        world.pause(name, 20.0, trainer_only=True)
+    world.timeline.run(15)
+    assert all("no trainer has given" in worker.sidecar.stalled for worker in world.live())
+    world.settle()
+    assert not any(worker.sidecar.stalled for worker in world.live())
+
+
+def member_wakes_with_an_old_view():
+    world = group("aaa")
+    world.pause("w2", 5.0)
+    world.timeline.run(4.9)
+    world.cut(["w2"], ["w0", "w1"])
+    world.timeline.run(0.4)
+    assert world.workers["w2"].sidecar.status.stall_cause == "waking"
+    world.settle()
+    assert not world.workers["w2"].sidecar.status.stalled
+
+
+def one_of_a_pair_falls_behind_the_log():
+    world = group("aa", log_steps=1, step_s=0.0)
+    take_steps(world, 5)
+    world.fault("w1", "has to reload")
+    worker = world.workers["w1"]
+    worker.sidecar._notify(
+        events.Behind("the updates are gone", view(world).run, ("w0",), member=True)
+    )
+    world.timeline.run(2)
+    assert (
+        worker.life.pulls == 2
+        and worker.training
+        and "w1" in contributors(world, view(world).step - 1)
+    )
+
+
+def count_the_puller(node, asker, credit=status.credit):
+    return credit(node, "")
+
+
 def nothing(*_):
     return iter(())
 
 
 RULES = {
+    "newcomers have no say": (
+        odd_joiners_outnumber_the_members,
+        Leader,
+        "_unproven",
+        seat_everybody,
+    ),
+    "the run's length": (
+        lambda: odd_joiners_outnumber_the_members("length"),
+        jury,
+        "_choose_length",
+        commonest_length,
+    ),
+    "wait for the jury": (
+        only_juror_pauses_beside_a_wrong_length,
+        jury,
+        "_choose_length",
+        commonest_length,
+    ),
+    "roots go with gradients": (bit_flips_in_a_member, Sum, "of", rootless),
+    "compare the survivors": (
+        survivor_is_corrupt,
+        recovery,
+        "_best",
+        lambda camps: next(iter(camps)),
+    ),
+    "a live group stays": (
+        cut_off_member_is_recovered_and_the_cut_heals,
+        Node,
+        "_move",
+        always_move,
+    ),
+    "one recovery": (two_operators_recover_at_once, recovery.Succession, "reserve", nothing),
+    "late survivors": (
+        survivor_wakes_long_after_the_recovery,
+        recovery.Succession,
+        "summon",
+        summon_only_at_first,
+    ),
+    "every stop is said": (every_trainer_hangs, Stalls, "_overdue_s", lambda *_: 1e9),
+    "no old view": (member_wakes_with_an_old_view, Context, "unconfirmed", lambda _: False),
+    "a puller is no witness": (
+        one_of_a_pair_falls_behind_the_log,
+        status,
+        "credit",
+        count_the_puller,
+    ),
     "join never founds": (founder_restarts_while_cut_off, Life, "join", join_or_else_found),
     "messages carry the run": (old_run_meets_the_recovered_one, Node, "_is_ours", lambda *_: True),
     "hold before accepting": (offer_arrives_without_its_update, records, "_check_update", nothing),

@@ -29,7 +29,7 @@ KEY = bytes(range(_native.KEY_BYTES))
 SAMPLES = [
     wire.Pin(1, TERMS, 5, KEY, True, (0, 4)),
     wire.Want(((0, 4),), ((1, 2),), 4),
-    wire.Pinned(1, b"run", 5, 100, ((0, 1),), 3, ("a:1",)),
+    wire.Pinned(1, b"run", 5, 100, ((0, 1),), wire.Credit(True, 3), ("a:1",)),
     wire.Root(1, 5, b"r" * 16, b"d" * 16),
     wire.Refused(1, "no", 6),
     wire.Hint(b"join", 5, True, (1, 4)),

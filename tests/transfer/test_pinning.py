@@ -5,11 +5,12 @@ from collections import Counter
 
 from swarmfill.transfer import pinning as rules
 from swarmfill.transfer.pinning import Ask, Dial, Pinning
-from swarmfill.transfer.wire import Pinned, Refused, Root, Terms
+from swarmfill.transfer.wire import Credit, Pinned, Refused, Root, Terms
 
 
-def start(neighbors, **options):
-    pinning = Pinning(Terms(b"j", neighbors=tuple(neighbors)), 0, own_name="me", **options)
+def start(neighbors, salvage=False, **options):
+    terms = Terms(b"j", neighbors=tuple(neighbors), salvage=salvage)
+    pinning = Pinning(terms, 0, own_name="me", **options)
     pinning.poll(0)
     for address in neighbors:
         pinning.connected(address, address)
@@ -17,8 +18,9 @@ def start(neighbors, **options):
     return pinning
 
 
-def vote(pinning, address, root, size=3, step=5, members=(), run=b"run"):
-    pinning.answered(address, Pinned(0, run, step, 100, ((0, 1),), size, members), 0)
+def vote(pinning, address, root, size=3, step=5, members=(), run=b"run", **credit):
+    credit = Credit(**{"jurors": size} | credit)
+    pinning.answered(address, Pinned(0, run, step, 100, ((0, 1),), credit, members), 0)
     pinning.answered(address, Root(0, step, root.encode(), b""), 0)
     return pinning.poll(0)
 
@@ -53,6 +55,37 @@ def test_two_of_three_are_a_majority_once_the_third_is_overdue():
     assert not pinning.verdict
     pinning.poll(rules.VOTE_WAIT_S + 0.01)
     assert pinning.verdict.root == b"x"
+
+
+def test_newcomers_serve_but_have_no_vote():
+    pinning = start("abcd")
+    for address in "abc":
+        vote(pinning, address, "wrong", size=1, juror=False)
+    assert not pinning.verdict
+    vote(pinning, "d", "right", size=1)
+    assert pinning.verdict.root == b"right" and pinning.dissents("a")
+
+
+def test_a_juror_vouches_alone_only_if_the_others_say_that_they_hold_nothing():
+    for reloading in (False, True):
+        pinning = start("ab")
+        pinning.answered("b", Refused(0, "it has no state", reloading=reloading), 0)
+        vote(pinning, "a", "x", size=2)
+        assert bool(pinning.verdict) == reloading
+
+
+def test_one_copy_is_salvaged_only_from_a_stopped_group():
+    for salvage, stopped, juror in itertools.product((False, True), repeat=3):
+        pinning = start("a", salvage)
+        vote(pinning, "a", "x", stopped=stopped, juror=juror)
+        assert bool(pinning.verdict) == (salvage and stopped)
+
+
+def test_a_salvage_goes_to_the_survivor_with_the_newest_step():
+    pinning = start("ab", salvage=True)
+    pinning.answered("b", Refused(0, "it has moved past step 5", newest_step=6), 0)
+    vote(pinning, "a", "x", stopped=True)
+    assert (pinning.verdict, pinning.newest_step) == (None, 6) and "newer" in pinning.failure
 
 
 def test_a_member_that_is_cut_off_cannot_vouch_alone():

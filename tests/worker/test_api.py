@@ -223,7 +223,8 @@ def test_an_interrupted_join_says_that_the_state_is_partly_loaded(group):
         swarmfill.join(Trainer(9).state, print, group.config("new"), on_progress=interrupt)
 
 
-def test_a_standby_ends_with_the_run(group):
+def test_a_standby_ends_with_the_run(group, monkeypatch):
+    monkeypatch.setattr("swarmfill.worker.life.LINGER_S", 0.5)
     group.start()
     trainer = Trainer()
     with swarmfill.standby(trainer.state, trainer.apply, group.config("new")) as spare:

@@ -10,32 +10,41 @@ from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
 from swarmfill.net.credentials import Credentials
 from swarmfill.worker import admin_wire as wire
-from swarmfill.worker.admin_survey import most_advanced, survey
+from swarmfill.worker.admin_survey import choose_origin, reserve, survey
+from swarmfill.worker.admin_trust import exchange
 
 
 @click.command()
 @talks_to_group
 @click.option("-y", "--yes", is_flag=True, help="Do not ask: the missing members are gone.")
-def recover(config: Config, yes: bool) -> None:
-    """Restart a stopped run from its most advanced survivor.
+@click.option("--from", "wanted", metavar="NAME", help="Start from this survivor's state.")
+def recover(config: Config, yes: bool, wanted: str | None) -> None:
+    """Restart a stopped run from the newest state that its survivors agree on.
 
     The other survivors join the new run by themselves, and the old run can never rejoin it. Make
     sure that the missing members are dead: if they are only cut off, they may still be training.
     """
     credentials = Credentials.load(config.credentials)
+    asyncio.run(exchange(config.neighbors, credentials))
     survivors = asyncio.run(survey(config.neighbors, credentials))
-    address = most_advanced(survivors)
+    origin = asyncio.run(choose_origin(survivors, credentials, wanted))
+    address = next(at for at, status in survivors.items() if status.name == origin.name)
     best = survivors[address].group
     names = sorted({status.name for status in survivors.values()})
     missing = [member.name for member in best.members if member.name not in names]
     click.echo(f"Stopped: {best.stalled}")
     click.echo(f"Survivors: {', '.join(names)}")
     click.echo(f"Missing: {', '.join(missing) or 'nobody'}")
+    click.echo(f"Same state: {', '.join(origin.agreeing)}")
+    if origin.differing:
+        click.echo(f"Other bytes at that step, to be replaced: {', '.join(origin.differing)}")
     if not yes:
         click.confirm(f"Start a new run from {best.name} at step {best.step}?", abort=True)
     others = {status.name: at for at, status in survivors.items()}
     others |= {member.name: member.address for member in best.members}  # The missing may wake.
     del others[best.name]
+    asyncio.run(reserve(survivors, credentials, origin.name))
+    asyncio.run(exchange(list(survivors), credentials))  # Some may have missed a revocation.
     request = wire.Recover(best.run, tuple(others.values()))
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
     click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")

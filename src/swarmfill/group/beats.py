@@ -3,14 +3,12 @@
 from __future__ import annotations
 
 from swarmfill.group.context import Context
-from swarmfill.group.events import Stalled
 from swarmfill.group.follower import Follower
 from swarmfill.group.messages import NO_BALLOT, Beat, Gossip, Stance
 from swarmfill.group.peers import BEAT_S, Peer
 from swarmfill.group.replica import Replica
+from swarmfill.group.stalls import Stalls
 
-_STALL_S = 1.5
-"""How long a majority is out of reach, after the silence that showed it, before that is said."""
 _SCOUTS = 2
 _SCOUT_S = 1.5
 
@@ -18,11 +16,11 @@ _SCOUT_S = 1.5
 class Beats:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.stalled = ""
-        self._inquorate_since: float | None = None
+        self.stalls = Stalls(context)
 
     def idle(self, step: int, source: str | None) -> None:
         """For a worker with no view, which can only ask for one, and say who it is now."""
+        self.stalls.end()
         peers = self._context.peers
         peers.watch([source] if source else [])
         for peer in self._audience():
@@ -36,7 +34,9 @@ class Beats:
         probes = self._probes()
         lost = self._watch(replica, follower, upstream, probes, leaving)
         quorate = not (lost or context.voter) or context.quorate()
-        self._note_stall(quorate, upstream if attached else None, follower.source)
+        self.stalls.poll(
+            replica, quorate, self._informant(upstream if attached else None, follower)
+        )
         missing = self._missing()
         parent = context.topology.parent(context.me.name)
         orphan = attached and upstream is not None and upstream != parent
@@ -61,7 +61,8 @@ class Beats:
                 failed=tuple(each for each in asked if not context.trusts(each)) if asked else (),
                 missing=missing if is_up or peer.stance.want else (),
                 quorate=quorate,
-                stalled=self.stalled,
+                stalled=self.stalls.current.reason,
+                cause=self.stalls.current.cause,
             )
             if stance != peer.told or now - peer.told_at >= BEAT_S:
                 self._send(peer, stance, self._gossip(replica, peer, is_up, caught_up))
@@ -127,7 +128,7 @@ class Beats:
             names += view.voters
         if replica.office:
             names += replica.office.inquiry.watched
-        if (lost or self._inquorate_since) and view.members:
+        if (lost or self.stalls.inquorate_since) and view.members:
             # The voters that it knows may all have left since, so it also tries the rest in turn.
             everyone, turn = list(view.members), int(context.clock.now / _SCOUT_S) * _SCOUTS
             names += [everyone[(turn + each) % len(everyone)] for each in range(_SCOUTS)]
@@ -166,23 +167,9 @@ class Beats:
             if peer.stance.watching and context.peers.hears(peer) and not context.is_member(peer)
         )
 
-    def _note_stall(self, quorate: bool, upstream: str | None, source: str | None) -> None:
-        context, now, reason = self._context, self._context.clock.now, ""
-        view = context.view
-        self._inquorate_since = None if quorate else self._inquorate_since or now
-        if not view.members:
-            reason = "every member has left the run"
-        elif now - (self._inquorate_since or now) > _STALL_S:
-            silent = [name for name in view.voters if not context.trusts(name)]
-            reason = (
-                f"only {len(view.voters) - len(silent)} of the {len(view.voters)} voters can be "
-                f"reached, and a step needs {view.majority}. Training goes on when they return, or "
-                f"after `swarmfill recover`. Not reached: {', '.join(silent)}"
-            )[:1000]
-        elif not context.voter and upstream:
-            reason = context.peer(upstream).stance.stalled
-        elif not context.voter and source and context.is_member(peer := context.peers.at(source)):
-            reason = peer.stance.stalled
-        if reason != self.stalled:
-            self.stalled = reason
-            context.outputs.append(Stalled(reason, ended=not view.members))
+    def _informant(self, upstream: str | None, follower: Follower) -> Peer | None:
+        context = self._context
+        if upstream:
+            return context.peer(upstream)
+        source = context.peers.at(follower.source) if follower.source else None
+        return source if source and not context.voter and context.is_member(source) else None

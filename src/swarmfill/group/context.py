@@ -129,6 +129,18 @@ class Context:
             self.view.step - missed.view.step >= _LAG_STEPS and self.clock.now - missed.at > _LAG_S
         )
 
+    def unconfirmed(self) -> bool:
+        """It has woken from a pause, and no member has answered since that its view is current."""
+        woke_at, view = self.clock.woke_at, self.view
+        if woke_at is None or (self.member and view.voters == (self.me.name,)):
+            return False
+        if any(
+            peer.echo >= woke_at and self.is_member(peer) and peer.stance.index <= view.index + 1
+            for peer in self.peers.table.values()
+        ):
+            self.clock.woke_at = None
+        return self.clock.woke_at is not None
+
     def quorate(self) -> bool:
         return sum(map(self.trusts, self.view.voters)) >= self.view.majority
 

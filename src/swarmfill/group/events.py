@@ -11,6 +11,8 @@ from typing import Literal
 import msgspec
 
 Reduction = Literal["mean", "gather"]
+Cause = Literal["", "majority", "ended", "founding", "jury", "waiting", "waking"]
+"""Why steps have stopped. docs/group.md explains each."""
 
 
 class Event(msgspec.Struct, frozen=True, tag=True):
@@ -175,6 +177,8 @@ class Behind(Event, frozen=True):
     sources: tuple[str, ...]
     hopeless: bool = False
     """The links cannot carry the updates, so pulling again will not help."""
+    member: bool = False
+    """It keeps its place, so joiners must not be offered its old step."""
 
 
 class Crowded(Event, frozen=True):
@@ -184,11 +188,10 @@ class Crowded(Event, frozen=True):
 
 
 class Stalled(Event, frozen=True):
-    """No record can be decided, and why. An empty reason ends the stall."""
+    """Steps have stopped, and why. An empty reason ends the stall."""
 
     reason: str
-    ended: bool = False
-    """Every member has left, so there will never be another."""
+    cause: Cause = ""
 
 
 class Left(Event, frozen=True):

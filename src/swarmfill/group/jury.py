@@ -35,6 +35,8 @@ class Ruling(NamedTuple):
 class Undecided(NamedTuple):
     question: str
     awaited: int
+    contested: bool = True
+    """Going on without them could choose wrongly, and so they may not resign."""
 
 
 class _Choice(NamedTuple):
@@ -50,11 +52,14 @@ def rule(view: View, jury: int, total: Sum) -> Ruling | Undecided:
         if not (found := _choose_root(kinds, jury | total.proven, unheard)):
             return Undecided("whose state is right", unheard)
         choice = found
+        backers = sum(ranks for kind, ranks in kinds.items() if kind.root == choice.root)
+        if backers.bit_count() < 2 <= unheard.bit_count():
+            return Undecided("whether the one state that they hold is right", unheard, False)
     sound = {kind: ranks for kind, ranks in kinds.items() if kind.root == choice.root}
     differing = total.contributors & ~sum(sound.values())
     length: int | None = 0
     if view.reduction == "mean":
-        length = _choose_length(sound, view.length, jury & ~differing)
+        length = _choose_length(sound, view.length, jury & ~differing, total.proven)
         if length is None and unheard:
             return Undecided("whether the gradients' length has changed", unheard)
 
@@ -94,14 +99,19 @@ def _choose_root(kinds: dict[Kind, int], jury: int, unheard: int) -> _Choice | N
     return _Choice(best, lead > unheard.bit_count()) if lead else None
 
 
-def _choose_length(kinds: dict[Kind, int], usual: int | None, jury: int) -> int | None:
-    """The run's length, or a new one that most of the jury has and few oppose. None if unclear."""
+def _choose_length(kinds: dict[Kind, int], usual: int | None, jury: int, proven: int) -> int | None:
+    """The run's length, or a new one that most of the jury has and few oppose. None if unclear.
+
+    Members that are about to be seated can oppose a change, but cannot make one.
+    """
     votes: dict[int, int] = {}
     for kind, ranks in kinds.items():
         if kind.length is not None and ranks & jury:
             votes[kind.length] = votes.get(kind.length, 0) + (ranks & jury).bit_count()
     cast = sum(votes.values())
-    kept = votes.pop(usual, 0) if usual is not None else 0
+    votes = {length: count for length, count in votes.items() if length != usual}
+    keeping = (ranks for kind, ranks in kinds.items() if usual is not None and kind.length == usual)
+    kept = (sum(keeping) & (jury | proven)).bit_count()
     new = max(votes, key=votes.__getitem__, default=None)
     if new is None:
         heard = any(ranks & jury or kind.length == usual for kind, ranks in kinds.items())

@@ -35,6 +35,7 @@ class Leader:
         self.inquiry = Inquiry(context)
         self._requests: dict[str, _Request] = {}
         self._audited_at = context.clock.now
+        self._jury_needed = False
         self.undecided = ""
         """Why the step waits, although everybody who is awaited has answered."""
 
@@ -149,6 +150,7 @@ class Leader:
         ruling = jury.rule(context.view, context.jury, collection.total())
         if isinstance(ruling, jury.Ruling):
             return ruling
+        self._jury_needed = ruling.contested
         names = (context.view.slots[rank] for rank in bits.ranks(ruling.awaited))
         self.undecided = (
             f"the members that have answered cannot tell {ruling.question}. Training goes on when "
@@ -159,7 +161,7 @@ class Leader:
     def _unproven(
         self, ruling: jury.Ruling | None, members: dict[str, Member], admitted: tuple[Member, ...]
     ) -> tuple[str, ...]:
-        """Once the last juror has gone, those who are left are the run."""
+        """Once the last juror has gone, the senior member that trains takes its place."""
         view = self._context.view
         names = dict.fromkeys(view.unproven)
         if ruling:
@@ -168,7 +170,10 @@ class Leader:
             names |= dict.fromkeys(view.slots[rank] for rank in bits.ranks(ruling.outvoted))
         names |= dict.fromkeys(member.name for member in admitted)
         unproven = tuple(name for name in names if name in members)
-        return unproven if len(unproven) < len(members) else ()
+        if unproven and len(unproven) == len(members):
+            heir = min(unproven, key=lambda n: (n not in view.ranked, n in self._context.absentees))
+            return tuple(name for name in unproven if name != heir)
+        return unproven
 
     def _reduce(
         self, round: Round, ruling: jury.Ruling, unproven: tuple[str, ...], ranked: tuple[str, ...]
@@ -206,7 +211,9 @@ class Leader:
         leavers, resigning = self._wishing(Wish.LEAVE), self._wishing(Wish.RESIGN)
         going = {*evicted, *leavers, *resigning}
         jurors = context.view.ranked.keys() - context.view.unproven
-        if self.undecided or (jurors or context.view.ranked.keys()) <= going:
+        if (self.undecided and self._jury_needed) or (
+            jurors or context.view.ranked.keys()
+        ) <= going:
             return tuple(dict.fromkeys((*evicted, *leavers)))
 
         def may_go(name: str) -> bool:

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from swarmfill.group.events import Flaw
+from swarmfill.group.events import Cause, Flaw
 from swarmfill.group.records import Count, Digest, Member, Payload, Record, Text, View
 
 Ballot = tuple[Count, Text]
@@ -54,6 +54,7 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     quorate: bool = True
     """False from a voter that does not hear a majority."""
     stalled: Text = ""
+    cause: Cause = ""
 
 
 class Cost(msgspec.Struct, frozen=True, array_like=True):
@@ -194,9 +195,10 @@ class Petition(Message, frozen=True):
 
 
 class Moved(Message, frozen=True):
-    """An operator has restarted the run from the sender."""
+    """An operator has recovered the run. A worker that is past `step` must not give up its copy."""
 
     run: Digest
+    step: Count
 
 
 class Probe(Message, frozen=True):

@@ -11,7 +11,7 @@ from collections.abc import Collection
 import msgspec
 
 from swarmfill.errors import SwarmfillError
-from swarmfill.group import events, messages, records
+from swarmfill.group import events, messages, records, recovery
 from swarmfill.group.agreement import AgreementFactory
 from swarmfill.group.beats import Beats
 from swarmfill.group.context import Context, Output
@@ -19,7 +19,7 @@ from swarmfill.group.delivery import Delivery
 from swarmfill.group.feed import feed
 from swarmfill.group.follower import Failure, Follower
 from swarmfill.group.log import CAP_BYTES, Entry
-from swarmfill.group.messages import Disconnect, Envelope, Moved, Petition, Send
+from swarmfill.group.messages import Disconnect, Envelope, Moved, Petition
 from swarmfill.group.pace import CLOSE_STEPS
 from swarmfill.group.paxos import Paxos
 from swarmfill.group.peers import Peer
@@ -31,7 +31,6 @@ from swarmfill.group.trainer import TrainerWatch
 
 TICK_S = 0.1
 _FOUNDER_BACKLOG_BYTES = 128 << 20
-_SUMMON_S = 10.0
 _MAX_SOURCES = 16
 
 
@@ -50,7 +49,7 @@ class Node:
         self._delivery: Delivery | None = None
         self._last_view: View | None = None
         self._was_member = False
-        self._summons: dict[str, tuple[Envelope, float]] = {}
+        self.succession = recovery.Succession(context)
         self._swept_at = 0.0
 
     @property
@@ -72,10 +71,13 @@ class Node:
         )
 
     def addresses(self) -> list[str]:
-        """The other members as last known, those of this region first."""
+        """The other members as last known: jurors first, and among them those of this region."""
         me, view = self.context.me, self.view or self._last_view
-        others = [m for m in view.members.values() if m.name != me.name] if view else []
-        return [each.address for each in sorted(others, key=lambda m: m.region != me.region)]
+        if view is None:
+            return []
+        others, unproven = (m for m in view.members.values() if m.name != me.name), {*view.unproven}
+        order = sorted(others, key=lambda m: (m.name in unproven, m.region != me.region))
+        return [each.address for each in order]
 
     # What the driver reports.
 
@@ -119,14 +121,20 @@ class Node:
         """
         context, body = self.context, envelope.body
         context.clock.advance(now)
-        if not self._is_ours(envelope) or address == context.me.address:
+        if address == context.me.address:
             return False
+        if not self._is_ours(envelope):
+            if context.member and not isinstance(body, Moved):
+                self.succession.summon(address, envelope.run)
+            return False
+        if isinstance(body, Moved):  # Its sender is not in this run, so it does not count as heard.
+            return self._move(address, body)
         peer = context.peers.at(address)
         if (peer.name, peer.incarnation) != (name, envelope.incarnation):
             if peer.name:
                 peer.meet(name, envelope.incarnation, context.clock.now)
             peer.name, peer.incarnation = name, envelope.incarnation
-            self._summons.pop(address, None)
+            self.succession.arrived(address)
         peer.heard_at, peer.refused, peer.broken = context.clock.now, False, False
         if isinstance(body, messages.Beat):
             news = peer.take(body, context.clock.now)
@@ -170,15 +178,13 @@ class Node:
         """Starts a new run from this worker's last step. The old one can never rejoin it."""
         context, old = self.context, self.view
         context.clock.advance(now)
-        if not (old and context.member and self._delivery and self._delivery.poll() is None):
-            raise SwarmfillError("Cannot recover from a worker that is not a member of the run.")
+        if not (old and self._delivery and self._delivery.poll() is None):
+            raise SwarmfillError("Cannot recover from a worker that does not follow the run.")
         if not self._delivery.current:
             raise SwarmfillError("Cannot recover from a worker whose trainer is far behind.")
-        incarnation = context.me.incarnation
-        self._found(events.Found(old.step, old.reduction, 1, old.state_bytes))
-        summons = Envelope(old.run, incarnation, Moved(context.run))
-        until = context.clock.now + _SUMMON_S
-        self._summons = {each: (summons, until) for each in survivors if each != context.me.address}
+        self._found(events.Found(old.step, old.reduction, 1, old.state_bytes), old)
+        for address in survivors:
+            self.succession.summon(address, old.run)
 
     def poll(self, now: float) -> list[Output]:
         context = self.context
@@ -195,9 +201,13 @@ class Node:
 
     # Commands.
 
-    def _found(self, found: events.Found) -> None:
+    def _found(self, found: events.Found, former: View | None = None) -> None:
         self._reset(())
-        self._begin(records.genesis(self.context.me, found))
+        view = records.genesis(self.context.me, found)
+        if former:
+            formers = recovery.formers(former)
+            view = msgspec.structs.replace(view, length=former.length, formers=formers)
+        self._begin(view)
         backlog_bytes = max(_FOUNDER_BACKLOG_BYTES, found.state_bytes // 8)
         self._delivery = Delivery(self.context, found.step, backlog_bytes)
 
@@ -257,13 +267,20 @@ class Node:
     def _is_ours(self, envelope: Envelope) -> bool:
         return envelope.run == self.context.run != b""
 
+    def _move(self, address: str, moved: Moved) -> bool:
+        """Never from a run that has its majority, and never backwards."""
+        view, stalls = self.view, self.beats.stalls
+        if view and stalls.current.cause not in recovery.STOPPED_FOR_GOOD:
+            return False
+        if view and view.step > moved.step:
+            stalls.ahead_of_successor = True
+            return False
+        self._fall_behind(Failure("an operator has restarted the run"), (address,), moved.run)
+        return True
+
     def _dispatch(self, peer: Peer, body: messages.Body, payload: Payload) -> None:
         replica, delivery = self.replica, self._delivery
-        if isinstance(body, Moved):
-            self._fall_behind(
-                Failure("an operator has restarted the run"), (peer.address,), body.run
-            )
-        elif isinstance(body, messages.TooOld):
+        if isinstance(body, messages.TooOld):
             if body.index == (self.context.view.index if replica else -1):
                 self._follower.refused(peer)
         elif replica is None:
@@ -354,7 +371,7 @@ class Node:
             if context.member:
                 self._delivery, self._trainer.repairing = None, True
                 self._petitioner.admitting = False
-                context.outputs.append(events.Behind(reason, context.run, sources))
+                context.outputs.append(events.Behind(reason, context.run, sources, member=True))
             else:
                 self._fall_behind(Failure(reason), sources)
         elif delivery.member:
@@ -379,8 +396,6 @@ class Node:
 
     def _sweep(self) -> None:
         context = self.context
-        now = self._swept_at = context.clock.now
+        self._swept_at = context.clock.now
         context.outputs += map(Disconnect, context.peers.sweep())
-        if self._summons:
-            self._summons = {each: held for each, held in self._summons.items() if now < held[1]}
-            context.outputs += (Send(each, held[0], b"") for each, held in self._summons.items())
+        self.succession.call()

@@ -33,6 +33,13 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     region: Text
 
 
+class Former(msgspec.Struct, frozen=True, array_like=True):
+    """A run that was recovered, and the step from which."""
+
+    run: Digest
+    step: Count
+
+
 class Update(msgspec.Struct, frozen=True, array_like=True):
     """Describes a step's payload. Ranks are those of the view before it."""
 
@@ -108,6 +115,7 @@ class View(msgspec.Struct, frozen=True):
     once its `apply` has matched the group's and its gradient was used, until it is outvoted."""
     length: Count | None = None
     """The bytes in the run's gradients."""
+    formers: tuple[Former, ...] = ()
 
     @property
     def majority(self) -> int:

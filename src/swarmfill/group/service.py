@@ -85,13 +85,21 @@ class GroupService:
     def addresses(self) -> Sequence[str]:
         return self._node.addresses()
 
+    def credit(self, asker: str) -> tuple[bytes, bool, int, bool]:
+        return status.credit(self._node, asker)
+
     def announce(self, addresses: Sequence[str], note: bytes) -> None:
         """Best effort, along the links that are already open."""
         self._node.announce(set(addresses), note)
         self._poll_soon()
 
     def status(self) -> status.GroupStatus:
+        self._node.context.clock.advance(time.monotonic())  # It may only just have woken.
         return status.describe(self._node, msgspec.structs.replace(self._links.traffic))
+
+    def reserve(self, origin: str) -> None:
+        """Raises `SwarmfillError` if this worker backs a recovery from another."""
+        self._node.succession.reserve(origin)
 
     def recover(self, survivors: Sequence[str]) -> None:
         """Raises `SwarmfillError` if this worker cannot be the start of a new run."""

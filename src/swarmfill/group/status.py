@@ -4,7 +4,14 @@ from __future__ import annotations
 
 import msgspec
 
+from swarmfill.group.events import Cause, Stalled
 from swarmfill.group.node import Node
+from swarmfill.group.recovery import Survivor
+
+_WAKING = Stalled(
+    "this worker has just woken, and what it shows may be old. It has yet to hear from the group",
+    "waking",
+)
 
 
 class MemberStatus(msgspec.Struct, frozen=True):
@@ -15,6 +22,8 @@ class MemberStatus(msgspec.Struct, frozen=True):
     voter: bool
     lagging: bool
     """It missed the last step, or this worker cannot hear it."""
+    juror: bool = True
+    """It has a say in what the state is."""
 
 
 class Traffic(msgspec.Struct):
@@ -43,6 +52,24 @@ class GroupStatus(msgspec.Struct, frozen=True):
     """Standbys and joiners that this worker feeds, or that it knows of as the proposer."""
     stalled: str = ""
     log_bytes: int = 0
+    stall_cause: Cause = ""
+
+    def survivor(self, held: tuple[int, bytes] | None) -> Survivor:
+        held = held if self.run else None  # Without a view it cannot start a run.
+        juror = self.member and any(each.juror for each in self.members if each.name == self.name)
+        return Survivor(self.name, self.run, self.member, juror, self.stall_cause, self.step, held)
+
+
+def credit(node: Node, asker: str) -> tuple[bytes, bool, int, bool]:
+    """What this worker's word is worth to a puller, as `transfer.Credit` has it."""
+    context, view = node.context, node.view
+    if view is None:
+        return context.run, False, 1, True
+    others = view.members.keys() - {asker}
+    jurors = others - {*view.unproven} or others
+    stopped = node.beats.stalls.current.cause not in ("", "founding")
+    juror = context.member and context.me.name in jurors
+    return context.run, juror, max(len(jurors), 1), stopped
 
 
 def describe(node: Node, traffic: Traffic) -> GroupStatus:
@@ -58,6 +85,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
             rank=context.topology.rank[name] if name in view.ranked else None,
             voter=name in view.voters,
             lagging=name in absent or not context.trusts(name) or context.lagging(name),
+            juror=name not in view.unproven,
         )
         for name, member in view.members.items()
     )
@@ -66,6 +94,8 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         for peer in context.peers.table.values()
         if peer.stance.watching and context.peers.hears(peer) and not context.is_member(peer)
     )
+    stall = node.beats.stalls.current
+    stall = _WAKING if not stall.reason and context.unconfirmed() else stall
     return GroupStatus(
         name=context.me.name,
         traffic=traffic,
@@ -76,6 +106,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         members=members,
         proposer=replica.leader,
         learners=learners,
-        stalled=node.beats.stalled,
+        stalled=stall.reason,
+        stall_cause=stall.cause,
         log_bytes=context.log.held_bytes,
     )

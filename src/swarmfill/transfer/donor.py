@@ -11,7 +11,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Sequence
-from typing import Protocol, cast
+from typing import Protocol, cast, runtime_checkable
 
 import msgspec
 
@@ -54,6 +54,14 @@ class Directory(Protocol):
         """Best effort. The note arrives at their `Donor.hinted`."""
 
 
+@runtime_checkable
+class Jury(Protocol):
+    """A `Directory` in which not every member's word counts."""
+
+    def credit(self, asker: str) -> tuple[bytes, bool, int, bool]:
+        """The run that this worker follows, member or not, and then a `wire.Credit`."""
+
+
 class DonorStatistics(msgspec.Struct, frozen=True):
     joins: tuple[str, ...]
     """The names of the joiners being served."""
@@ -84,6 +92,8 @@ class Donor:
         self._sent_by_tick = 0
         self._rates: deque[float] = deque(maxlen=_RATE_TICKS)
         self._pacer = Pacer()
+        self._examinations: dict[int, asyncio.Future[bytes | None]] = {}
+        self._examined = itertools.count(-1, -1)  # The table's serials count upwards.
         self._timer: asyncio.TimerHandle | None = None
         self._closed = asyncio.Event()
         channel.setblocking(False)
@@ -99,6 +109,7 @@ class Donor:
         finally:
             loop.remove_reader(self._channel)
             self._table.withdraw("it is leaving")
+            self._end_relay()
             self._settle()
             self._slots.clear()
 
@@ -117,6 +128,19 @@ class Donor:
             streams=sum(each.streams for each in self._sessions),
         )
 
+    async def examine(self) -> tuple[int, bytes] | None:
+        """The published step and its root as it is now, whatever was hashed before."""
+        step, serial = self._table.published, next(self._examined)
+        if step is None:
+            return None
+        answer = self._examinations[serial] = asyncio.get_running_loop().create_future()
+        local.send(self._channel, local.Take(serial, step, None, b"examination", (0, 1)))
+        try:
+            root = await answer
+        finally:
+            del self._examinations[serial]
+        return (step, root) if root else None
+
     # The keeper.
 
     def _hear_keeper(self) -> None:
@@ -131,6 +155,9 @@ class Donor:
     def _on_keeper(self, message: local.Message, memory: mmap.mmap | None) -> None:
         table = self._table
         match message:
+            case local.Hashed(serial) | local.Missed(serial) if serial in self._examinations:
+                root = message.root if isinstance(message, local.Hashed) else None
+                self._examinations[serial].set_result(root)
             case local.Published(step):
                 table.publish(step)
             case local.Expecting():
@@ -200,7 +227,7 @@ class Donor:
                 session.answer(request)
 
     def _pin(self, session: Session, pin: wire.Pin) -> None:
-        run = self._group.run_id() if self._group else b""
+        run = self._run(pin)
         if pin.relay:
             self._table.release(session)  # It is answered by the tick, once we relay that step.
         elif run is None or (self._group and self._table.published is None):
@@ -216,13 +243,31 @@ class Donor:
             session.outlet = _native.Outlet(pin.key, max(seats, MIN_STREAMS))
         return None
 
+    def _run(self, pin: wire.Pin) -> bytes | None:
+        """None if this worker may not serve the pin."""
+        if pin.terms.salvage and isinstance(self._group, Jury):
+            return self._group.credit("")[0] or None
+        return self._group.run_id() if self._group else b""
+
+    def _credit(self, asker: str) -> wire.Credit:
+        if isinstance(self._group, Jury):
+            return wire.Credit(*self._group.credit(asker)[1:])
+        size = len(self._group.addresses()) + 1 if self._group else 0
+        return wire.Credit(True, size)
+
     def _release(self, session: Session) -> None:
         self._table.release(session)
         session.release()
 
     def _refuse(self, session: Session, reason: str, newest_step: int | None = None) -> None:
         if pin := session.pin:
-            session.link.send(wire.Refused(pin.attempt, reason, newest_step, self._others(pin)))
+            reloading = self._table.published is None and not pin.relay
+            reloading &= (
+                isinstance(self._group, Jury) and self._credit(session.link.peer.name).juror
+            )
+            session.link.send(
+                wire.Refused(pin.attempt, reason, newest_step, self._others(pin), reloading)
+            )
         self._release(session)
 
     def _others(self, pin: wire.Pin) -> tuple[str, ...]:
@@ -247,7 +292,9 @@ class Donor:
         held = tuple(_native.placed_runs(record.memory, record.blocks, wire.MAX_RUNS))
         for session, pin in asking:
             session.record = record
-            session.tell(wire.Pinned(pin.attempt, run, record.step, record.state_bytes, held, 0))
+            session.tell(
+                wire.Pinned(pin.attempt, run, record.step, record.state_bytes, held, wire.Credit())
+            )
 
     def _end_relay(self) -> None:
         for session in self._sessions:
@@ -302,13 +349,13 @@ class Donor:
         elif rate or self._rates:
             self._rates.append(rate)
         self._sent_by_tick = sent_bytes
-        outsider = self._group and self._group.run_id() is None
         for session in self._sessions:
             session.may_pack = may_pack
             if time.monotonic() - session.link.last_heard > 2 * wire.SILENCE_S:
                 session.link.abort()
             # A step that is already pinned is still the run's.
-            if outsider and session.pin and not session.pin.relay and not session.record:
+            pin = session.pin
+            if pin and not pin.relay and not session.record and self._run(pin) is None:
                 self._refuse(session, "it is no longer a member")
         if self._relay:
             self._offer_relay(*self._relay)
@@ -342,7 +389,7 @@ class Donor:
                 step=snapshot.step,
                 state_bytes=record.state_bytes,
                 held=record.held if pin.key and snapshot.slot is not None else (),
-                group_size=len(self._group.addresses()) + 1 if self._group else 0,
+                credit=self._credit(session.link.peer.name),
                 members=self._others(pin),
             )
             session.grant(record, pinned)

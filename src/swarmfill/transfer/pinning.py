@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
-from swarmfill.transfer.wire import MAX_NEIGHBORS, Pinned, Refused, Root, Terms
+from swarmfill.transfer.wire import MAX_NEIGHBORS, Credit, Pinned, Refused, Root, Terms
 
 NEIGHBOR_WAIT_S = 1.0
 """With no neighbor connected for this long, other members are asked."""
@@ -48,8 +48,14 @@ class Candidate:
     """Only ever of the attempt's step."""
     vote: Root | None = None
     failure: str | None = None
+    reloading: bool = False
     moved_on: bool = False
     """Its failure was only that it no longer had the step."""
+
+    @property
+    def juror(self) -> bool:
+        """As far as is known."""
+        return not self.pinned or self.pinned.credit.juror
 
 
 class Pinning:
@@ -82,7 +88,23 @@ class Pinning:
 
     @property
     def votes(self) -> list[Root]:
-        return [each.vote for each in self.candidates.values() if each.vote]
+        return list(self.voters.values())
+
+    @property
+    def voters(self) -> dict[str, Root]:
+        """By name. What is salvaged from a group with no juror left rests on the others."""
+        everyone = [each for each in self.candidates.values() if each.vote]
+        jurors = [each for each in everyone if each.juror]
+        counted = jurors or (everyone if self._salvaging else [])
+        return {each.name or "": each.vote for each in counted if each.vote}
+
+    @property
+    def _credits(self) -> list[Credit]:
+        return [each.pinned.credit for each in self.candidates.values() if each.pinned]
+
+    @property
+    def _salvaging(self) -> bool:
+        return self.terms.salvage and all(credit.stopped for credit in self._credits)
 
     def dissents(self, address: str) -> bool:
         vote = self.candidates[address].vote
@@ -119,6 +141,7 @@ class Pinning:
         match answer:
             case Refused():
                 self.lost(address, answer.reason)
+                candidate.reloading = answer.reloading
                 candidate.moved_on = answer.newest_step is not None
                 self.newest_step = max(self.newest_step, answer.newest_step or 0)
             case Pinned():
@@ -179,21 +202,24 @@ class Pinning:
         return [
             address
             for address, each in self.candidates.items()
-            if not each.failure and not each.vote and self.authority in (None, address)
+            if not each.failure
+            and not each.vote
+            and (each.juror or self._salvaging)
+            and self.authority in (None, address)
         ]
 
     def _wanted(self, now: float) -> list[tuple[str, bool]]:
         terms, waited_s = self.terms, now - self._began
         others = [each for each in self.members if each not in terms.neighbors]
         if not self._copy:  # Every witness hashes the whole state, so ask no more than needed.
-            failed = sum(bool(each.failure) for each in self.candidates.values())
+            failed = sum(bool(each.failure) or not each.juror for each in self.candidates.values())
             count = terms.panel + failed + int(waited_s / NEXT_WITNESS_S) * (not self.chosen)
             return [(each, False) for each in [*terms.neighbors, *others][:count]]
         wanted = [(each, True) for each in terms.neighbors]
         live = {at: each for at, each in self.candidates.items() if not each.failure}
         if self.chosen:
             wanted += [(each, True) for each in others[: terms.more_donors]]
-            short = sum(each.reached for each in live.values()) < terms.panel
+            short = sum(each.reached and each.juror for each in live.values()) < terms.panel
             if not self.verdict and (short or self._is_late(now, 0.2) or self._is_split()):
                 wanted += [(each, False) for each in others[: terms.panel]]
         elif self.candidates and not any(
@@ -217,11 +243,16 @@ class Pinning:
             self.verdict = self.candidates[self.authority].vote
             if not self.verdict and not pending:
                 self._fail(f"the authority did not vouch for step {chosen.step}")
-            return
+            return None
         # A member that is cut off knows of the others all the same, so it cannot vouch alone.
-        sizes = [each.pinned.group_size for each in self.candidates.values() if each.pinned]
-        panel = min(self.terms.panel, max(sizes) or len(self.terms.neighbors))
-        least = min(2, panel) if max(sizes) else 1
+        jurors = max(credit.jurors for credit in self._credits)
+        reloading = sum(each.reloading for each in self.candidates.values())
+        panel = min(self.terms.panel, jurors or len(self.terms.neighbors))
+        least = max(1, min(2, panel, jurors - reloading))
+        if self._salvaging:
+            least = 1
+            if self.newest_step > chosen.step:
+                return self._fail(f"a survivor has a newer step than {chosen.step}")
         hashing_s = chosen.state_bytes / 200e6 * (self._first_vote_s is None)
         over = not pending or self._is_late(now, LAST_VOTE_S + hashing_s)
         patient = not over and not self._is_late(now, VOTE_WAIT_S)
@@ -241,6 +272,7 @@ class Pinning:
             self._fail(f"members disagree about step {chosen.step}, {lead} against {against}")
         elif over or (len(votes) < least and self.newest_step > chosen.step + 1 and not patient):
             self._fail(f"{len(votes)} of the {least} members needed vouched for step {chosen.step}")
+        return None
 
     def _fail(self, what: str) -> None:
         self.failure = self.explain(what)

@@ -61,7 +61,8 @@ class Puller:
     """A blocking API. Callbacks and the state's methods run on the calling thread.
 
     With an `authority`, one of the neighbors, there is no vote: that one says what the step is,
-    and the others' blocks count wherever they match its own.
+    and the others' blocks count wherever they match its own. With `salvage`, standbys serve too,
+    and one copy is enough once the group has stopped.
     """
 
     def __init__(
@@ -75,6 +76,7 @@ class Puller:
         keeper: Keeper | None = None,
         address: str | None = None,
         authority: str | None = None,
+        salvage: bool = False,
         patience_s: float = PATIENCE_S,
         planner: PlannerFactory = EarliestFinish,
     ) -> None:
@@ -86,7 +88,7 @@ class Puller:
         for each in self._neighbors:
             addresses.parse(each)
         self._credentials, self._run, self._authority = credentials, run, authority
-        self._shards, self._planner = shards, planner
+        self._shards, self._planner, self._salvage = shards, planner, salvage
         self._discovery, self._patience_s = discovery, patience_s
         self._keeper, self._address = keeper, address if keeper else None
         self._ring_size = 0
@@ -219,7 +221,9 @@ class Puller:
         more = max(0, DISCOVERED_DONORS - len(neighbors)) if self._discovery else 0
         panel, relay = witnesses or 3, None if witnesses else self._address
         return Pinning(
-            wire.Terms(self._join, self._run, min_step, tuple(neighbors), panel, more, relay),
+            wire.Terms(
+                self._join, self._run, min_step, tuple(neighbors), panel, more, relay, self._salvage
+            ),
             time.monotonic(),
             own_name=self._credentials.name,
             copy=not witnesses,
@@ -308,6 +312,7 @@ class Puller:
             bytes_by_source=final.bytes_by_source,
             sources=_sources(hearing, tally.began),
             pinned_s=pinned_s,
+            witnesses=tuple(name for name, v in pinning.voters.items() if v.root == verdict.root),
             outvoted=tuple(self._dissenters(pinning).values()),
         )
 

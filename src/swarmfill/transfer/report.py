@@ -47,3 +47,5 @@ class Pulled:
     pinned_s: float
     outvoted: tuple[str, ...] = ()
     """The members whose root differed from the majority's."""
+    witnesses: tuple[str, ...] = ()
+    """Those who vouched for this root."""

@@ -49,6 +49,18 @@ class Terms(msgspec.Struct, frozen=True):
     """How many members besides the neighbors are to freeze it."""
     relay_address: Address | None = None
     """Where other joiners can get the blocks that this one has."""
+    salvage: bool = False
+    """A standby may answer too, and once the group has stopped one copy is enough."""
+
+
+class Credit(msgspec.Struct, frozen=True, array_like=True):
+    """What a member's root is worth. The puller is in none of its counts."""
+
+    juror: bool = True
+    """Only jurors vote. The others' blocks count wherever they match."""
+    jurors: Annotated[int, Meta(ge=0)] = 0
+    """0 from a server that belongs to no group."""
+    stopped: bool = False
 
 
 class Pin(Message, frozen=True):
@@ -102,8 +114,7 @@ class Pinned(Message, frozen=True):
     step: Step
     state_bytes: Annotated[int, Meta(ge=0, lt=1 << 47)]
     held: Runs
-    group_size: Annotated[int, Meta(ge=0)]
-    """0 from a server that belongs to no group."""
+    credit: Credit
     members: Addresses = ()
     """Some members that are not the joiner's neighbors. The first were told of the step."""
 
@@ -142,6 +153,8 @@ class Refused(Message, frozen=True):
     newest_step: Step | None = None
     """Set when the reason is that this member has moved on."""
     members: Addresses = ()
+    reloading: bool = False
+    """It is a juror that holds no state for now, so its vote is not to be waited for."""
 
 
 class Hint(msgspec.Struct, frozen=True, array_like=True):

@@ -9,9 +9,12 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
+import msgspec
+
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.group import GroupService
+from swarmfill.group.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import tcp
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
@@ -97,11 +100,17 @@ class Admin:
     async def _answer(self, request: wire.Request, asker: str) -> wire.Message:
         if isinstance(request, wire.Share):
             return await self._revoker.answer(request)
+        if isinstance(request, wire.AskStatus) and request.examine:
+            held = await self._donor.examine()
+            return msgspec.structs.replace(self.status(), held=held)
+        if isinstance(request, wire.Reserve):
+            self._group.reserve(request.origin)
         if isinstance(request, wire.Recover):
             # The majority may have come back since the operator looked.
             now = self._group.status()
-            if now.run != request.run or not now.stalled:
+            if now.run != request.run or now.stall_cause not in STOPPED_FOR_GOOD:
                 return wire.Refused("its run is no longer stopped, so nothing was changed.")
+            self._group.reserve(now.name)
             log.warning("Starting a new run from step %d, as %s asked", now.step, asker)
             self._group.recover(request.survivors)
         return self.status()

@@ -1,13 +1,16 @@
-"""Asks a whole group how it is, and decides whether and where it may be restarted."""
+"""Asks a whole group how it is, and whether its survivors agree."""
 
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
 
-from swarmfill.errors import SwarmfillError
+from swarmfill.group import recovery
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import covers
-from swarmfill.worker.admin_wire import AskStatus, Status, ask_all
+from swarmfill.worker.admin_wire import AskStatus, Reserve, Status, ask, ask_all
+
+_EXAMINATION_S = 300.0
+"""Hashing a large state on a slow device takes this long at the very most."""
 
 
 async def survey(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
@@ -35,24 +38,25 @@ async def survey(addresses: Sequence[str], credentials: Credentials) -> dict[str
     return {address: each for address, each in found.items() if not covers(revoked, each.name)}
 
 
-def most_advanced(survivors: Mapping[str, Status]) -> str:
-    """The address to recover from. Raises unless every member that answered is stopped."""
-    members = {address: each.group for address, each in survivors.items() if each.group.member}
-    if not members:
-        raise SwarmfillError(
-            "None of the workers that answered is a member. Give a member's address, or found a "
-            "new run from a checkpoint."
-        )
-    for address, group in members.items():
-        if not group.stalled:
-            raise SwarmfillError(
-                f"The run is alive: {group.name} at {address} is at step {group.step} and has not "
-                "stopped. Nothing was changed."
-            )
-    runs = {group.run: group.name for group in members.values()}
-    if len(runs) > 1:
-        raise SwarmfillError(
-            f"{' and '.join(runs.values())} are in different runs. Stop the workers of the one "
-            "that you give up, and try again. Nothing was changed."
-        )
-    return max(members, key=lambda address: (members[address].step, members[address].index))
+async def choose_origin(
+    found: Mapping[str, Status], credentials: Credentials, wanted: str | None
+) -> recovery.Origin:
+    """Has every survivor hash its state, unless the run is alive. Raises `SwarmfillError`."""
+    recovery.require_stopped(_survivors(found))
+    question = AskStatus(examine=True)
+    examined, _ = await ask_all(found, credentials, question, Status, _EXAMINATION_S)
+    return recovery.choose(_survivors({**found, **examined}), wanted)
+
+
+async def reserve(found: Mapping[str, Status], credentials: Credentials, origin: str) -> None:
+    """In the order of their names, so that of two operators the second is refused at once."""
+    for address in sorted(found, key=lambda address: found[address].name):
+        await ask(address, credentials, Reserve(origin), Status)
+
+
+def _survivors(found: Mapping[str, Status]) -> list[recovery.Survivor]:
+    """One for each worker, by however many addresses it answered."""
+    return [
+        each.group.survivor(each.held)
+        for each in {status.name: status for status in found.values()}.values()
+    ]

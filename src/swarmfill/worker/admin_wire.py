@@ -27,6 +27,15 @@ class Message(msgspec.Struct, frozen=True, tag=True):
 class AskStatus(Message, frozen=True):
     """Answered by `Status`."""
 
+    examine: bool = False
+    """Hash the state first."""
+
+
+class Reserve(Message, frozen=True):
+    """Back a recovery from this worker and no other, for a while."""
+
+    origin: str
+
 
 class Recover(Message, frozen=True):
     """Start a new run from your own history, if you are still stopped in `run`."""
@@ -63,6 +72,8 @@ class Status(Message, frozen=True):
     host: Host
     joining: tuple[str, ...]
     """Joiners, standbys and checkpoint pulls that this worker serves or knows of."""
+    held: tuple[int, bytes] | None = None
+    """If it was examined and holds a verified state: its step and root."""
 
 
 class Shared(Message, frozen=True):
@@ -75,7 +86,7 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | Recover | Share
+Request = AskStatus | Reserve | Recover | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Status | Shared | Refused)
 Answer = TypeVar("Answer", Status, Shared)
@@ -131,7 +142,11 @@ async def ask_first(
 
 
 async def ask_all(
-    addresses: Iterable[str], credentials: Credentials, request: Request, kind: type[Answer]
+    addresses: Iterable[str],
+    credentials: Credentials,
+    request: Request,
+    kind: type[Answer],
+    patience_s: float = PATIENCE_S,
 ) -> tuple[dict[str, Answer], dict[str, SwarmfillError]]:
     """The answers and the errors, by address."""
     answers: dict[str, Answer] = {}
@@ -141,7 +156,7 @@ async def ask_all(
     async def work() -> None:
         for address in waiting:
             try:
-                answers[address] = await ask(address, credentials, request, kind)
+                answers[address] = await ask(address, credentials, request, kind, patience_s)
             except SwarmfillError as error:
                 errors[address] = error
 

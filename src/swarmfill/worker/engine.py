@@ -119,8 +119,7 @@ class Engine:
             case effects.Publish(step=step, audit=audit):
                 self._publish(step, audit)
             case effects.Withdraw():
-                self._hasher.drop()
-                self._keeper.withdraw()
+                self._withdraw()
             case effects.Pull():
                 return self._pull(effect)
             case effects.Hash():
@@ -132,6 +131,10 @@ class Engine:
             case effects.Clock(phase=phase):
                 return self._account.mark(phase)
         return None
+
+    def _withdraw(self) -> None:
+        self._hasher.drop()
+        self._keeper.withdraw()
 
     def _step(self, stepped: events.Stepped) -> None:
         self._hasher.drop()
@@ -168,6 +171,7 @@ class Engine:
 
     def _pinned(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         self._account.mark("pin")
+        self._withdraw()
         self._torn = True
         backlog_bytes = max(MIN_BACKLOG_BYTES, state_bytes)
         self.sidecar.tell(events.Follow(run, step, tuple(sources), backlog_bytes))

@@ -25,6 +25,8 @@ Flow = Generator[effects.Effect, Any, T]
 
 PATIENCE_S = 60.0
 """How long a joiner waits for a group that says nothing."""
+LINGER_S = 600.0
+"""How long a standby outlasts the last member."""
 MAX_STRIKES = 3
 """One wrong digest may be a flipped bit. This many in a row are `apply`'s doing."""
 MAX_JOIN_PULLS = 4
@@ -40,9 +42,12 @@ _REPRODUCIBLE = (
 class _Reload(Exception):
     """The state cannot be brought up to date by replay."""
 
-    def __init__(self, reason: str, sources: tuple[str, ...] = (), hopeless: bool = False) -> None:
+    def __init__(self, reason: str, behind: events.Behind | None = None) -> None:
         super().__init__(reason)
-        self.sources, self.hopeless = sources, hopeless
+        self.sources = behind.sources if behind else ()
+        self.hopeless = bool(behind and behind.hopeless)
+        self.salvageable = bool(behind and not behind.member)
+        """It stays on offer until a pull begins to overwrite it, since it may be the last copy."""
 
 
 class _Ended(WorkerClosed):
@@ -57,7 +62,7 @@ class Life:
         self.stalled = ""
         self.pulls = 0
         self._wanted_size, self._name = wanted_size, name
-        self._promoted = False
+        self._promoted = self._standing_by = False
         self._news: deque[object] = deque()
         self._loaded: effects.Loaded | None = None
         self._trusted = False
@@ -92,7 +97,7 @@ class Life:
         trouble: _Reload | None = None
         for _ in range(MAX_JOIN_PULLS):
             try:
-                yield from self._pull(trouble.sources if trouble else ())
+                yield from self._pull(trouble)
                 yield from self._catch_up(admit=not standby)
                 return
             except _Ended:
@@ -109,6 +114,7 @@ class Life:
 
     def stand_by(self) -> Flow[None]:
         """Follows until promoted, and ends as a member. Audits keep the state verified."""
+        self._standing_by = True
         while not self.member:
             try:
                 yield from self._until(self._wanted)
@@ -116,6 +122,7 @@ class Life:
                 yield from self._admit()
             except (_Reload, JoinRefused) as trouble:
                 yield from self._come_back(trouble, admit=False)
+        self._standing_by = False
 
     def commit(self, contribution: events.Contribute) -> Flow[Commit | events.Rejected]:
         """Ends as a ranked member that holds every update that has arrived."""
@@ -211,7 +218,7 @@ class Life:
             try:
                 must_pull |= isinstance(trouble, _Reload)
                 if must_pull:
-                    yield from self._pull(trouble.sources if isinstance(trouble, _Reload) else ())
+                    yield from self._pull(trouble if isinstance(trouble, _Reload) else None)
                     must_pull = False
                 yield from self._catch_up(admit)
                 return
@@ -225,12 +232,13 @@ class Life:
 
     # The phases of a join.
 
-    def _pull(self, sources: tuple[str, ...]) -> Flow[None]:
+    def _pull(self, trouble: _Reload | None) -> Flow[None]:
         self._trusted, self._verified_step, self.standing = False, None, None
         self._news.clear()
         self._root = None
-        yield effects.Withdraw()
-        loaded = yield effects.Pull(self.run, sources, self.step)
+        if trouble and not trouble.salvageable:
+            yield effects.Withdraw()
+        loaded = yield effects.Pull(self.run, trouble.sources if trouble else (), self.step)
         self.pulls += 1
         if isinstance(loaded, events.Behind):
             raise self._fallen_behind(loaded)
@@ -256,11 +264,11 @@ class Life:
             )
             if setbacks >= 3 and backlog > 1:
                 each_s = ((yield effects.Clock()) - began) / (self.step - first_step)
-                raise _Reload(
+                reason = (
                     f"replay does not gain on the group: an update takes {each_s * 1e3:.0f} ms to "
-                    f"apply here, and the backlog went from {least} to {backlog} steps",
-                    hopeless=True,
+                    f"apply here, and the backlog went from {least} to {backlog} steps"
                 )
+                raise _Reload(reason, events.Behind(reason, b"", (), True, self.member))
             while self._news:
                 yield from self._take(self._news.popleft())
             if backlog <= 1:
@@ -303,7 +311,7 @@ class Life:
         if self._wanted_size and self.standing:
             vacancies = self._wanted_size - self.standing.members
             self._promoted |= vacancies > self.standing.shortfall_rank
-        return self._promoted
+        return self._promoted or self.member
 
     # Taking the news, in order.
 
@@ -326,6 +334,8 @@ class Life:
             case events.Stepped():
                 yield from self._apply(news)
             case events.Standing():
+                if self._trusted and news.run != self.run:  # The run starts from this state.
+                    self._verified_step, self._proven = self.step, True
                 self.standing, self.run = news, news.run
             case events.Verdict(step=step, root=None):
                 raise NotReproducible(
@@ -338,8 +348,8 @@ class Life:
                 self._outcome = news
             case events.Behind():
                 raise self._fallen_behind(news)
-            case events.Stalled(ended=True):
-                raise _Ended(f"Every member has left the run, whose last step was {self.step}.")
+            case events.Stalled(cause="ended"):
+                yield from self._linger()
             case events.Stalled(reason=reason):
                 self.stalled = reason
                 log.warning(
@@ -347,6 +357,19 @@ class Life:
                 )
             case effects.Promoted():
                 self._promoted = True
+
+    def _linger(self) -> Flow[None]:
+        """A standby's copy may be the last, so an operator gets time to save it or recover."""
+        ended = f"Every member has left the run, whose last step was {self.step}."
+        if self._standing_by:
+            log.warning("%s For %.0f s, `pull` and `recover` can use this copy.", ended, LINGER_S)
+            until = (yield effects.Clock()) + LINGER_S
+            while (left_s := until - (yield effects.Clock())) > 0:
+                heard = (n for n in self._news if isinstance(n, events.Standing | events.Behind))
+                if any(news.run != self.run for news in heard):
+                    return
+                self._news += yield effects.Receive(left_s)
+        raise _Ended(ended)
 
     def _apply(self, stepped: events.Stepped) -> Flow[None]:
         if stepped.step != self.step + 1:
@@ -391,4 +414,4 @@ class Life:
     def _fallen_behind(self, behind: events.Behind) -> _Reload:
         if self.run != behind.run:
             self.run, self.step = behind.run, 0  # A recovered run may be at any step.
-        return _Reload(behind.reason, behind.sources, behind.hopeless)
+        return _Reload(behind.reason, behind)

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import array
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from swarmfill.group import events
 from swarmfill.group.records import View
+from swarmfill.group.recovery import Survivor
 from swarmfill.lab.simulator import model
 
 if TYPE_CHECKING:
@@ -15,7 +17,7 @@ if TYPE_CHECKING:
     from swarmfill.lab.simulator.world import World
 
 _JOIN_S = 2.0
-_SECOND_OPINIONS = 3
+_SECOND_OPINIONS = 2
 
 
 class Violation(Exception):
@@ -43,6 +45,8 @@ class Checker:
         """A state was corrupt while too few members were left to outvote it."""
         self._seen: dict[Sidecar, tuple[bytes, int]] = {}
         self._gradients: dict[tuple[str, int], list[tuple[float, bytes]]] = {}
+        self._tainted: set[tuple[str, int, bytes]] = set()
+        """Gradients that were offered with the root of a wrong state."""
         self._verified: set[str] = set()
 
     def polled(self, sidecar: Sidecar) -> None:
@@ -66,6 +70,8 @@ class Checker:
         elif isinstance(command, events.Contribute) and command.payload and worker.life.member:
             gradients = self._gradients.setdefault((worker.name, command.step), [])
             gradients.append((command.weight, command.payload))
+            if worker.corrupt and command.root:
+                self._tainted.add((worker.name, command.step, command.payload))
 
     def loaded(self, worker: Worker, run: bytes, step: int) -> None:
         """Promise 3: a pull ends with every block of one step, or not at all."""
@@ -87,6 +93,7 @@ class Checker:
         if run.updates.get(stepped.step) is None:
             run.updates[stepped.step] = (stepped.contributors, stepped.payload)
             self._check_sum(stepped)
+            self._check_sources(stepped)
         if run.updates[stepped.step] != (stepped.contributors, stepped.payload):
             raise Violation(f"promise 6: {worker.name} applied another update {stepped.step}")
         self._check_state(worker, worker.life.run, stepped.step - 1, "2: went on training")
@@ -104,11 +111,35 @@ class Checker:
                 raise Violation(f"{sidecar.host.name} left before the next voters held its record")
 
     def note_corruption(self) -> None:
-        workers = self._world.workers.values()
-        if any(worker.corrupt and not worker.lane.dead for worker in workers):
-            sound = sum(each.training and each.sidecar.node.member for each in workers)
-            size = len(self.latest.ranked) if self.latest else 0
-            self.unwitnessed |= min(sound, size) < _SECOND_OPINIONS or bool(self.recoveries)
+        """It takes two sound jurors to outvote a corrupt one, and one to stop any newcomer."""
+        live, view = self._world.live(), self.latest
+        jurors = [
+            w for w in live if view and w.name in view.members and w.name not in view.unproven
+        ]
+        sound = [w for w in jurors if w.sidecar.node.member and not (w.corrupt or w.misbuilt)]
+        if any(each.corrupt for each in jurors):
+            self.unwitnessed |= sum(each.training for each in sound) < _SECOND_OPINIONS
+        if any(w.sidecar.node.member and (w.corrupt or w.misbuilt) for w in live):
+            self.unwitnessed |= not sound
+
+    def recovered(self, origin: Worker, survivors: list[Survivor]) -> None:
+        """A wrong copy starts a run only if no two survivors held a right one."""
+        self.recoveries, self.calm = self.recoveries + 1, False
+        if origin.corrupt and not self.unwitnessed:
+            if self._sound_copies(survivors) >= _SECOND_OPINIONS:
+                raise Violation(f"the run was recovered from {origin.name}'s wrong state")
+            self.unwitnessed = True
+
+    def refused_recovery(self, survivors: list[Survivor]) -> None:
+        """No copy is left, or the operator has to choose between some that nothing tells apart."""
+        workers = self._world.workers
+        self.unwitnessed |= not any(each.held for each in survivors)
+        if any(each.held and workers[each.name].corrupt for each in survivors):
+            self.unwitnessed |= self._sound_copies(survivors) < _SECOND_OPINIONS
+
+    def _sound_copies(self, survivors: list[Survivor]) -> int:
+        workers = self._world.workers
+        return sum(bool(s.held) and s.juror and not workers[s.name].corrupt for s in survivors)
 
     @staticmethod
     def _has(view: View, sidecar: Sidecar) -> bool:
@@ -131,6 +162,7 @@ class Checker:
         run.views[view.index], before = view, run.views.get(view.index - 1)
         if before is None or payload is None:
             return
+        self.note_corruption()
         if self.latest and self.latest.run == view.run:
             self.latest = view
         self._world.trace("group", _change(before, view))
@@ -163,6 +195,17 @@ class Checker:
         if self.calm:
             self._check_attendance(stepped)
 
+    def _check_sources(self, stepped: events.Stepped) -> None:
+        """One worker cannot ruin the run: the length stays, and an audit stops a wrong gradient."""
+        if self.unwitnessed or not stepped.contributors:
+            return
+        if self._world.job.reduction == "mean" and len(stepped.payload) != model.GRADIENT.size:
+            raise Violation(f"step {stepped.step} has a gradient of the wrong length")
+        for name in stepped.contributors:
+            given = self._gradients[name, stepped.step - 1]
+            if all((name, stepped.step - 1, payload) in self._tainted for _, payload in given):
+                raise Violation(f"step {stepped.step} uses a gradient from {name}'s wrong state")
+
     def _check_attendance(self, stepped: events.Stepped) -> None:
         """Promise 2: serving a join, like being slow, costs nobody its place in a step."""
         views = next(iter(self.runs.values())).views.values()
@@ -174,9 +217,10 @@ class Checker:
     def _add(self, total: bytes, weight: float, payload: bytes) -> bytes:
         if self._world.job.reduction == "gather":
             return total + payload
-        values = model.GRADIENT.unpack(payload)
-        so_far = model.GRADIENT.unpack(total) if total else (0.0,) * len(values)
-        return model.GRADIENT.pack(*(a + weight * b for a, b in zip(so_far, values, strict=True)))
+        values = array.array("f", payload)
+        so_far = array.array("f", total or bytes(len(payload)))
+        sums = (a + weight * b for a, b in zip(so_far, values, strict=False))
+        return array.array("f", sums).tobytes()
 
     def _check_state(self, worker: Worker, run: bytes | None, step: int, promise: str) -> None:
         self.note_corruption()

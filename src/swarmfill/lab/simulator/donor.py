@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, cast
 import msgspec
 
 from swarmfill.errors import ProtocolError
+from swarmfill.group import status
 from swarmfill.group.events import Freezing
 from swarmfill.lab.simulator.model import Blocks, root_of
 from swarmfill.net import frames
@@ -32,6 +33,7 @@ class Session:
     answer: Callable[[Answer | None], None]
     terms: wire.Terms
     copy: bool
+    name: str
     snapshot: leases.Snapshot | None = None
 
 
@@ -68,6 +70,16 @@ class Donor:
         self._published = None
         self.table.withdraw("it has withdrawn its state")
         self._settle()
+
+    @property
+    def held(self) -> tuple[int, bytes] | None:
+        """What an operator's examination finds."""
+        step = self.table.published
+        return (
+            None
+            if step is None
+            else (step, root_of(self._world.workers[self._sidecar.host.name].state))
+        )
 
     def close(self) -> None:
         for session in self._sessions:
@@ -170,14 +182,20 @@ class Donor:
         session.snapshot, node = snapshot, self._sidecar.node
         held = ((0, 1),) if session.copy and snapshot.slot is not None else ()
         state_bytes = int(self._world.job.freeze_s * 10e9)
-        size, others = len(node.addresses()) + 1, self._others(session)
-        run = node.context.run
-        session.answer(wire.Pinned(0, run, snapshot.step, state_bytes, held, size, others))
+        credit = status.credit(node, session.name)
+        others = self._others(session)
+        session.answer(
+            wire.Pinned(
+                0, credit[0], snapshot.step, state_bytes, held, wire.Credit(*credit[1:]), others
+            )
+        )
         if root := self._roots.get(snapshot.serial):
             session.answer(wire.Root(0, snapshot.step, root, b""))
 
     def _refuse(self, session: Session, reason: str, newest_step: int | None = None) -> None:
-        session.answer(wire.Refused(0, reason, newest_step, self._others(session)))
+        juror = status.credit(self._sidecar.node, session.name)[1]
+        reloading = juror and self.table.published is None
+        session.answer(wire.Refused(0, reason, newest_step, self._others(session), reloading))
         self.release(session)
 
     def _others(self, session: Session) -> tuple[str, ...]:

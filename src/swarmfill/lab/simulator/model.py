@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import struct
 from dataclasses import dataclass
+from typing import Literal
 
 import xxhash
 
-from swarmfill.group.events import Reduction
+from swarmfill.group.events import Contribute, Flaw, Reduction
 
 Blocks = tuple[int, ...]
 FIRST_STATE: Blocks = (1, 2, 3, 4)
@@ -22,6 +23,8 @@ class Host:
     region: str = "a"
     compute_s: float = 0.2
     gbps: float = 25.0
+    defect: Literal["", "apply", "length", "nan"] = ""
+    """What is wrong with the first process that is started on it."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +50,10 @@ def root_of(state: Blocks) -> bytes:
     return struct.pack(f"={len(state)}Q", *state)
 
 
-def gradient(serial: int, step: int) -> bytes:
+def contribution(serial: int, step: int, defect: str) -> Contribute:
     """Differs between processes and between steps."""
-    return GRADIENT.pack(1, serial % 1000, step % 1000, (serial * 31 + step * 17) % 101)
+    weight = 1.0 + serial % 3
+    if defect == "nan":
+        return Contribute(step, weight, b"", Flaw.NONFINITE, GRADIENT.size)
+    values = GRADIENT.pack(1, serial % 1000, step % 1000, (serial * 31 + step * 17) % 101)
+    return Contribute(step, weight, values[4:] if defect == "length" else values)

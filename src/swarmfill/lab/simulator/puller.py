@@ -204,7 +204,7 @@ class Puller:
             pinning.lost(address, "no connection")
         else:
             answer = functools.partial(self._from, address, self._answered, pinning, address)
-            session = Session(answer, pinning.terms, dial.donor)
+            session = Session(answer, pinning.terms, dial.donor, self._name)
             self._peers[address] = _Peer(sidecar, session, now, now)
             pinning.connected(address, address)
         self._act(pinning)

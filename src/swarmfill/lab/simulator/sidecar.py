@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from swarmfill.group import events
+from swarmfill.group import events, status
 from swarmfill.group.messages import Disconnect, Noted, Send
 from swarmfill.group.node import TICK_S, Node
 from swarmfill.group.records import Member
@@ -31,7 +31,6 @@ class Sidecar:
         me = Member(host.name, world.chance.getrandbits(56), host.name, host.region)
         self.node = Node(me, log_bytes=world.job.log_steps * GRADIENT.size)
         self.donor = Donor(world, self)
-        self.stalled = ""
         self.deciding_s = 0.0
         """Real time, for benchmarks. Nothing simulated depends on it."""
         self._poll_due = False
@@ -41,6 +40,14 @@ class Sidecar:
     @property
     def now(self) -> float:
         return self._timeline.now + self.clock_offset_s
+
+    @property
+    def status(self) -> status.GroupStatus:
+        return status.describe(self.node, status.Traffic())
+
+    @property
+    def stalled(self) -> str:
+        return self.node.beats.stalls.current.reason
 
     def submit(self, command: events.Command) -> None:
         self.node.command(command, self.now)
@@ -96,9 +103,7 @@ class Sidecar:
     def _notify(self, notice: events.Notice) -> None:
         if not isinstance(notice, events.Stepped | events.Standing | events.Verdict):
             self._world.trace(self.host.name, notice)
-        if isinstance(notice, events.Stalled):
-            self.stalled = notice.reason
-        elif isinstance(notice, events.Left):
+        if isinstance(notice, events.Left):
             self._world.checker.left(self)
             self.lane.later(0.0, self.exit)
         self._on_notice(notice)

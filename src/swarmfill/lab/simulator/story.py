@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import itertools
 import random
 from collections.abc import Callable
@@ -23,6 +24,7 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         reduction=chance.choice(("mean", "mean", "gather")),
         step_s=0.4 if kind == "loss" else chance.choice((0.0, 0.4, 0.4, 0.4, 1.5)),
         freeze_s=chance.choice((0.02, 0.02, 0.02, 4.0)) if kind == "calm" else 0.02,
+        hash_s=chance.choice((0.001, 0.001, 0.04)),
         transfer_s=chance.choice((0.05, 0.2, 1.5)),
         log_steps=chance.choice((10, 400)) if kind == "storm" else 400,
     )
@@ -81,6 +83,7 @@ class _Story:
             *(self._join, self._join, self._leave, self._kill, self._restart, self._corrupt),
             *(self._pause, self._hang, self._jump, self._world.heal),
             *(self._partition, self._isolate, self._cut_link, self._weather),
+            *(self._odd_join, self._overflow, self._kill_most),
         )
         # Each run has its own mix, so that some have many faults of one kind.
         weights = [chance.choice((0, 1, 1, 4)) + 0.01 for _ in deeds]
@@ -106,6 +109,28 @@ class _Story:
     def _join(self) -> None:
         for _ in range(self._chance.choice((1, 1, 1, 3))):
             self._world.join(self.new_host(), standby=self._chance.random() < 0.2)
+
+    def _odd_join(self) -> None:
+        """Misconfigured newcomers, often more of them than there are members."""
+        lengths = self._world.job.reduction == "mean" and self._chance.random() < 0.5
+        for _ in range(self._chance.randint(1, 4)):
+            host = dataclasses.replace(self.new_host(), defect="length" if lengths else "apply")
+            self._world.fault(host.name, f"has a wrong {host.defect}")
+            self._world.join(host)
+
+    def _overflow(self) -> None:
+        worker = self._victim()
+        if not worker.defect:
+            self._world.fault(worker.name, "gives gradients that are not finite")
+            worker.defect = "nan"
+
+    def _kill_most(self) -> None:
+        """So that the run has to be recovered, perhaps from survivors that differ."""
+        live = self._world.live()
+        for worker in self._chance.sample(live, len(live) // 2 + (len(live) > 1)):
+            self._world.kill(worker.name, silent=True)
+        if self._world.live():
+            self._corrupt()
 
     def _leave(self) -> None:
         self._world.leave(self._victim().name)

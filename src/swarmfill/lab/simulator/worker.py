@@ -54,6 +54,7 @@ class Worker:
         self.retries = 0
         self.standby = standby
         self.corrupt = False
+        self.defect = host.defect
         self._news: list[object] = []
         self._follows = self._follows_heard = 0
         self._wait = 0
@@ -66,6 +67,11 @@ class Worker:
     @property
     def training(self) -> bool:
         return not self.lane.dead and self.join_s is not None and self.life.rank is not None
+
+    @property
+    def misbuilt(self) -> bool:
+        """It would ruin a run that was left to it."""
+        return self.defect in ("apply", "length")
 
     def describe(self) -> str:
         node = self.sidecar.node
@@ -110,8 +116,7 @@ class Worker:
                 yield _Sleep(max(0.0, next_at - timeline.now))
                 next_at = timeline.now + job.step_s
                 yield _Sleep(self._host.compute_s)
-            gradient = model.gradient(self.serial, life.step)
-            yield from life.commit(events.Contribute(life.step, 1.0 + self.serial % 3, gradient))
+            yield from life.commit(model.contribution(self.serial, life.step, self.defect))
 
     def _resume(self, wait: int, result: object) -> None:
         if wait != self._wait:
@@ -145,6 +150,8 @@ class Worker:
                 donor.enter(Phase.CHANGING)
                 self._world.checker.applied(self, stepped)
                 self.state = model.applied(self.state, stepped.payload)
+                if self.defect == "apply":
+                    self.flip_bit()
                 return self._block(max(0.0, donor.frozen_until - now) + _APPLY_S, None)
             case effects.Publish(step=step):
                 donor.publish(step, self.state)
@@ -232,5 +239,6 @@ class Worker:
         return _BLOCKED
 
     def _pinned(self, pinned: wire.Pinned, sources: list[str]) -> None:
+        self.sidecar.donor.withdraw()
         self._news = [news for news in self._news if isinstance(news, effects.Promoted)]
         self._tell(events.Follow(pinned.run, pinned.step, tuple(sources), _BACKLOG_BYTES))

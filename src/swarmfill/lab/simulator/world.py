@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import dataclasses
 import itertools
 import random
 from collections.abc import Callable, Iterable, Sequence
 
-from swarmfill.errors import SwarmfillError
+from swarmfill.errors import NotReproducible, SwarmfillError
+from swarmfill.group import recovery
 from swarmfill.lab.simulator.checker import Checker, Violation
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.network import Network
@@ -56,7 +58,7 @@ class World:
         others = [name for name in view.members if name != host.name] if view else []
         listed = tuple(neighbors or self.chance.sample(others, min(_NEIGHBORS, len(others))))
         self.trace(host.name, f"joins through {' '.join(listed)}")
-        self.network.hosts[host.name] = host
+        self.network.hosts[host.name] = dataclasses.replace(host, defect="")
         self.network.unplugged.discard(host.name)
         worker = self.workers[host.name] = Worker(self, host, listed, standby=standby)
         return worker
@@ -65,12 +67,14 @@ class World:
         self.trace(name, "leaves")
         self.departed.add(name)
         self.workers[name].terminate()
+        self.checker.note_corruption()
 
     def kill(self, name: str, silent: bool = False) -> None:
         self.fault(name, "dies silently" if silent else "dies")
         if silent:
             self.network.unplugged.add(name)
         self.workers[name].kill()
+        self.checker.note_corruption()
 
     def pause(self, name: str, for_s: float, trainer_only: bool = False) -> None:
         self.fault(name, f"{'hangs' if trainer_only else 'is paused'} for {for_s:.2f} s")
@@ -97,6 +101,8 @@ class World:
         self.trace(worker.name, f"fails: {error}")
         if self.checker.calm:
             raise Violation(f"{worker.name} failed in a healthy run: {error}")
+        if isinstance(error, NotReproducible) and not (worker.defect or self.checker.unwitnessed):
+            raise Violation(f"{worker.name} is sound, and was stopped: {error}")
         worker.terminate()
         self.timeline.later(_RESTART_S, self._restart, worker)
 
@@ -123,6 +129,8 @@ class World:
         If most voters are dead the rest must say so, and an operator recovers the run.
         """
         self.heal()
+        for worker in self.live():
+            worker.defect = worker.defect if worker.defect == "apply" else ""
         steps, lost_at = len(self.checker.step_times), None
 
         def settled() -> bool:
@@ -178,10 +186,22 @@ class World:
         for worker in survivors:
             if not worker.sidecar.stalled:
                 raise Violation(f"{worker.name} does not say that the majority is lost")
-        sidecar = max(survivors, key=self._view_index).sidecar
-        self.trace(sidecar.host.name, "is where an operator recovers the run")
-        self.checker.recoveries += 1
-        sidecar.node.recover([worker.name for worker in self.live()], sidecar.now)
+        self.recover(self.live())
+
+    def recover(self, reached: Sequence[Worker]) -> None:
+        """As `swarmfill recover` does, by an operator who asks these workers."""
+        found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in reached]
+        try:
+            origin = self.workers[recovery.choose(found).name]
+            for worker in reached:
+                worker.sidecar.node.succession.reserve(origin.name)
+            origin.sidecar.node.recover(list(self.workers), origin.sidecar.now)
+        except SwarmfillError as refusal:
+            self.trace("operator", f"is refused: {refusal}")
+            self.checker.refused_recovery(found)
+            return
+        self.trace(origin.name, "is where an operator recovers the run")
+        self.checker.recovered(origin, found)
 
     def _whole(self) -> bool:
         view, live = self.checker.latest, self.live()

@@ -1,0 +1,112 @@
+"""Notices that steps have stopped, and says why."""
+
+from __future__ import annotations
+
+from collections import deque
+
+from swarmfill.group import bits
+from swarmfill.group.context import Context
+from swarmfill.group.events import Cause, Stalled
+from swarmfill.group.peers import Peer
+from swarmfill.group.replica import Replica
+
+_STALL_S = 1.5
+"""How long a cause lasts, after the silence that showed it, before it is said."""
+_OVERDUE_S = 10.0
+_OVERDUE_STEPS = 5
+_FIRST_STEP_S = 900.0
+"""Nothing is known yet of how long a step takes, and a round of DiLoCo takes minutes."""
+_NAMED = 12
+_RUNNING = Stalled("")
+
+
+class Stalls:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.current = _RUNNING
+        self.inquorate_since: float | None = None
+        self.ahead_of_successor = False
+        """A recovered run has called, and would take this worker back."""
+        self._undecided_since: float | None = None
+        self._step = (b"", -1)
+        self._stepped_at = context.clock.now
+        self._gaps_s: deque[float] = deque(maxlen=64)
+
+    def poll(self, replica: Replica, quorate: bool, informant: Peer | None) -> None:
+        """The `informant` is nearer to the leader, and so may know the cause."""
+        context, now = self._context, self._context.clock.now
+        if (step := (context.view.run, context.view.step)) != self._step:
+            if step[0] == self._step[0]:
+                self._gaps_s.append(now - self._stepped_at)
+            self._step, self._stepped_at, self.ahead_of_successor = step, now, False
+        self.inquorate_since = None if quorate else self.inquorate_since or now
+        undecided = replica.office and replica.office.undecided
+        self._undecided_since = self._undecided_since or now if undecided else None
+        stall = self._find(replica, informant)
+        if stall != self.current:
+            self.current = stall
+            context.outputs.append(stall)
+
+    def end(self) -> None:
+        """This worker has no view any more."""
+        self.current, self.inquorate_since, self._step = _RUNNING, None, (b"", -1)
+
+    def _find(self, replica: Replica, informant: Peer | None) -> Stalled:
+        context, now = self._context, self._context.clock.now
+        view, office = context.view, replica.office
+        if not view.members:
+            return self._stopped("ended", "every member has left the run")
+        if now - (self.inquorate_since or now) > _STALL_S:
+            silent = [name for name in view.voters if not context.trusts(name)]
+            return self._stopped(
+                "majority",
+                f"only {len(view.voters) - len(silent)} of the {len(view.voters)} voters can be "
+                f"reached, and a step needs {view.majority}. Training goes on when they return, or "
+                f"after `swarmfill recover`. Not reached: {', '.join(silent)}",
+            )
+        if office and now - (self._undecided_since or now) > _STALL_S:
+            return self._stopped("jury", office.undecided)
+        # A voter sees for itself whether there is a majority.
+        told = informant.stance if informant and informant.stance.step <= view.step else None
+        if told and told.stalled and not (context.voter and told.cause == "majority"):
+            return Stalled(told.stalled, told.cause)
+        waited_s = now - self._stepped_at - (0 if office else _STALL_S)
+        if not view.started and waited_s > _OVERDUE_S:
+            count = f"{len(view.members)} of its {view.founding_size}"
+            return self._stopped("founding", f"the run has {count} founding members")
+        if waited_s > self._overdue_s(replica):
+            return self._stopped(
+                "waiting", f"step {view.step + 1} is overdue: {_delay(context, replica)}"
+            )
+        return _RUNNING
+
+    def _overdue_s(self, replica: Replica) -> float:
+        """The median of the last steps, since a stall is among them too."""
+        gaps_s = sorted(self._gaps_s)
+        usual_s = gaps_s[len(gaps_s) // 2] if gaps_s else replica.round.pace_s
+        return max(_OVERDUE_S, _OVERDUE_STEPS * usual_s) if usual_s else _FIRST_STEP_S
+
+    def _stopped(self, cause: Cause, reason: str) -> Stalled:
+        if self.ahead_of_successor:
+            reason = (
+                f"the run was recovered elsewhere from before step {self._context.view.step}, at "
+                "which this worker is. Save its copy with `swarmfill pull`, or restart it to join "
+                f"the recovered run. In its own, {reason}"
+            )
+        return Stalled(reason[:1000], cause)
+
+
+def _delay(context: Context, replica: Replica) -> str:
+    view, collection = context.view, replica.round.collection
+    if not replica.office:
+        return f"the proposer, {replica.leader}, has not got it decided"
+    if not view.ranked:
+        return "no member's trainer has called `commit` or `poll`"
+    if replica.proposal:
+        return "its update has not reached a majority of the voters"
+    if not (collection.contributors or replica.round.pace_s):
+        return "no trainer has given a gradient"
+    awaited = context.active & ~collection.covered or context.active & ~collection.contributors
+    names = [view.slots[rank] for rank in bits.ranks(awaited)]
+    more = f" and {len(names) - _NAMED} more" if len(names) > _NAMED else ""
+    return f"the gradients of {', '.join(names[:_NAMED])}{more} have not all arrived"
