@@ -23,6 +23,7 @@ class GradientWatch:
     def __init__(self) -> None:
         self._taken: dict[str, tuple[weakref.ref[torch.Tensor], int]] = {}
         self._empty_commits = 0
+        self._had_one = False
 
     def check(self, params: Mapping[str, torch.Tensor], group_is_idle: bool) -> None:
         """Raises `ValueError`. `group_is_idle`: nobody had a gradient for the last update."""
@@ -33,8 +34,9 @@ class GradientWatch:
                 f"Nothing was committed. {_REMEDY}"
             )
         self._empty_commits = self._empty_commits + 1 if len(missing) == len(params) else 0
+        self._had_one |= len(missing) < len(params)
         problem = f"No parameter has had a gradient in {self._empty_commits} commits in a row."
-        if self._empty_commits >= MAX_EMPTY_COMMITS and group_is_idle:
+        if self._empty_commits >= MAX_EMPTY_COMMITS and group_is_idle and self._had_one:
             raise ValueError(
                 f"{problem} The group is not learning. Nothing was committed. {_REMEDY}"
             )
