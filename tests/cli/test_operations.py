@@ -19,6 +19,7 @@ import numpy as np
 import pytest
 from click.testing import CliRunner
 
+import swarmfill
 from swarmfill.cli import main
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.authority import Authority
@@ -29,6 +30,38 @@ from swarmfill.worker import checkpoint_format
 
 ROOT = Path(__file__).parents[2]
 MANUAL = (ROOT / "docs/operations.md").read_text()
+
+FLIPS_A_BIT_ON_SIGUSR2 = """
+import runpy, signal, sys, swarmfill
+
+def join(state, *rest, join=swarmfill.join):
+    def flip(*_):
+        state["ballast"].view("u4")[9] ^= 1
+        print("Flipped.", file=sys.stderr, flush=True)
+
+    signal.signal(signal.SIGUSR2, flip)
+    return join(state, *rest)
+
+swarmfill.join = join
+del sys.argv[0]
+runpy.run_path(sys.argv[0], run_name="__main__")
+"""
+
+
+def blank_state():
+    return {"weights": np.zeros(256, np.float32), "ballast": np.zeros(2_000_000, np.float32)}
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
+
+
+def scrape(port):
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with contextlib.suppress(OSError), direct.open(f"http://127.0.0.1:{port}/metrics") as page:
+        return page.read().decode()
+    return ""
 
 
 def eventually(probe):
@@ -43,6 +76,7 @@ class Site:
     def __init__(self, folder):
         self.folder, self.host = folder, "localhost"
         self.jobs, self.addresses = {}, {}
+        self.python = [sys.executable]
 
     def issue(self, *names):
         """`lab/name` is kept in the folder `name`."""
@@ -54,10 +88,14 @@ class Site:
             (Authority.load(self.folder / lab) if lab else run).issue(self.folder / worker, name, 9)
 
     def launch(self, name, *arguments, neighbors="", **settings):
-        settings |= {"credentials": ".", "listen": f"{self.host}:0", "neighbors": neighbors}
+        settings = {
+            "credentials": ".",
+            "listen": f"{self.host}:0",
+            "neighbors": neighbors,
+        } | settings
         if not neighbors:
             (self.folder / name / "found").touch()
-        job = [sys.executable, ROOT / "deploy/train.py", "--state-bytes=8000000", "--step-s=0.05"]
+        job = [*self.python, ROOT / "deploy/train.py", "--state-bytes=8000000", "--step-s=0.05"]
         with (self.folder / name / "log").open("w") as log:
             self.jobs[name] = subprocess.Popen(
                 [*job, *arguments],
@@ -72,6 +110,12 @@ class Site:
             self.launch(name, neighbors=self.addresses.get(via, ""), **settings)
         for name in names:
             self.addresses[name] = self.logged(name, r"a member at step \d+, on (\S+)")[1]
+
+    def stand_by(self, name, via, **settings):
+        self.addresses[name] = f"{self.host}:{free_port()}"
+        settings |= {"neighbors": self.addresses[via], "listen": self.addresses[name]}
+        self.launch(name, "--standby", **settings)
+        eventually(lambda: self.run("status", name).exit_code == 0 and self.status(name)["trainer"])
 
     def logged(self, name, pattern):
         return eventually(lambda: re.search(pattern, (self.folder / name / "log").read_text()))
@@ -144,7 +188,7 @@ def test_a_revocation_reaches_members_open_links_and_later_joiners(site):
     def revoke():
         assert "shut out: lima/c" in site.run("revoke", "lima/", "c", "--authority=run").stdout
 
-    state = {"weights": np.zeros(256, np.float32), "ballast": np.zeros(2_000_000, np.float32)}
+    state = blank_state()
     with (
         Puller(Credentials.load("thief"), [site.addresses["a"]], patience_s=1) as pinned,
         pytest.raises(SwarmfillError, match="lima/thief has been revoked"),
@@ -198,18 +242,12 @@ def test_a_run_is_recovered_from_a_revoked_majority_that_trains_on(site):
 
 def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
     site.issue("a", "spare")
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    site.start("a", metrics=str(port))
+    site.start("a", metrics=str(port := free_port()))
     site.launch("spare", "--standby", neighbors=site.addresses["a"])
     eventually(lambda: site.status("a")["joining"] == ["spare"])
-
-    def scrape():
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with contextlib.suppress(OSError), direct.open(f"http://127.0.0.1:{port}/metrics") as page:
-            return dict(re.findall(r"^swarmfill_(\w+)\S* (\S+)$", page.read().decode(), re.M))
-
-    metrics = eventually(scrape)
+    metrics = dict(
+        re.findall(r"^swarmfill_(\w+)\S* (\S+)$", eventually(lambda: scrape(port)), re.M)
+    )
     assert metrics["members"] == "1.0"
     table = MANUAL[MANUAL.index("| `swarmfill_`") : MANUAL.index("## Checkpoints")]
     assert set(re.findall(r"`(\w+)`", table)) == {"swarmfill_", *metrics}
@@ -257,3 +295,51 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
     steps = sorted(map(step_in, Path().glob("checkpoint*")))
     assert steps == [first["step"], recovered["step"], restored["step"]]
     assert step_in(file) == restored["step"]
+
+
+def test_a_standby_that_outlives_every_member_is_saved_and_recovered_from(site):
+    site.issue(*"abc", "spare")
+    site.start("a")
+    site.start("b", "c", via="a")
+    eventually(lambda: site.members("a", "voter") == [True] * 3)
+    site.stand_by("spare", via="a", metrics=str(port := free_port()))
+    eventually(lambda: "\nswarmfill_stalled 0.0\n" in scrape(port))
+    assert re.search(r"[34] workers vouched", site.run("pull", "file", "a").stdout)
+    confirmed = Path("file").read_bytes()
+    step = site.status("a")["group"]["step"]
+    eventually(lambda: site.status("spare")["trainer"]["step"] > step)
+
+    site.kill(*"abc")
+    eventually(lambda: 'swarmfill_stalled{cause="majority"} 1.0' in scrape(port))
+    saved = site.run("pull", "file", "a", "spare")
+    assert (saved.exit_code, "Only 1 worker vouched for it, spare" in saved.stdout) == (0, True)
+    assert Path(re.search(r"kept as (.*)\.", saved.stdout)[1]).read_bytes() == confirmed
+    state = blank_state()
+    step = swarmfill.restore(state, "file")
+    assert step == site.status("spare")["trainer"]["step"]
+    assert "starts from spare" in site.run("recover", "spare", "--yes").stdout
+    eventually(lambda: site.status("spare")["group"]["step"] > step + 3)
+
+
+def test_recovery_does_not_start_from_a_survivor_with_a_flipped_bit(site):
+    site.python += ["-c", FLIPS_A_BIT_ON_SIGUSR2]
+    site.issue(*"abcde", "spare")
+    site.start("a")
+    site.start(*"bcde", via="a")
+    eventually(lambda: site.members("e", "voter") == [True] * 5)
+    site.stand_by("spare", via="e")
+    site.kill(*"abc")
+    eventually(lambda: {site.run("status", name).exit_code for name in ("d", "e", "spare")} == {3})
+    site.jobs["d"].send_signal(signal.SIGUSR2)
+    site.logged("d", "Flipped.")
+
+    tied = site.run("recover", "d", "--yes")
+    assert (tied.exit_code, "--from NAME" in tied.stderr) == (1, True)
+    output = site.run("recover", "d", "spare", "--yes").stdout
+    assert "to be replaced: d" in output
+    assert "starts from e" in output
+    eventually(lambda: sorted(site.members("e")) == ["d", "e"])
+    assert site.run("pull", "file", "d", "e").exit_code == 0
+    state = blank_state()
+    swarmfill.restore(state, "file")
+    assert (state["ballast"] == np.random.default_rng(0).random(2_000_000, np.float32)).all()

@@ -144,8 +144,9 @@ def test_an_expired_worker_trains_on_until_it_is_cut_off(run, monkeypatch):
     with pytest.raises(TimeoutError):
         watch(dropped)
     monkeypatch.setattr(time, "time", lambda: credentials.identity.expires_at_s + 1)
-    with pytest.raises(TimeoutError):
-        watch(training)
+    for group in (training, msgspec.structs.replace(training, stalled="x", stall_cause="waiting")):
+        with pytest.raises(TimeoutError):
+            watch(group)
     with pytest.raises(swarmfill.CredentialsError, match="a expired on"):
         watch(dropped)
 

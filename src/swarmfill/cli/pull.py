@@ -38,7 +38,7 @@ SAVED_BESIDE = 4
 def pull(config: Config, file: Path, resume: bool, also: tuple[str, ...], as_json: bool) -> None:
     """Write one verified step of a group to FILE, as safetensors.
 
-    The group goes on training.
+    The group goes on training. If it has stopped, any survivor or standby will do.
 
     FILE is replaced only once the new one is whole and on disk. If FILE holds a later step, or the
     state has gained NaN or infinity, the new one is saved beside it, and the exit status is 4.
@@ -58,7 +58,7 @@ def pull(config: Config, file: Path, resume: bool, also: tuple[str, ...], as_jso
         pulled, placed = checkpoint.pull(config, file, resume=resume, on_progress=show)
     took_s = time.monotonic() - started
     if as_json:
-        fields = "step", "state_bytes", "wire_bytes", "bytes_by_source"
+        fields = "step", "state_bytes", "wire_bytes", "bytes_by_source", "witnesses"
         rest = {"run": pulled.run.hex(), "root": pulled.root.hex(), "pull_s": took_s}
         paths = {"path": str(placed.path), "kept": placed.kept and str(placed.kept)}
         echo_json({name: getattr(pulled, name) for name in fields} | rest | paths)
@@ -66,7 +66,7 @@ def pull(config: Config, file: Path, resume: bool, also: tuple[str, ...], as_jso
         click.echo(
             f"Wrote step {pulled.step} ({decimal(pulled.state_bytes)}) to "
             f"{placed.path if placed.reason else file} in {took_s:.2f} s. "
-            f"Fetched {decimal(pulled.wire_bytes)}."
+            f"Fetched {decimal(pulled.wire_bytes)}. {_vouching(pulled.witnesses)}"
         )
         if placed.kept:
             click.echo(f"The earlier file is kept as {placed.kept}.")
@@ -75,3 +75,9 @@ def pull(config: Config, file: Path, resume: bool, also: tuple[str, ...], as_jso
             f"{file} is unchanged: {placed.reason}. To prefer the new one, rename it.", err=True
         )
         sys.exit(SAVED_BESIDE)
+
+
+def _vouching(witnesses: tuple[str, ...]) -> str:
+    if len(witnesses) == 1:
+        return f"Only 1 worker vouched for it, {witnesses[0]}, so no other has confirmed its bytes."
+    return f"{len(witnesses)} workers vouched for it."

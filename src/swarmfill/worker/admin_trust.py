@@ -62,7 +62,7 @@ async def end_with_certificate(credentials: Credentials, status: Callable[[], Gr
 
 
 def _cut_off(group: GroupStatus) -> bool:
-    return not group.member or bool(group.stalled)
+    return not group.member or group.stall_cause == "majority"
 
 
 def adopt(credentials: Credentials, entries: Iterable[Revocation]) -> None:

@@ -135,6 +135,8 @@ def found(
     if size < 1 or step < 0:
         raise ConfigError(f"Cannot found a run of {size} members at step {step}.")
     source = _as_state(state, seeded)
+    if prepare := getattr(source, "prepare", None):  # A tree notes what the run began with.
+        prepare()
     state_bytes = source.capture().describe().nbytes
     engine = Engine(source, apply, config)
     engine.run(engine.life.found(events.Found(step, reduction, size, state_bytes)))

@@ -37,6 +37,7 @@ def pull(
             config.neighbors,
             shards=config.shards,
             discovery=config.discovery,
+            salvage=True,
         ) as puller,
     ):
         with contextlib.suppress(OSError, ValueError):

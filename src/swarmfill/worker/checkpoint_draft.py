@@ -79,7 +79,7 @@ class Draft:
             pulled.step,
             pulled.run,
             pulled.root,
-            (),
+            pulled.witnesses,
             tuple(revocations),
         )
         text = form.header(contents)

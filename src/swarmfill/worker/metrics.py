@@ -102,7 +102,6 @@ def families(status: Status) -> Iterator[Metric]:
         ("step", group.step, "The last step decided, as far as this worker knows."),
         ("trainer_step", figure("step"), "The step that this worker's state is at."),
         ("member", group.member, "1 if this worker is a member."),
-        ("stalled", bool(group.stalled), "1 if the run has stopped for want of a majority."),
         ("members", len(group.members), "Members of the group."),
         ("voters", sum(each.voter for each in group.members), "Members that vote."),
         ("lagging", sum(each.lagging for each in group.members), "Members that are late."),
@@ -128,5 +127,10 @@ def families(status: Status) -> Iterator[Metric]:
         for name, value, meaning in rows:
             if value is not None:
                 yield family(f"swarmfill_{name}", meaning, float(value))
+    stalled = GaugeMetricFamily(
+        "swarmfill_stalled", "1 while steps have stopped, and why.", labels=["cause"]
+    )
+    stalled.add_metric([group.stall_cause] if group.stalled else [], float(bool(group.stalled)))
+    yield stalled
     labels = {"name": status.name, "run": group.run}
     yield InfoMetricFamily("swarmfill_worker", "Who this is, and in which run.", labels)
