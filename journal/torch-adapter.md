@@ -72,17 +72,17 @@ It has run once, at commit 6e09642, on an H200 in a virtual machine with 16 core
 
 The copy itself is not the cost. In a process with nothing else to do, 24 GB in 600 tensors was detached
 in 22 to 25 ms and then exported in 1.5 to 2.1 s, three times over. The longest commit is nearly the whole
-pause, so it looks like one wait, about as long as an export and its hashing. The cause was not found,
-since the GPU could not be had again. Time `detach`, `_has_room` and `_copies` within the benchmark first.
-The suspects, none of them tested:
+pause, so it was one wait, about as long as an export and its hashing.
 
-- `detach` competes with eight exporting threads for a lock that is not fair. The figures above were
-  taken with no export under way.
-- `detach` found no room, so the step waited for the whole read. Both workers' copies share the device.
-- Allocating the copy waited for the address space's lock, while a slot was being faulted in.
+The first suspects were an unfair lock, the address space's lock, and two workers sharing one device. The
+likely cause was found later, without a GPU. A capture referred to itself through a closure, so each
+device copy lived until a full garbage collection, and copies were also made for reads that only sized a
+snapshot slot. A few of those fill the device, `detach` finds no room, and the step waits for the whole
+export. The cycle is gone, and sizing makes no copy; CPU tests cover both.
 
-Seen by reading, and since put under a lock that has not run on a GPU: `functools.cache` does not make the first callers of `_bounces` wait
-for one another, so the first export may pin up to eight pools of 128 MiB for a while.
+**None of that has run on a GPU**, so the table stands as the last measurement. Nor have the lock around
+the pool of bounce buffers, `record_stream` during an export, or the placing of strided and nested
+optimizer state on a device. `tests/torch/test_cuda.py` has tests for the freed copy and for the placing.
 
 ## torchft
 

@@ -40,7 +40,8 @@ Two guesses were wrong:
 The probe runs on construction, so a join only compares digests. The founder's settings travel with its
 digest, and a joiner whose own differ runs the probe again with the group's, since those are what it is
 about to load. The rate is fixed in the probe, because a warm-up starts at 0. It is a sample: shapes
-over 2 million values are not tried, nor is `after_step`.
+over 2 million values are not tried, nor is `after_step`. A parameter whose strides differ from the
+group's is tried in both, whatever its size ([placement.md](placement.md)).
 
 Clipping is never PyTorch's. Its norm is a threaded sum, so it would have made every job with
 `clip_norm` depend on the thread count.
