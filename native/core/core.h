@@ -10,6 +10,7 @@
 #include <stdint.h>
 
 enum { BLOCK_BYTES = 64 << 10, HASH_BYTES = 16, KEY_BYTES = 32, IDENTITY_BYTES = 16 };
+enum { MAX_TICKETS = 1 << 16 }; /* The most shipments from one donor in one attempt. */
 enum { OPENING_BLOCKS = 640 }; /* The end of the state, which donors send before they are asked. */
 
 #define LESSER(a, b) ((a) < (b) ? (a) : (b))
@@ -139,7 +140,7 @@ bool stream_flush(Stream *stream);
 
 /* What precedes each block on a stream. Numbers are little-endian. */
 typedef struct {
-    uint64_t step;
+    uint64_t step;              /* Or the ticket of a shipment. */
     uint32_t block, wire_bytes; /* Fewer than the block has if it is packed. */
     uint8_t hash[HASH_BYTES];
 } BlockHeader;

@@ -12,6 +12,7 @@ typedef struct {
     uint32_t *order;  /* The blocks to copy, as a donor will send them, and then the rest. */
     atomic_size_t next;
     atomic_int threads; /* How many are to work. It may rise while they do. */
+    bool cancelled;     /* Under the GIL. */
 } Freeze;
 
 static bool do_batch(Freeze *self) {
@@ -42,9 +43,16 @@ static PyObject *freeze_hurry(Freeze *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+/* From another thread. `run` then returns soon, and says that it was cut short. */
+static PyObject *freeze_cancel(Freeze *self, PyObject *unused) {
+    if (atomic_exchange(&self->next, self->blocks) < self->blocks) self->cancelled = true;
+    Py_RETURN_NONE;
+}
+
 static PyObject *freeze_run(Freeze *self, PyObject *args) {
     PyObject *none = freeze_hurry(self, args);
     if (!none) return NULL;
+    Py_DECREF(none);
     pthread_t helpers[MAX_THREADS];
     int started = 0;
     Py_BEGIN_ALLOW_THREADS
@@ -53,7 +61,7 @@ static PyObject *freeze_run(Freeze *self, PyObject *args) {
     } while (do_batch(self));
     while (started) pthread_join(helpers[--started], NULL);
     Py_END_ALLOW_THREADS
-    return none;
+    return PyBool_FromLong(!self->cancelled);
 }
 
 static bool assign_places(Freeze *self, PyObject *sequence) {
@@ -99,5 +107,6 @@ static void freeze_dealloc(Freeze *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
-static PyMethodDef methods[] = {METHOD(freeze, run, METH_VARARGS), METHOD(freeze, hurry, METH_VARARGS), {NULL}};
+static PyMethodDef methods[] = {METHOD(freeze, run, METH_VARARGS), METHOD(freeze, hurry, METH_VARARGS),
+                                METHOD(freeze, cancel, METH_NOARGS), {NULL}};
 TYPE(Freeze, freeze, .tp_methods = methods);

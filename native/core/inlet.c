@@ -10,6 +10,7 @@ typedef struct {
     Key key;
     struct addrinfo *address;
     Sink *_Atomic sink;
+    Sink *_Atomic *shipments; /* By ticket, if the blocks come in shipments and not of one step. */
     uint8_t source;
     int undialed; /* Under the crew's lock. */
     atomic_int streams, breaks, bad_blocks;
@@ -32,8 +33,9 @@ static bool receive_block(Inlet *self, Stream *stream) {
     if (!stream_read(stream, &header, sizeof header)) return false;
     size_t block = le32toh(header.block), wire_bytes = le32toh(header.wire_bytes);
     if (wire_bytes <= BLOCK_BYTES && !stream_read(stream, packed, wire_bytes)) return false;
-    Sink *sink = await_sink(self);
-    if (!sink || le64toh(header.step) != sink->step) return false; /* It had chosen another. */
+    uint64_t step = le64toh(header.step);
+    Sink *sink = !self->shipments ? await_sink(self) : step < MAX_TICKETS ? self->shipments[step] : NULL;
+    if (!sink || step != sink->step) return false; /* It had chosen another. */
     size_t size = block < block_count(sink->bytes) ? block_size(sink->bytes, block) : 0;
     const uint8_t *content = wire_bytes == size ? packed : data;
     bool good = size && (wire_bytes == size || (size == BLOCK_BYTES && wire_bytes < size &&
@@ -101,13 +103,23 @@ static PyObject *inlet_attach(Inlet *self, PyObject *args) {
     uint8_t source;
     if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "O!b", &SinkType, &sink, &source))
         return NULL;
-    if (self->sink || source == MISSING || source == CLAIMED)
+    if (self->sink || self->shipments || source == MISSING || source == CLAIMED)
         return PyErr_Format(PyExc_ValueError, "an inlet is attached once, as a source from 1 to 254");
     self->source = source;
     pthread_mutex_lock(&self->crew.lock);
     self->sink = (Sink *)Py_NewRef(sink);
     pthread_mutex_unlock(&self->crew.lock);
     pthread_cond_broadcast(&self->crew.changed);
+    Py_RETURN_NONE;
+}
+
+/* The sink's step is the ticket. A sealed sink takes nothing, and holds no memory. */
+static PyObject *inlet_expect(Inlet *self, PyObject *args) {
+    Sink *sink;
+    if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "O!", &SinkType, &sink)) return NULL;
+    if (!self->shipments || sink->step >= MAX_TICKETS || self->shipments[sink->step])
+        return PyErr_Format(PyExc_ValueError, "a ticket is used once, on an inlet for shipments");
+    self->shipments[sink->step] = (Sink *)Py_NewRef(sink);
     Py_RETURN_NONE;
 }
 
@@ -129,9 +141,15 @@ static PyObject *inlet_new(PyTypeObject *type, PyObject *args, PyObject *keyword
                                             .ai_socktype = SOCK_STREAM};
     Inlet *self = (Inlet *)type->tp_alloc(type, 0);
     const char *host, *port;
+    int shipments = 0;
     if (!self) return NULL;
     crew_init(&self->crew);
-    if (PyArg_ParseTuple(args, "ssO&", &host, &port, key_converter, &self->key)) {
+    if (PyArg_ParseTuple(args, "ssO&|p", &host, &port, key_converter, &self->key, &shipments)) {
+        self->source = shipments;
+        if (shipments && !(self->shipments = calloc(MAX_TICKETS, sizeof *self->shipments))) {
+            Py_DECREF(self);
+            return PyErr_NoMemory();
+        }
         int error = getaddrinfo(host, port, &numeric, &self->address);
         if (!error) return (PyObject *)self;
         PyErr_Format(PyExc_OSError, "%s: %s", host, gai_strerror(error));
@@ -144,11 +162,14 @@ static void inlet_dealloc(Inlet *self) {
     crew_disband(&self->crew);
     if (self->address) freeaddrinfo(self->address);
     Py_XDECREF((Sink *)self->sink);
+    for (size_t ticket = 0; self->shipments && ticket < MAX_TICKETS; ticket++)
+        Py_XDECREF((Sink *)self->shipments[ticket]);
+    free(self->shipments);
     OPENSSL_cleanse(&self->key, sizeof self->key);
     Py_TYPE(self)->tp_free(self);
 }
 
 static PyMethodDef methods[] = {METHOD(inlet, dial, METH_VARARGS), METHOD(inlet, attach, METH_VARARGS),
                                 METHOD(inlet, counters, METH_NOARGS), METHOD(inlet, stop, METH_NOARGS),
-                                {NULL}};
+                                METHOD(inlet, expect, METH_VARARGS), {NULL}};
 TYPE(Inlet, inlet, .tp_methods = methods);

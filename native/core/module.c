@@ -21,6 +21,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
         if (PyModule_AddType(module, types[at]) < 0) Py_CLEAR(module);
     if (module && (PyModule_AddIntMacro(module, BLOCK_BYTES) || PyModule_AddIntMacro(module, HASH_BYTES) ||
+                   PyModule_AddIntMacro(module, MAX_TICKETS) ||
                    PyModule_AddIntMacro(module, CLAIMED) || PyModule_AddIntMacro(module, OPENING_BLOCKS) ||
                    PyModule_AddIntConstant(module, "KEY_BYTES", sizeof(Key))))
         Py_CLEAR(module);

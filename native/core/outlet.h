@@ -4,18 +4,32 @@
 
 enum { MAX_RUNS = 4096 };
 
+/* Frozen blocks, under the step or ticket that their headers carry. */
+typedef struct {
+    uint64_t step;
+    size_t bytes, blocks;
+    Py_buffer index, slot;
+} Source;
+
+/* A source that is sent whole and in order. */
+typedef struct Shipment {
+    Source source;
+    size_t next;        /* The first block that no stream has taken. Under the crew's lock. */
+    atomic_int senders; /* The streams that are reading it. */
+    struct Shipment *later;
+} Shipment;
+
 typedef struct Outlet {
     PyObject_HEAD
     Crew crew;
     Key key;
     struct Outlet *next; /* In the lobby's list. */
     int seats;           /* The most streams that it may have. */
-    uint64_t step;
-    size_t bytes, blocks;
-    Py_buffer index, slot;
+    Source snapshot;
     /* The rest is under the crew's lock. Wanted blocks wait here, and not in any one stream, so
        that a slow stream holds up little and the joiner can take back whatever is unsent. */
     Run queue[MAX_RUNS];
+    Shipment *shipments; /* Oldest first. */
     size_t head, tail, queued;
     uint8_t *wanted;   /* Cleared for a block that was sent or taken back. */
     int width, active; /* How many streams are to send, and how many do. */

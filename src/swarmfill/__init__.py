@@ -12,6 +12,7 @@ from swarmfill.errors import (
     WorkerClosed,
 )
 from swarmfill.state.layout import State
+from swarmfill.state.parts import Parts
 from swarmfill.transfer import Progress
 from swarmfill.worker.api import Standby, Worker, found, join, restore, standby
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
@@ -26,6 +27,7 @@ __all__ = [
     "JoinReport",
     "LayoutMismatch",
     "NotReproducible",
+    "Parts",
     "Progress",
     "Sampler",
     "Standby",

@@ -10,6 +10,7 @@ KEY_BYTES: int
 """A stream key: 16 bytes that name it in the clear, then 32 secret ones."""
 OPENING_BLOCKS: int
 """So many blocks at the end of the state are frozen first."""
+MAX_TICKETS: int
 CLAIMED: int
 """In a sink's `sources`: the block is being copied into place."""
 
@@ -53,8 +54,11 @@ class Freeze:
         runs: Sequence[tuple[int, int]],
         /,
     ) -> None: ...
-    def run(self, threads: int, /) -> None:
-        """Call it once."""
+    def run(self, threads: int, /) -> bool:
+        """Call it once. False if it was cancelled before its end."""
+
+    def cancel(self) -> None:
+        """From another thread."""
 
     def hurry(self, threads: int, /) -> None:
         """From another thread: raises the number at work."""
@@ -76,7 +80,10 @@ class Sink:
 class Inlet:
     """The streams from one donor. Dropping it waits for their threads."""
 
-    def __init__(self, ip: str, port: str, key: bytes, /) -> None: ...
+    def __init__(self, ip: str, port: str, key: bytes, shipments: bool = False, /) -> None: ...
+    def expect(self, sink: Sink, /) -> None:
+        """With `shipments`: the blocks whose ticket is this sink's step go there."""
+
     def dial(self, more_streams: int, /) -> None: ...
     def attach(self, sink: Sink, source: int, /) -> None: ...
     def counters(self) -> tuple[int, int, int, int, int, int, int, int]:
@@ -101,6 +108,15 @@ class Outlet:
         /,
     ) -> None:
         """Raises `ValueError` for a run outside the state, or too many."""
+
+    def ship(
+        self, ticket: int, size_bytes: int, index: ReadableBuffer, slot: ReadableBuffer, /
+    ) -> None:
+        """Queues all of these frozen blocks. `order` sets the width."""
+
+    def recall(self, ticket: int, /) -> None: ...
+    def shipped(self) -> list[int]:
+        """The tickets whose memory no stream will read again, each once."""
 
     def counters(self) -> tuple[int, int]:
         """Streams, and bytes sent."""

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import operator
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -92,10 +92,11 @@ class Memory:
             buffers[at] = arrays.bytes_of(self._arrays[at])
         return buffers
 
-    def write_back(self, buffers: list[memoryview]) -> None:
+    def write_back(self, buffers: list[memoryview], only: Iterable[int] | None = None) -> None:
         """Those of the `buffers` that were copies."""
-        for at in self._copied:
-            arrays.fill(self._arrays[at], buffers[at])
+        for at in self._copied if only is None else only:
+            if self._own[at] is _NONE:
+                arrays.fill(self._arrays[at], buffers[at])
 
 
 def _rebuild(loaded: Mapping[str, Array], plain: Any) -> Any:

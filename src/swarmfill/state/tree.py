@@ -12,6 +12,7 @@ from swarmfill.state import arrays, codec, placement
 from swarmfill.state.arrays import Array
 from swarmfill.state.flat import Flat, Memory
 from swarmfill.state.layout import Description, Tensor, require_same
+from swarmfill.state.parts import Declaration, Parts
 from swarmfill.state.placement import Place, Placement
 
 log = logging.getLogger(__name__)
@@ -27,7 +28,10 @@ class Tree:
     one of another form. A load does the same here.
     """
 
-    def __init__(self, replicated: Any, seeded: Any = None) -> None:
+    def __init__(
+        self, replicated: Any, seeded: Any = None, parts: Declaration | None = None
+    ) -> None:
+        self.parts = None if parts is None else Parts(parts)
         self._replicated = _Root("state", replicated)
         self._seeded = None if seeded is None else _Root("seeded", seeded)
 
@@ -176,8 +180,10 @@ class _Filling:
         self._memory = flat.memory if targets is flat.arrays else Memory(targets)
         self.buffers = self._memory.buffers()
 
-    def finish(self, values: bytes) -> None:
-        self._memory.write_back(self.buffers)
+    def settle(self, tensors: Sequence[int] | None = None) -> None:
+        self._memory.write_back(self.buffers, tensors)
+
+    def take(self, values: bytes) -> None:
         self._flat.take_values(values, self._targets)
         self._root.loaded(self._origin, self._odd)
 
@@ -210,12 +216,20 @@ class _Load:
         return self._filling.buffers
 
     def finish(self, description: Description) -> None:
-        self._filling.finish(description.values)
+        self._filling.settle()
+        self.begin(description)
+
+    def settle(self, tensors: Sequence[int]) -> None:
+        self._filling.settle(tensors)
+
+    def begin(self, description: Description) -> None:
+        self._filling.take(description.values)
         if found := self._tree.load_seeded(_read(description.seeded)[1]):
             filling, values, contents = found
             for buffer, content in zip(filling.buffers, contents, strict=True):
                 buffer[:] = content
-            filling.finish(values)
+            filling.settle()
+            filling.take(values)
 
 
 def _read(data: bytes) -> tuple[Placement | None, Any]:

@@ -12,6 +12,7 @@ from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.state.layout import State
+from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
 from swarmfill.worker import checkpoint, effects, gradients
@@ -125,6 +126,7 @@ def found(
     reduction: events.Reduction = "mean",
     step: int = 0,
     seeded: Any = None,
+    parts: Declaration | None = None,
 ) -> Worker:
     """Starts a new run from `state`, and returns once it has `size` members, this one included.
 
@@ -134,7 +136,7 @@ def found(
         raise ConfigError(f"The reduction is 'mean' or 'gather', not {reduction!r}.")
     if size < 1 or step < 0:
         raise ConfigError(f"Cannot found a run of {size} members at step {step}.")
-    source = _as_state(state, seeded)
+    source = _as_state(state, seeded, parts)
     if prepare := getattr(source, "prepare", None):  # A tree notes what the run began with.
         prepare()
     state_bytes = source.capture().describe().nbytes
@@ -149,10 +151,13 @@ def join(
     config: Config,
     *,
     seeded: Any = None,
+    parts: Declaration | None = None,
     on_progress: OnProgress | None = None,
 ) -> Worker:
     """Overwrites `state` with the group's, and returns once this worker is a member."""
-    return Worker(_enter(_as_state(state, seeded), apply, config, on_progress, standby=False))
+    return Worker(
+        _enter(_as_state(state, seeded, parts), apply, config, on_progress, standby=False)
+    )
 
 
 def standby(
@@ -161,6 +166,7 @@ def standby(
     config: Config,
     *,
     seeded: Any = None,
+    parts: Declaration | None = None,
     on_progress: OnProgress | None = None,
 ) -> Standby:
     """Like `join`, but stops short of membership. Call `wait` next, to keep up with the group."""
@@ -168,7 +174,9 @@ def standby(
     on_main_thread = threading.current_thread() is threading.main_thread()
     if on_main_thread:  # From the start, since SIGUSR1 would otherwise kill the process.
         signal.signal(signal.SIGUSR1, lambda *_: asked.set())
-    spare = Standby(_enter(_as_state(state, seeded), apply, config, on_progress, standby=True))
+    spare = Standby(
+        _enter(_as_state(state, seeded, parts), apply, config, on_progress, standby=True)
+    )
     if on_main_thread:
         signal.signal(signal.SIGUSR1, lambda *_: spare.promote())
     if asked.is_set():
@@ -195,9 +203,9 @@ def _enter(
     return engine
 
 
-def _as_state(state: Any, seeded: Any) -> State:
+def _as_state(state: Any, seeded: Any, parts: Declaration | None = None) -> State:
     if not isinstance(state, State):
-        return Tree(state, seeded)
-    if seeded is not None:
-        raise ConfigError("`seeded` goes with a tree of arrays. A `State` describes its own.")
+        return Tree(state, seeded, parts)
+    if seeded is not None or parts is not None:
+        raise ConfigError("`seeded` and `parts` go with a tree of arrays. A `State` has its own.")
     return state

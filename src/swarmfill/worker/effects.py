@@ -25,7 +25,8 @@ class Receive:
 class Pull:
     """Loads one verified step, and follows the group from it, dropping all earlier news.
 
-    The state is withdrawn before it is written. `Loaded`, or the `Behind` that cut it short. Raises `JoinRefused`.
+    The state is withdrawn before it is written. `Loaded`, or the `Behind` that cut it short.
+    Raises `JoinRefused`.
     """
 
     run: bytes | None

@@ -14,6 +14,7 @@ from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
+from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.worker import effects, pipe
 from swarmfill.worker.account import JoinAccount
@@ -43,6 +44,7 @@ class Engine:
     ) -> None:
         self._account = JoinAccount()
         self._state, self._apply, self._config = state, apply, config
+        self._parts = parts_of(state)
         self._on_progress = on_progress
         self.report: JoinReport | None = None
         self.closed = False
@@ -140,7 +142,7 @@ class Engine:
         self._hasher.drop()
         with self._keeper.changing():
             self._torn = True
-            self._apply(Update.of(stepped))
+            self._apply(Update.of(stepped, self._parts.names if self._parts else (), False))
             self._torn = False
 
     def _publish(self, step: int, audit: bool) -> None:

@@ -32,9 +32,13 @@ class Update:
     nonfinite: tuple[str, ...] = ()
     """The members whose gradients were left out for not being finite."""
     nonfinite_ranks: tuple[int, ...] = ()
+    scope: tuple[str, ...] = ()
+    """The parts to advance, in the order of their declaration. The common state always is."""
+    partial: bool = False
+    """Some parts are not in `scope`: a join is still writing them, so they must be left alone."""
 
     @classmethod
-    def of(cls, stepped: Stepped) -> Update:
+    def of(cls, stepped: Stepped, scope: tuple[str, ...], partial: bool) -> Update:
         return cls(
             stepped.step,
             stepped.contributors,
@@ -45,6 +49,8 @@ class Update:
             stepped.size,
             tuple(stepped.nonfinite),
             tuple(stepped.nonfinite.values()),
+            scope,
+            partial,
         )
 
     @functools.cached_property
@@ -96,6 +102,10 @@ class JoinReport:
     join_s: float
     phases: Mapping[str, float]
     """When each phase ended: pin, pull, replay, verify, admit, and confirm."""
+    parts: int = 1
+    """How many parts were rolled. 1 if the whole state was pulled at one step."""
+    fallback: str = ""
+    """Why a state that has parts could not be rolled. Empty if it was, or was too small to gain."""
 
 
 @dataclass(frozen=True)

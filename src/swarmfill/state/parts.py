@@ -1,0 +1,53 @@
+"""Parts: sets of arrays that `apply` can advance without reading one another."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Protocol, runtime_checkable
+
+from swarmfill.errors import ConfigError
+from swarmfill.state.layout import Description, Load
+
+Declaration = Mapping[str, Iterable[str] | str]
+"""For each part, the dotted paths of its arrays, or of subtrees that hold them."""
+
+
+class Parts:
+    """An array that no part claims is common, and so is every plain value."""
+
+    def __init__(self, declared: Declaration) -> None:
+        if not isinstance(declared, Mapping):
+            raise ConfigError("`parts` maps each part's name to the paths of its arrays.")
+        self.names = tuple(declared)
+        self._owners: dict[str, str] = {}
+        for name, paths in declared.items():
+            for path in [paths] if isinstance(paths, str) else paths:
+                if not (isinstance(name, str) and isinstance(path, str)):
+                    raise ConfigError(f"A part's name and paths are text, not {name!r}: {path!r}.")
+                if (owner := self._owners.setdefault(path, name)) != name:
+                    raise ConfigError(f"{path!r} is in two parts, {owner!r} and {name!r}.")
+
+    def of(self, tensor: str) -> str | None:
+        """The part with the longest path that leads to this array."""
+        while tensor and tensor not in self._owners:
+            tensor = tensor.rpartition(".")[0]
+        return self._owners.get(tensor)
+
+
+def parts_of(state: object) -> Parts | None:
+    """A `State` declares its parts as an attribute of that name, which must not change."""
+    return getattr(state, "parts", None)
+
+
+@runtime_checkable
+class PartLoad(Load, Protocol):
+    """The load of a state that has parts. `finish` is not called on it."""
+
+    def begin(self, description: Description) -> None:
+        """Takes on the values and seeded state, so that `apply` can run on what has arrived.
+
+        The buffers of the other tensors are written meanwhile, and must stay theirs.
+        """
+
+    def settle(self, tensors: Sequence[int]) -> None:
+        """The buffers at these places are complete, and `apply` may now use their tensors."""
