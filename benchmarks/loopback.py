@@ -20,8 +20,9 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 
 import numpy as np
+import psutil
 
-from swarmfill import transfer
+from swarmfill import _native, transfer
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
@@ -75,9 +76,16 @@ class Donors:
         return list(addresses), max(pauses_s)
 
 
+def cpu_s(donors: Donors) -> np.ndarray:
+    """What the joiner has used so far, and what the living donors have."""
+    theirs = [psutil.Process(process.pid).cpu_times() for process, _ in donors.live]
+    return np.array([time.process_time(), sum(each.user + each.system for each in theirs)])
+
+
 def run_once(
     donors: Donors, credentials: Credentials, state: Tree, shards: int, options: argparse.Namespace
-) -> tuple[float, str]:
+) -> tuple[float, float, str]:
+    """Seconds, core-seconds for each GB at both ends together, and a note."""
     addresses, _ = donors.advance()
     ended, pause_s = [], []
 
@@ -90,13 +98,17 @@ def run_once(
         elif options.kill and len(donors.live) == options.donors and late:
             donors.live.pop()[0].kill()
 
-    began = time.perf_counter()
+    cpu_before_s, began = cpu_s(donors), time.perf_counter()
     pulled = transfer.pull(
         state, credentials, addresses, shards=shards or None, on_progress=on_progress
     )
     waste = pulled.wasted_bytes / pulled.state_bytes
+    costs = (cpu_s(donors) - cpu_before_s) / options.gb
     note = f"waste {waste:.1%}, {pulled.retries} retries"
-    return ended[0] - began, note + "".join(f", pause {each * 1e3:.0f} ms" for each in pause_s)
+    note += "".join(f", pause {each * 1e3:.0f} ms" for each in pause_s)
+    if not options.kill:
+        note += ", core-s/GB: joiner {:.2f}, donors {:.2f}".format(*costs)
+    return ended[0] - began, costs.sum(), note
 
 
 def main() -> None:
@@ -123,20 +135,24 @@ def main() -> None:
         donors, credentials = Donors(others, words, options), Credentials.load(joiner)
         ours = np.empty_like(words)
         state, times_s = tree_of(ours, options.tensors), {shards: [] for shards in options.shards}
+        costs = {shards: [] for shards in options.shards}
         for _ in range(options.repeats):
             for shards in options.shards:
                 in_parts(lambda part: part.fill(0), ours)
-                took_s, note = run_once(donors, credentials, state, shards, options)
+                took_s, cost, note = run_once(donors, credentials, state, shards, options)
                 if not all(in_parts(np.array_equal, ours.view(np.int32), words.view(np.int32))):
                     raise SystemExit("The bytes differ.")
                 times_s[shards].append(took_s)
+                costs[shards].append(cost)
                 print(f"shards {shards or 'auto'}: {took_s:.3f} s, {note}", flush=True)
         for process, _ in donors.live:
             process.kill()
+    print(f"OpenSSL {_native.OPENSSL_VERSION}")
     for shards, each in times_s.items():
         median_s = statistics.median(each)
+        cost = "" if options.kill else f"{statistics.median(costs[shards]):.2f} core-s/GB, "
         print(
-            f"shards {shards or 'auto'}: {options.gb / median_s:.1f} GB/s, "
+            f"shards {shards or 'auto'}: {options.gb / median_s:.1f} GB/s, {cost}"
             f"best {min(each):.3f}, worst {max(each):.3f}, median_s {median_s:.3f}"
         )
 

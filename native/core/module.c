@@ -1,6 +1,10 @@
 /* swarmfill._native. Its Python interface is described in _native.pyi. */
 #include "core.h"
 
+#ifndef STATIC_OPENSSL
+#define STATIC_OPENSSL 0
+#endif
+
 static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"bind_zstd", bind_zstd, METH_O},
                                   {"accept_stream", accept_stream, METH_O},
@@ -14,8 +18,9 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NUL
 
 PyMODINIT_FUNC PyInit__native(void) {
     PyTypeObject *types[] = {&MemoryType, &FreezeType, &SinkType, &InletType, &OutletType};
-    /* OpenSSL's exit handler would free its tables under streams that are still closing. */
-    OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, NULL);
+    /* OpenSSL's exit handler would free its tables under streams that are still closing. A copy
+       of our own would look for its settings in the folder where it was built, which is anyone's. */
+    OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT | (STATIC_OPENSSL ? OPENSSL_INIT_NO_LOAD_CONFIG : 0), NULL);
     if (!watch_forks()) return PyErr_SetFromErrno(PyExc_OSError);
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
@@ -23,6 +28,8 @@ PyMODINIT_FUNC PyInit__native(void) {
     if (module && (PyModule_AddIntMacro(module, BLOCK_BYTES) || PyModule_AddIntMacro(module, HASH_BYTES) ||
                    PyModule_AddIntMacro(module, MAX_TICKETS) ||
                    PyModule_AddIntMacro(module, CLAIMED) || PyModule_AddIntMacro(module, OPENING_BLOCKS) ||
+                   PyModule_AddStringConstant(module, "OPENSSL_VERSION", OpenSSL_version(OPENSSL_VERSION_STRING)) ||
+                   PyModule_AddObjectRef(module, "OPENSSL_IS_STATIC", STATIC_OPENSSL ? Py_True : Py_False) ||
                    PyModule_AddIntConstant(module, "KEY_BYTES", sizeof(Key))))
         Py_CLEAR(module);
     return module;

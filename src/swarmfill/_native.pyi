@@ -13,6 +13,10 @@ OPENING_BLOCKS: int
 MAX_TICKETS: int
 CLAIMED: int
 """In a sink's `sources`: the block is being copied into place."""
+OPENSSL_VERSION: str
+"""Of the library that encrypts the streams, such as "3.6.4". Before 3.1 its cipher is slow."""
+OPENSSL_IS_STATIC: bool
+"""It is linked in, so only a new build updates it. Otherwise it is the system's."""
 
 def bind_hash(library: str, /) -> None:
     """Takes XXH3 from this shared object. Must come before any hashing."""

@@ -5,6 +5,7 @@ The donor here is a mock that holds the key. A model says what the joiner must m
 
 import contextlib
 import ctypes
+import ctypes.util
 import os
 import random
 import socket
@@ -14,7 +15,6 @@ import pytest
 import xxhash
 import zstandard
 
-from swarmfill import _native
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from tests.transfer.streams import STEP, Target, accept, counters, open_inlet, wait_until
 
@@ -25,8 +25,8 @@ LENGTHS = struct.Struct("<4H")
 PLANE_BYTES = BLOCK_BYTES // 4
 IDENTITY, SECRET = b"sixteen letters.", bytes(range(32))
 
-# The `ssl` module has pre-shared keys only from Python 3.13. This is the OpenSSL that we link to.
-OPENSSL = ctypes.CDLL(_native.__file__)
+# The `ssl` module has pre-shared keys only from Python 3.13. So the mock uses the system's library.
+OPENSSL = ctypes.CDLL(ctypes.util.find_library("ssl"))
 for function in (OPENSSL.TLS_method, OPENSSL.SSL_CTX_new, OPENSSL.SSL_new):
     function.restype = type("Pointer", (ctypes.c_void_p,), {})
 

@@ -1,0 +1,55 @@
+"""Which OpenSSL the build chooses, and that it keeps to itself."""
+
+import ctypes
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from swarmfill import _native
+
+ROOT = Path(__file__).parents[2]
+only_static = pytest.mark.skipif(not _native.OPENSSL_IS_STATIC, reason="it uses the system's")
+
+
+def build(folder, choice):
+    command = [sys.executable, "setup.py", "-q", "build_ext", "-b", folder, "-t", folder]
+    environment = {**os.environ, "SWARMFILL_OPENSSL": choice, "CFLAGS": "-O0"}
+    return subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True)
+
+
+def test_it_builds_against_the_systems_openssl(tmp_path):
+    assert (done := build(tmp_path, "system")).returncode == 0, done.stderr
+    code = "import _native; print(_native.OPENSSL_IS_STATIC, _native.OPENSSL_VERSION)"
+    said = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path / "swarmfill")
+    static, version = said.split()
+    assert static == b"False" and int(version.split(b".")[0]) >= 3
+
+
+def test_a_folder_without_openssl_is_refused(tmp_path):
+    done = build(tmp_path, str(tmp_path))
+    assert done.returncode and "has no lib/libssl.a" in done.stderr
+
+
+@only_static
+def test_a_static_openssl_exports_nothing():
+    library = ctypes.CDLL(_native.__file__)
+    assert hasattr(library, "PyInit__native")
+    assert not any(hasattr(library, name) for name in ("SSL_new", "CRYPTO_malloc"))
+
+
+@only_static
+def test_a_static_openssl_reads_no_settings(tmp_path):
+    """These would leave it without any cipher."""
+    settings = tmp_path / "openssl.cnf"
+    settings.write_text("openssl_conf=a\n[a]\nproviders=b\n[b]\nnull=c\n[c]\nactivate=1\n")
+    code = f"""
+import os
+from tests.transfer.streams import Source, carry
+os.environ["OPENSSL_CONF"] = {str(settings)!r}
+with Source(b"abc") as source:
+    assert carry(*source.connect(1), 3) == b"abc"
+"""
+    subprocess.run([sys.executable, "-c", code], cwd=ROOT, check=True)
