@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 import numpy as np
 import torch
 
@@ -23,8 +25,9 @@ class Dense:
         """Whether what `encode` has just given stands for finite values."""
         return vector.finite()
 
-    def decode(self, update: Update, vector: Vector) -> None:
-        vector.take_mean(update)
+    def decode(self, update: Update, vector: Vector, only: Sequence[int] | None = None) -> bool:
+        """Whether the whole mean is finite. Parameters outside `only` may be left out."""
+        return vector.take_mean(update, only)
 
     def settle(self, applied: bool | None) -> None:
         """Told whether what `encode` gave became part of an optimizer step. None: not known."""
@@ -79,7 +82,7 @@ class Quantized(Dense):
     def finite(self, vector: Vector) -> bool:
         return self._finite
 
-    def decode(self, update: Update, vector: Vector) -> None:
+    def decode(self, update: Update, vector: Vector, only: Sequence[int] | None = None) -> bool:
         """Adds the parts in order, one operation at a time, so that all get the same bits."""
         layout = self._layout(vector)
         if set(update.sizes) != {layout.itemsize}:
@@ -98,6 +101,7 @@ class Quantized(Dense):
                 values = table.index_select(0, packed.view(-1).int()).view_as(total)
                 total.add_(values.mul_(scales.float().mul_(share)))
         vector.padding.zero_()
+        return vector.finite()
 
     def settle(self, applied: bool | None) -> None:
         if applied is None:

@@ -18,6 +18,8 @@ from torch.utils import _pytree as pytree
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.torch import optim
+from swarmfill.torch.components import Stateful
+from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard, all_finite
 from swarmfill.torch.gradients import GradientWatch
 from swarmfill.torch.member import (
@@ -26,7 +28,7 @@ from swarmfill.torch.member import (
     Worker,
     named,
     require_clip_norm,
-    sampler_parts,
+    sampler_entries,
     weights_of,
 )
 from swarmfill.torch.scaling import expects_overflow, unscale, update_scale
@@ -77,7 +79,7 @@ class DiLoCo(Training):
         self._inner_steps, self._clip_norm = inner_steps, require_clip_norm(clip_norm)
         self._after_load = after_load
         weights = weights_of(model, constant_buffers)
-        samplers, settings = sampler_parts(sampler, inner_steps)
+        samplers, settings = sampler_entries(sampler, inner_steps)
         self._params = self._trained(weights)
         masters = {
             name: param.detach().to("cpu", torch.float32, copy=True).contiguous()
@@ -85,14 +87,16 @@ class DiLoCo(Training):
         }
         self._vector = Vector(masters)
         self._outer = outer(self._vector.params)
+        objects: dict[str, Stateful] = {"outer": self._outer, **samplers}
         self.state = TorchState(
             weights,
-            {"outer": self._outer, **samplers},
+            objects,
             masters=masters,
             settings={"inner_steps": inner_steps, "trained parameters": len(masters), **settings},
             after_load=self._loaded,
             probe=probe,
         )
+        self.division = Division(self.state, objects, probe)
         self.sampler, self.seeded = sampler, SeededGuard(weights)
         self._watch = GradientWatch()
         self._idle = self._failed = False
@@ -132,23 +136,26 @@ class DiLoCo(Training):
         return self._finish_step(core, used=False)
 
     def apply(self, update: Update) -> None:
+        if not update.partial:
+            self.state.complete()
         vector = self._vector
+        only = self.division.positions(update, vector.named)
         if update.nonfinite:
             names = ", ".join(update.nonfinite)
             log.warning("Round %d left out %s: the training was not finite.", update.step, names)
-        if update.contributors:
-            vector.take_mean(update)
+        finite = bool(update.contributors) and vector.take_mean(update, only)
         self.loss = vector.loss if update.contributors else math.nan
-        self._idle = bool(update.contributors) and not vector.values.any()
-        if update.contributors and vector.finite():
-            vector.hand_out()
+        self._idle = finite and not update.partial and not vector.values.any()
+        if finite:
+            self.division.count_step(vector.hand_out(only))
             self._outer.step()
             vector.clear()
         else:
             log.warning("Skipped round %d: the group has no finite update.", update.step)
         if self.sampler:
             self.sampler.advance(update)
-        self._start_round()
+        if not update.partial:  # Otherwise the round starts once the last part has arrived.
+            self._start_round()
 
     def _inner_step(self, core: api.Worker) -> bool:
         """False if the gradient is not finite. The weights and the optimizer never see that one."""
@@ -182,6 +189,7 @@ class DiLoCo(Training):
             result = core.poll() if self._done < self._inner_steps else self._end_round(core)
         else:
             result = self._commit_nothing(core)
+        self.state.complete()
         # A recovery can deal new ranks inside a round, which makes its data another worker's.
         if self._done >= self._inner_steps or (self.sampler and share != (core.rank, core.size)):
             self._start_round()

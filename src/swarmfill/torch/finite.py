@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch.utils import _pytree as pytree
 
-from swarmfill.torch.parts import Stateful
+from swarmfill.torch.components import Stateful
 from swarmfill.torch.weights import Weights
 
 

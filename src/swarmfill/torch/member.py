@@ -16,6 +16,7 @@ from torch.nn.parallel import DistributedDataParallel
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError, UnsupportedValue, WorkerClosed
 from swarmfill.group.events import Reduction
+from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.loader import Loader
 from swarmfill.torch.state import TorchState
@@ -38,6 +39,7 @@ class Training(ABC):
     """A model and the rule by which the group changes it."""
 
     state: TorchState
+    division: Division
     seeded: SeededGuard
     sampler: Sampler | None
     reduction: Reduction = "mean"
@@ -46,6 +48,7 @@ class Training(ABC):
 
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
+        self.division.review()
         core = api.found(
             self.state, self.apply, config, size=size, reduction=self.reduction, step=step
         )
@@ -53,11 +56,13 @@ class Training(ABC):
 
     def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
         """Overwrites this model with the group's, and returns once this worker is a member."""
+        self.division.review()
         with _no_full_collection():
             return Worker(self, api.join(self.state, self.apply, config, on_progress=on_progress))
 
     def standby(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Standby:
         """Like `join`, but stops short of membership. Call `wait` next."""
+        self.division.review()
         return Standby(self, api.standby(self.state, self.apply, config, on_progress=on_progress))
 
     def step_of(self, core: api.Worker) -> int:
@@ -99,8 +104,7 @@ class Worker:
         self._training, self.core = training, core
         self._closed = False
         self._commits = 0
-        self._exit = contextlib.ExitStack()
-        self._exit.enter_context(core)
+        self._exit = _entered(training, core)
         self._exit.enter_context(training.training())
         training.seeded.keep()
 
@@ -195,8 +199,7 @@ class Standby:
 
     def __init__(self, training: Training, core: api.Standby) -> None:
         self._training, self.core = training, core
-        self._exit = contextlib.ExitStack()
-        self._exit.enter_context(core)
+        self._exit = _entered(training, core)
 
     def promote(self) -> None:
         """Makes `wait` return. Safe from any thread, and in a signal handler."""
@@ -211,6 +214,14 @@ class Standby:
 
     def __exit__(self, *exception: object) -> None:
         self._exit.close()
+
+
+def _entered(training: Training, core: api.Worker | api.Standby) -> contextlib.ExitStack:
+    """Runs `after_load` for parts that have just arrived, and leaves the group if that raises."""
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(core)
+        training.state.complete()
+        return stack.pop_all()
 
 
 @contextlib.contextmanager
@@ -250,9 +261,9 @@ def weights_of(model: torch.nn.Module, constant_buffers: Sequence[str]) -> Weigh
     return weights
 
 
-def sampler_parts(
+def sampler_entries(
     sampler: Sampler | None, inner_steps: int
-) -> tuple[dict[str, Sampler], dict[str, int]]:
+) -> tuple[dict[str, Sampler], dict[str, float]]:
     """What a sampler adds to a `TorchState`'s objects and settings."""
     if sampler is None:
         return {}, {}

@@ -6,11 +6,9 @@ is part of the replicated state, and a joiner must reproduce it.
 
 from __future__ import annotations
 
-import copy
 import math
 import platform
 import struct
-from collections import OrderedDict, defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -20,11 +18,10 @@ import xxhash
 
 from swarmfill.errors import NotReproducible, UnsupportedValue
 from swarmfill.state.placement import Strides
-from swarmfill.torch import tensors
+from swarmfill.torch import tensors, trial
 from swarmfill.torch.memory import assign
 
 _STEPS = 3
-_RATE = 0.0123
 _GROUP_VALUES = 1 << 21
 """How many values of a group's own shapes are tried, beside `_ODD_SHAPE`."""
 _ODD_SHAPE: tuple[int, ...] = (131, 1031)
@@ -116,34 +113,27 @@ def _digest(
     optimizer: torch.optim.Optimizer, settings: Sequence[dict[str, Any]], turned: _Turned
 ) -> bytes:
     bits = np.random.PCG64(0)
-    groups = []
-    for own, chosen in zip(optimizer.param_groups, settings, strict=True):
-        group = {**copy.deepcopy({**own, "params": None, "param_names": None}), **chosen}
-        del group["param_names"]
+    groups = trial.groups_of(optimizer, settings)
+    for own, group in zip(optimizer.param_groups, groups, strict=True):
         group["params"] = [
-            torch.nn.Parameter(_noise(bits, shape, dtype, device))
+            torch.nn.Parameter(trial.noise(bits, shape, dtype, device))
             for shape, dtype, device in _samples(own["params"])
         ]
         kinds = ((p.shape, p.dtype, p.device, turned.get(id(p))) for p in own["params"])
         for shape, dtype, device, strides in dict.fromkeys(kinds if turned else ()):
             if strides and dtype.is_floating_point:
                 param = torch.empty_strided(shape, strides[0], dtype=dtype, device=device)
-                assign(param, _noise(bits, shape, dtype, device))
+                assign(param, trial.noise(bits, shape, dtype, device))
                 group["params"].append(torch.nn.Parameter(param))
-        if isinstance(group.get("lr"), torch.Tensor):
-            group["lr"].fill_(_RATE)
-        elif group.get("lr") is not None:  # A warm-up starts at 0, which would prove nothing.
-            group["lr"] = _RATE
-        groups.append(group)
-    trial = _copy(optimizer, groups)
+    copy = trial.copy_of(optimizer, groups)
     params = [param for group in groups for param in group["params"]]
     for _ in range(_STEPS):
         for param in params:
             param.grad = torch.empty_like(param).copy_(
-                _noise(bits, param.shape, param.dtype, param.device)
+                trial.noise(bits, param.shape, param.dtype, param.device)
             )
-        trial.step()
-    return xxhash.xxh3_128_digest(tensors.pack((params, [trial.state[p] for p in params])))
+        copy.step()
+    return xxhash.xxh3_128_digest(tensors.pack((params, [copy.state[p] for p in params])))
 
 
 def _samples(params: Sequence[torch.Tensor]) -> list[tuple[Any, torch.dtype, torch.device]]:
@@ -155,31 +145,6 @@ def _samples(params: Sequence[torch.Tensor]) -> list[tuple[Any, torch.dtype, tor
             samples.append((tuple(shape), dtype, device))
             left -= cost
     return [sample for sample in samples if sample[1].is_floating_point]
-
-
-def _noise(
-    bits: np.random.PCG64, shape: Sequence[int], dtype: torch.dtype, device: torch.device
-) -> torch.Tensor:
-    """Values made by exact operations. The first is so small that its square is subnormal."""
-    integers = (bits.random_raw(math.prod(shape)) >> np.uint64(40)).astype(np.float32)
-    values = (integers - np.float32(2**23)) * np.float32(2**-26)
-    values[:1] = 2**-66
-    return torch.from_numpy(values).reshape(tuple(shape)).to(dtype).to(device)
-
-
-def _copy(optimizer: torch.optim.Optimizer, groups: list[dict[str, Any]]) -> torch.optim.Optimizer:
-    """The optimizer with other groups and no state, sharing nothing that a step could change."""
-    replaced: dict[int, Any] = {
-        id(optimizer.param_groups): groups,
-        id(optimizer.state): defaultdict(dict),
-    }
-    trial = object.__new__(type(optimizer))
-    for key, value in vars(optimizer).items():
-        if key.startswith("_optimizer_") and key.endswith("_hooks"):
-            vars(trial)[key] = OrderedDict()
-        elif key != "step":  # A scheduler puts a wrapper there that calls the real optimizer.
-            vars(trial)[key] = copy.deepcopy(value, replaced)
-    return trial
 
 
 def _libm_digest() -> bytes:

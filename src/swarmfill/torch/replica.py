@@ -16,7 +16,10 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmfill.errors import ConfigError, NotReproducible
 from swarmfill.torch import portable
+from swarmfill.torch.average import Average
+from swarmfill.torch.components import Stateful
 from swarmfill.torch.compression import Dense
+from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.gradients import GradientWatch
 from swarmfill.torch.member import (
@@ -24,10 +27,9 @@ from swarmfill.torch.member import (
     Training,
     named,
     require_clip_norm,
-    sampler_parts,
+    sampler_entries,
     weights_of,
 )
-from swarmfill.torch.parts import Stateful
 from swarmfill.torch.scaling import expects_overflow, unscale, update_scale
 from swarmfill.torch.state import TorchState
 from swarmfill.torch.vector import Vector
@@ -57,6 +59,7 @@ class Replica(Training):
         *,
         clip_norm: float | None = None,
         compression: Dense | None = None,
+        ema_decay: float | None = None,
         sampler: Sampler | None = None,
         extra: Mapping[str, Stateful] | None = None,
         seeded: Mapping[str, Stateful] | None = None,
@@ -69,8 +72,14 @@ class Replica(Training):
         self._schedulers = named("scheduler", scheduler, LRScheduler)
         objects: dict[str, Stateful] = {**self._optimizers, **self._schedulers}
         objects |= named("scaler", scaler, GradScaler)
-        samplers, settings = sampler_parts(sampler, inner_steps=1)
+        samplers, settings = sampler_entries(sampler, inner_steps=1)
         objects |= samplers
+        self._weights = weights_of(model, constant_buffers)
+        self._average = None
+        if ema_decay is not None:
+            own = self._weights.replicated
+            self._average = objects["ema"] = Average(self._optimized(own), ema_decay)
+            settings = {**settings, "ema_decay": self._average.decay}
         if taken := objects.keys() & (extra or {}).keys():
             raise ConfigError(f"the name {min(taken)!r} is taken; choose another")
         self._scaler = scaler if scaler and scaler.is_enabled() else None
@@ -78,15 +87,18 @@ class Replica(Training):
         self._compression = compression or Dense()
         self.reduction = self._compression.reduction
         self._after_step, self._after_load = after_step, after_load
-        self._weights = weights_of(model, constant_buffers)
+        objects |= extra or {}
         self.state = TorchState(
             self._weights,
-            {**objects, **(extra or {})},
+            objects,
             seeded=seeded,
             settings={"clip_norm": self._clip_norm, "compression": self._compression, **settings},
+            after_values=self._took_values,
             after_load=self._loaded,
             probe=probe,
         )
+        hooked = "after_step may touch any parameter" if after_step else ""
+        self.division = Division(self.state, objects, probe, hooked)
         self.sampler, self.seeded = sampler, SeededGuard(self._weights, seeded)
         self._vector = Vector(self._trained())
         self._watch = GradientWatch()
@@ -95,6 +107,12 @@ class Replica(Training):
         self._marks = self._mark()
         self._applying = False
         self._skipped: set[int] = set()
+
+    def ema(self) -> dict[str, torch.Tensor]:
+        """The averages of the optimized parameters, under their names in the model. Read only."""
+        if not self._average:
+            raise ConfigError("This Replica keeps no average: make it with ema_decay=...")
+        return {n.removeprefix("model."): each for n, each in self._average.tensors.items()}
 
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         if loss is None and self._needs_loss():
@@ -119,6 +137,7 @@ class Replica(Training):
         self._skipped.clear()
         finite = self._compression.finite(self._vector)
         result = core.commit(contribution if finite else None, weight)
+        self.state.complete()
         applied = result.used and step + 1 not in self._skipped
         # A state that had to be reloaded may have been wrong, and so may its remainder.
         self._compression.settle(None if result.reloaded else applied)
@@ -133,20 +152,26 @@ class Replica(Training):
         return self._compression.encode(vector, weight)
 
     def apply(self, update: Update) -> None:
+        if not update.partial:
+            self.state.complete()
         # A caller's autocast would change the arithmetic, and a joiner replays outside it.
         with torch.autocast(self._vector.values.device.type, enabled=False):
             self._apply(update)
 
     def _apply(self, update: Update) -> None:
         vector = self._vector
-        if update.contributors:
-            self._compression.decode(update, vector)
+        only = self.division.positions(update, vector.named)
+        # The norm is of the whole mean, whatever the scope.
+        decoded = None if self._clip_norm else only
+        finite = bool(update.contributors) and self._compression.decode(update, vector, decoded)
         self.loss = vector.loss if update.contributors else math.nan
         self._idle = bool(update.contributors) and not vector.flags.any()
-        if finite := bool(update.contributors) and self._clip():
-            vector.hand_out()
+        if finite := finite and self._clip(only):
+            self.division.count_step(vector.hand_out(only))
             self._step_optimizers()
             vector.clear()
+            if self._average:
+                self._average.step(self.division.names(update, self._average.tensors))
         else:
             self._skipped.add(update.step)
         self._handle_overflow(update, finite)
@@ -181,13 +206,13 @@ class Replica(Training):
             log.log(level, "Skipped step %d: the group has no finite gradient.", update.step)
         update_scale(self._scaler, stepped and not expected, self._vector.values.device)
 
-    def _clip(self) -> bool:
-        """Whether the gradient is finite. PyTorch's own norm depends on the machine."""
+    def _clip(self, only: Sequence[int] | None) -> bool:
+        """False if the norm overflows. PyTorch's own norm depends on the machine."""
         if self._clip_norm is None:
-            return self._vector.finite()
+            return True
         norm = portable.norm(self._vector.values)
         if self._clip_norm < norm < math.inf:
-            self._vector.values.mul_(self._clip_norm / (norm + 1e-6))
+            self._vector.scale(self._clip_norm / (norm + 1e-6), only)
         return math.isfinite(norm)
 
     def _step_optimizers(self) -> None:
@@ -221,18 +246,23 @@ class Replica(Training):
     def _loaded(self) -> None:
         if self._after_load:
             self._after_load()
+        self._took_values()
+
+    def _took_values(self) -> None:
         self.seeded.keep()
         self._follow_freezing()
         self._marks = self._mark()
 
-    def _trained(self) -> dict[str, torch.Tensor]:
+    def _optimized(self, named: Mapping[str, torch.Tensor]) -> dict[str, torch.Tensor]:
         groups = [group for each in self._optimizers.values() for group in each.param_groups]
         optimized = {id(param) for group in groups for param in group["params"]}
+        return {name: param for name, param in named.items() if id(param) in optimized}
+
+    def _trained(self) -> dict[str, torch.Tensor]:
         return {
             name: param
-            for name, param in self.state.tensors.items()
-            if id(param) in optimized
-            and (param.requires_grad or id(param) not in self._weights.names)
+            for name, param in self._optimized(self.state.tensors).items()
+            if param.requires_grad or id(param) not in self._weights.names
         }
 
     def _follow_freezing(self) -> None:

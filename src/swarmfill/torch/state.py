@@ -12,11 +12,12 @@ import torch
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
 from swarmfill.state import placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
+from swarmfill.state.parts import Parts
 from swarmfill.state.placement import Placement, Places, Plan
 from swarmfill.torch import cuda, places, tensors
-from swarmfill.torch.parts import OptimizerPart, Part, Stateful
+from swarmfill.torch.components import Component, OptimizerComponent, Stateful
 from swarmfill.torch.probe import Probe
-from swarmfill.torch.stream import TensorCapture
+from swarmfill.torch.stream import TensorCapture, TensorPartLoad
 from swarmfill.torch.weights import Weights
 
 _OWN = "swarmfill"
@@ -26,7 +27,8 @@ class TorchState:
     """`objects` are replicated with the model's parameters. Its buffers and `seeded` are copied.
 
     `masters` are replicated in the place of the parameters of the same names. `settings` are
-    values that every worker must have been started with.
+    values that every worker must have been started with. `after_values` runs as soon as a load has
+    replaced the plain values, and `after_load` once every tensor has been replaced too.
     """
 
     def __init__(
@@ -37,6 +39,7 @@ class TorchState:
         seeded: Mapping[str, Stateful] | None = None,
         masters: Mapping[str, torch.Tensor] | None = None,
         settings: Mapping[str, Any] | None = None,
+        after_values: Callable[[], object] | None = None,
         after_load: Callable[[], object] | None = None,
         probe: bool = True,
     ) -> None:
@@ -46,18 +49,27 @@ class TorchState:
         self._weights = model if isinstance(model, Weights) else Weights(model)
         self.tensors = {**self._weights.replicated, **(masters or {})}
         """The replicated tensors that stand outside every state dict."""
-        self._after_load = after_load
+        self.parts: Parts | None = None
+        """Set by whoever owns `apply`."""
+        self.unparted = ""
+        self._after_values, self._after_load = after_values, after_load
+        self._incomplete = False
         optimizers = {n: o for n, o in objects.items() if isinstance(o, torch.optim.Optimizer)}
         names = self._name_parameters(optimizers)
-        self._parts = [
-            OptimizerPart(name, optimizers[name], names) if name in optimizers else Part(name, each)
+        self._components = [
+            OptimizerComponent(name, optimizers[name], names)
+            if name in optimizers
+            else Component(name, each)
             for name, each in objects.items()
         ]
-        self._fixed = ("model.", *(f"{part.name}." for part in self._parts if part.fixed))
-        self._seeded = [Part(name, each) for name, each in (seeded or {}).items()]
+        self._fixed = (
+            "model.",
+            *(f"{component.name}." for component in self._components if component.fixed),
+        )
+        self._seeded = [Component(name, each) for name, each in (seeded or {}).items()]
         self._settings = {
-            **{part.name: part.kind for part in self._parts},
-            **{f"seeded.{part.name}": part.kind for part in self._seeded},
+            **{component.name: component.kind for component in self._components},
+            **{f"seeded.{component.name}": component.kind for component in self._seeded},
             **{name: f"tied to {first!r}" for name, first in self._weights.aliases.items()},
             **{name: repr(value) for name, value in (settings or {}).items()},
             "probe": repr(probe),
@@ -69,7 +81,7 @@ class TorchState:
         self._record = self._probe.record if self._probe else None
         self._last: TensorCapture | None = None
         flat = self._reader()()  # Refuses an unsupported value now, and not in the first join.
-        self._gpus = cuda.gpus_of([*flat.tensors.values(), *self._weights.replicated.values()])
+        self.gpus = cuda.gpus_of([*flat.tensors.values(), *self._weights.replicated.values()])
         tensors.pack(self._copy_seeded())
         # An optimizer may have been stepped already, and the fixed tensors are always compared.
         others = (*self._fixed, *(f"{name}." for name in optimizers))
@@ -86,24 +98,23 @@ class TorchState:
             said = Placement(origin, places.places_of(flatten(), fixed))
             return tensors.pack({**seeded, "placement": said.encode()})
 
-        self._last = cuda.capture(self._gpus, flatten, pack)
+        self._last = cuda.capture(self.gpus, flatten, pack)
         return self._last
 
     def load(self, description: Description) -> Load:
-        ours = self._reader()()
+        ours, own = self.survey()
         specs = {spec.name: spec for spec in description.tensors}
         try:
             theirs = tensors.rebuild(description.values, specs.__getitem__)
             self._check_settings(theirs)
             seeded = tensors.unpack(description.seeded)
-            own = places.places_of(ours, self._fixed)
             # An older checkpoint does not say how its tensors lay, so ours stay as they are.
             said = Placement.decode(seeded["placement"]) if "placement" in seeded else None
             follows = said is not None and said.origin == self._origin
             self._check_tensors(ours.specs, description.tensors, follows)
             self._weights.check_seeded(seeded, forms=not follows)
-            for part in self._parts:
-                part.check(theirs[part.name])
+            for component in self._components:
+                component.check(theirs[component.name])
             kept = {s.name: ours.tensors[s.name] for s in ours.specs if specs.get(s.name) == s}
             said = said or Placement(self._origin, {n: p for n, p in own.items() if n in kept})
             self._check_bits(theirs[_OWN]["probe"], own, said.places)
@@ -112,7 +123,27 @@ class TorchState:
         except (LookupError, TypeError, AttributeError) as error:
             raise ProtocolError(f"the group's state is not this adapter's: {error!r}") from error
         places.lay_out(targets, kept, said.places, plan)
-        return cuda.load(list(targets.values()), functools.partial(self._finish, targets, said))
+        finish, parts = functools.partial(self._finish, targets, said), self.parts
+        if parts is None:
+            return cuda.load(list(targets.values()), finish)
+        return TensorPartLoad(
+            list(targets.values()),
+            finish,
+            lambda: [at for at, name in enumerate(targets) if parts.of(name) is None],
+            functools.partial(self._take_values, targets, said, whole=False),
+            functools.partial(setattr, self, "_incomplete", True),
+        )
+
+    def complete(self) -> None:
+        """Every part is at one step. Runs `after_load`, if any has arrived since it last ran."""
+        incomplete, self._incomplete = self._incomplete, False
+        if incomplete and self._after_load:
+            self._after_load()
+
+    def survey(self) -> tuple[tensors.Flat, Places]:
+        """The replicated tensors as they are now, and how they lie."""
+        flat = self._reader()()
+        return flat, places.places_of(flat, self._fixed)
 
     def _name_parameters(self, optimizers: dict[str, torch.optim.Optimizer]) -> dict[int, str]:
         """Also takes on parameters that are not the model's, such as master weights."""
@@ -127,18 +158,21 @@ class TorchState:
         return names
 
     def _copy_seeded(self) -> dict[str, Any]:
-        objects = {part.name: copy.deepcopy(part.read()) for part in self._seeded}
+        objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
         return {**self._weights.copy_seeded(), "objects": objects}
 
     def _reader(self) -> Callable[[], tensors.Flat]:
         """Takes references now, and leaves the slow part to whoever needs it, on any thread."""
-        state_dicts = [part.read() for part in self._parts]
+        state_dicts = [component.read() for component in self._components]
         trained = bytes([tensor.requires_grad for tensor in self.tensors.values()])
         own = {"settings": self._settings, "probe": self._record, "trained": trained}
 
         def flatten() -> tensors.Flat:
-            flat, parts = tensors.Flat(self.tensors), zip(self._parts, state_dicts, strict=True)
-            return flat.of({_OWN: own, **{p.name: p.arrange(each, flat) for p, each in parts}})
+            flat, pairs = (
+                tensors.Flat(self.tensors),
+                zip(self._components, state_dicts, strict=True),
+            )
+            return flat.of({_OWN: own, **{c.name: c.arrange(each, flat) for c, each in pairs}})
 
         return flatten
 
@@ -203,8 +237,8 @@ class TorchState:
         ours: tensors.Flat,
     ) -> dict[str, torch.Tensor]:
         made = kept.copy()
-        for part in self._parts:
-            made |= part.allocate(theirs[part.name], specs, kept)
+        for component in self._components:
+            made |= component.allocate(theirs[component.name], specs, kept)
         for name in (ours.tensors.keys() - kept.keys()) & specs.keys():
             device = ours.tensors[name].device  # A replacement goes where its forerunner is.
             if name not in made or made[name].device != device:
@@ -214,15 +248,26 @@ class TorchState:
     def _finish(
         self, targets: dict[str, torch.Tensor], said: Placement, description: Description
     ) -> None:
+        self._take_values(targets, said, description, whole=True)
+        self._incomplete = True
+        self.complete()
+
+    def _take_values(
+        self,
+        targets: dict[str, torch.Tensor],
+        said: Placement,
+        description: Description,
+        whole: bool,
+    ) -> None:
         theirs = tensors.rebuild(description.values, targets.__getitem__, places=said.places)
         seeded = tensors.unpack(description.seeded)
         self._record, self._origin = theirs[_OWN]["probe"], said.origin
         for tensor, trained in zip(self.tensors.values(), theirs[_OWN]["trained"], strict=True):
             tensor.requires_grad, tensor.grad = bool(trained), None
-        for part in self._parts:
-            part.load(theirs[part.name], targets)
+        for component in self._components:
+            (component.load if whole else component.begin)(theirs[component.name], targets)
         self._weights.load_seeded(seeded)
-        for part in self._seeded:
-            part.target.load_state_dict(seeded["objects"][part.name])
-        if self._after_load:
-            self._after_load()
+        for component in self._seeded:
+            component.target.load_state_dict(seeded["objects"][component.name])
+        if self._after_values:
+            self._after_values()

@@ -59,10 +59,36 @@ class TensorLoad:
         return self._views.buffers
 
     def finish(self, description: Description) -> None:
-        places = self._targets, self._hosts, self._views.starts, self._views.buffers
-        for target, host, start, buffer in zip(*places, strict=True):
+        self.settle(range(len(self._targets)))
+        self._then(description)
+
+    def settle(self, tensors: Sequence[int]) -> None:
+        for at in tensors:
+            target, host, buffer = self._targets[at], self._hosts[at], self._views.buffers[at]
             if host is not target:
                 assign(target, host)
-            elif buffer and target.data_ptr() != start:  # It was moved during the load.
+            elif buffer and target.data_ptr() != self._views.starts[at]:  # Moved during the load.
                 assign(target, torch.frombuffer(buffer, dtype=target.dtype).view(target.shape))
-        self._then(description)
+
+
+class TensorPartLoad(TensorLoad):
+    """`begun` gets the description once the `common` tensors hold their bytes."""
+
+    def __init__(
+        self,
+        targets: Sequence[torch.Tensor],
+        then: Callable[[Description], None],
+        common: Callable[[], Sequence[int]],
+        begun: Callable[[Description], None],
+        settled: Callable[[], None],
+    ) -> None:
+        super().__init__(targets, then)
+        self._common, self._begun, self._settled = common, begun, settled
+
+    def begin(self, description: Description) -> None:
+        self.settle(self._common())
+        self._begun(description)
+
+    def settle(self, tensors: Sequence[int]) -> None:
+        super().settle(tensors)
+        self._settled()

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import itertools
 import math
+import warnings
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -45,6 +47,7 @@ class Vector:
         self.values = self._host.to(device)
         *pieces, self.padding = torch.split(self.values, [*sizes, count - sum(sizes)])
         self.views = [piece.view(p.shape) for piece, p in zip(pieces, self.params, strict=True)]
+        self._edges = list(itertools.accumulate(sizes, initial=start))
         self._direct = [
             param.dtype is torch.float32 and param.device == device and param.is_contiguous()
             for param in self.params
@@ -76,28 +79,48 @@ class Vector:
             self._host.copy_(self.values)
         return self._whole
 
-    def take_mean(self, update: Update) -> None:
+    def take_mean(self, update: Update, only: Sequence[int] | None = None) -> bool:
+        """Takes the header, and `only` these parameters' values. Whether all values are finite."""
         if len(update.payload) != self._whole.nbytes:
             sizes = f"{len(update.payload)} bytes, and this model's has {self._whole.nbytes}"
             raise ProtocolError(f"the group's update has {sizes}")
+        total, weight = np.frombuffer(update.payload, np.float32), np.float32(update.weight)
+        edges = self._edges
         with np.errstate(all="ignore"):
-            total = np.frombuffer(update.payload, np.float32)
-            np.divide(total, np.float32(update.weight), out=self._whole)
-        if not self.values.is_cpu:
-            self.values.copy_(self._host)
+            if only is None:
+                np.divide(total, weight, out=self._whole)
+                if not self.values.is_cpu:
+                    self.values.copy_(self._host)
+                return self.finite()
+            for span in [slice(edges[0]), *(slice(edges[at], edges[at + 1]) for at in only)]:
+                np.divide(total[span], weight, out=self._whole[span])
+            # Division keeps the order of numbers, so the extremes tell for all the rest.
+            return bool(np.isfinite(_extremes(total[edges[0] :]) / weight).all())
 
     def finite(self) -> bool:
         return not len(self.values) or bool(torch.stack(self.values.aminmax()).isfinite().all())
 
-    def hand_out(self) -> None:
-        """Makes the values the parameters' gradients."""
-        flags = (self.flags > 0).tolist()
-        for param, view, flag, direct in zip(
-            self.params, self.views, flags, self._direct, strict=True
-        ):
-            if flag:
-                param.grad = view if direct else torch.empty_like(param).copy_(view)
+    def scale(self, factor: float, only: Sequence[int] | None = None) -> None:
+        for values in [self.values] if only is None else [self.views[at] for at in only]:
+            values.mul_(factor)
+
+    def hand_out(self, only: Sequence[int] | None = None) -> list[torch.Tensor]:
+        """Makes the values the parameters' gradients. Gives those that `only` has left without."""
+        due = dict.fromkeys(np.flatnonzero(self.flags > 0).tolist(), True)
+        for at in list(due) if only is None else only:
+            if due.pop(at, False):
+                param, view = self.params[at], self.views[at]
+                param.grad = view if self._direct[at] else torch.empty_like(param).copy_(view)
+        return [self.params[at] for at in due]
 
     def clear(self) -> None:
         for param in self.params:
             param.grad = None
+
+
+def _extremes(values: np.ndarray) -> np.ndarray:
+    """The least and the greatest, or NaN. PyTorch finds both in one pass, on all its threads."""
+    if not len(values):
+        return values
+    with warnings.catch_warnings(action="ignore"):  # The array is read-only, and is only read.
+        return torch.stack(torch.from_numpy(values).aminmax()).numpy()

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, Protocol, runtime_checkable
 
 import torch
+from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError, LayoutMismatch
 from swarmfill.state.layout import Tensor
@@ -20,7 +21,7 @@ class Stateful(Protocol):
     def load_state_dict(self, state_dict: Any, /) -> Any: ...
 
 
-class Part:
+class Component:
     """Any object with a state dict. In `check` and `allocate`, `theirs` has specs for tensors."""
 
     def __init__(self, name: str, target: Stateful) -> None:
@@ -59,8 +60,12 @@ class Part:
     def load(self, theirs: Any, loaded: Mapping[str, torch.Tensor]) -> None:
         self.target.load_state_dict(theirs)
 
+    def begin(self, theirs: Any, loaded: Mapping[str, torch.Tensor]) -> None:
+        """Like `load`, while the tensors of parts are unfilled. Those must not be copied."""
+        self.load(theirs, loaded)
 
-class OptimizerPart(Part):
+
+class OptimizerComponent(Component):
     """Sent with its parameters' names, since PyTorch matches them only by position.
 
     Thousands of parameters have state of one form, so each run of a form is described once.
@@ -132,6 +137,14 @@ class OptimizerPart(Part):
         return made
 
     def load(self, theirs: Any, loaded: Mapping[str, torch.Tensor]) -> None:
+        self._load(theirs, loaded, _uncast)
+
+    def begin(self, theirs: Any, loaded: Mapping[str, torch.Tensor]) -> None:
+        self._load(theirs, loaded, lambda _, given: given)
+
+    def _load(
+        self, theirs: Any, loaded: Mapping[str, torch.Tensor], choose: Callable[..., torch.Tensor]
+    ) -> None:
         plain, state, params = theirs["state"], {}, []
         for position, (name, param, keys, _) in enumerate(self._entries(theirs)):
             params.append(param)
@@ -147,11 +160,12 @@ class OptimizerPart(Part):
             self.target._optimizer_load_state_dict_pre_hooks
             or self.target._optimizer_load_state_dict_post_hooks
         )
+        copies = {} if stock else pytree.tree_map(lambda leaf: leaf, state)  # It may edit them.
         positions = itertools.count()
         self.target.load_state_dict(
             {
                 **{key: value for key, value in theirs.items() if key not in ("forms", "shared")},
-                "state": theirs["shared"] | ({} if stock else state),
+                "state": theirs["shared"] | copies,
                 "param_groups": [
                     {**settings, "params": [next(positions) for _ in group["params"]]}
                     for settings, group in zip(
@@ -164,7 +178,7 @@ class OptimizerPart(Part):
             if stock:
                 self.target.state[params[position]] = values
             else:
-                _uncast(self.target.state[params[position]], values)
+                _put_back(self.target.state[params[position]], values, choose)
 
     def _entries(self, theirs: Any) -> Iterator[tuple[str, torch.Tensor, Any, dict[str, Any]]]:
         """Each parameter's name, the parameter, the keys of its state, and its group's settings."""
@@ -201,12 +215,16 @@ def _specs_in(value: Any) -> Iterator[Tensor]:
             yield from _specs_in(item)
 
 
-def _uncast(loaded: Any, given: Any) -> Any:
-    """What `load_state_dict` made of `given`, but with the tensors that it cast as they were."""
+def _put_back(loaded: Any, given: Any, choose: Callable[..., torch.Tensor]) -> Any:
+    """What `load_state_dict` made of `given`, with the chosen one of each pair of tensors."""
     if isinstance(loaded, torch.Tensor) and isinstance(given, torch.Tensor):
-        return loaded if loaded.dtype is given.dtype else given.to(loaded.device)
+        return choose(loaded, given)
     if isinstance(loaded, dict) and isinstance(given, dict):
-        loaded.update({key: _uncast(loaded[key], given[key]) for key in given if key in loaded})
+        loaded.update({k: _put_back(loaded[k], given[k], choose) for k in given if k in loaded})
     elif type(loaded) is type(given) in (list, tuple) and len(loaded) == len(given):
-        return type(loaded)(map(_uncast, loaded, given))
+        return type(loaded)(map(_put_back, loaded, given, itertools.repeat(choose)))
     return loaded
+
+
+def _uncast(loaded: torch.Tensor, given: torch.Tensor) -> torch.Tensor:
+    return loaded if loaded.dtype is given.dtype else given.to(loaded.device)
