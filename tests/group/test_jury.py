@@ -92,6 +92,11 @@ def test_the_length_belongs_to_the_run(round, length, used, rejected):
     assert letters(round, ruling.nonfinite) == "".join(each for each in round if each in "ND")
 
 
+def test_a_founder_cannot_change_the_length_against_a_member_whose_audit_it_shares():
+    ruling = ruled("Ba", with_length, audited=True, length=8)
+    assert (ruling.length, letters("Ba", ruling.rejected)) == (8, "B")
+
+
 @pytest.mark.parametrize("round", [".b", ".B", "..BBbbb"])
 def test_a_new_length_waits_for_jurors_who_could_oppose_it(round):
     assert isinstance(ruled(round, with_length, length=8), jury.Undecided)

@@ -89,6 +89,8 @@ class Applied(Event, frozen=True):
     """The trainer's state is now at `step`."""
 
     step: int
+    pulling: bool = False
+    """Only some of its parts are, and the rest are still coming."""
 
 
 class Freezing(Event, frozen=True):

@@ -59,7 +59,8 @@ def rule(view: View, jury: int, total: Sum) -> Ruling | Undecided:
     differing = total.contributors & ~sum(sound.values())
     length: int | None = 0
     if view.reduction == "mean":
-        length = _choose_length(sound, view.length, jury & ~differing, total.proven)
+        matched = total.contributors if view.audited else total.proven
+        length = _choose_length(sound, view.length, jury & ~differing, matched)
         if length is None and unheard:
             return Undecided("whether the gradients' length has changed", unheard)
 
@@ -102,7 +103,7 @@ def _choose_root(kinds: dict[Kind, int], jury: int, unheard: int) -> _Choice | N
 def _choose_length(kinds: dict[Kind, int], usual: int | None, jury: int, proven: int) -> int | None:
     """The run's length, or a new one that most of the jury has and few oppose. None if unclear.
 
-    Members that are about to be seated can oppose a change, but cannot make one.
+    Other members whose state is known to be right can oppose a change, but cannot make one.
     """
     votes: dict[int, int] = {}
     for kind, ranks in kinds.items():

@@ -102,7 +102,8 @@ class Node:
                     self._trainer.stirred()
                 if context.member and step >= context.view.step:
                     self._trainer.repairing = False
-                self._follower.pace.finish_pull()
+                if not command.pulling:
+                    self._follower.pace.finish_pull()
                 if self._delivery:
                     self._delivery.acknowledge(step)
             case events.Pulling():

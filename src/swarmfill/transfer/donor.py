@@ -10,7 +10,7 @@ import mmap
 import socket
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import Protocol, cast, runtime_checkable
 
 import msgspec
@@ -23,6 +23,7 @@ from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.transfer import blocks, leases, local, wire
 from swarmfill.transfer.pacing import Pacer, Path
+from swarmfill.transfer.rolling.server import Client, PartServer
 from swarmfill.transfer.session import Record, Session
 
 log = logging.getLogger(__name__)
@@ -84,6 +85,7 @@ class Donor:
         self._channel = channel
         self._group = group
         self._table = leases.LeaseTable()
+        self._parts = PartServer(channel)
         self._sessions: set[Session] = set()
         self._records: dict[int, Record] = {}
         self._slots: dict[int | None, mmap.mmap] = {}
@@ -109,6 +111,7 @@ class Donor:
         finally:
             loop.remove_reader(self._channel)
             self._table.withdraw("it is leaving")
+            self._parts.moved(None, False)
             self._end_relay()
             self._settle()
             self._slots.clear()
@@ -121,11 +124,15 @@ class Donor:
         self._settle()
 
     def statistics(self) -> DonorStatistics:
+        outlets = self._outlets()
+        counters = [outlet.counters() for outlet in outlets.values()]
+        closed_bytes = self._sent_bytes + self._parts.closed_bytes
+        closed_bytes += sum(each.closed_bytes for each in self._sessions)
         return DonorStatistics(
-            joins=tuple(sorted(each.link.peer.name for each in self._sessions if each.outlet)),
-            sent_bytes=self._sent_bytes + sum(each.sent_bytes for each in self._sessions),
+            joins=tuple(sorted(link.peer.name for link in outlets)),
+            sent_bytes=closed_bytes + sum(sent_bytes for _, sent_bytes in counters),
             snapshots=tuple(s.step for s in self._table.snapshots.values() if s.slot is not None),
-            streams=sum(each.streams for each in self._sessions),
+            streams=sum(streams for streams, _ in counters),
         )
 
     async def examine(self) -> tuple[int, bytes] | None:
@@ -158,14 +165,20 @@ class Donor:
             case local.Hashed(serial) | local.Missed(serial) if serial in self._examinations:
                 root = message.root if isinstance(message, local.Hashed) else None
                 self._examinations[serial].set_result(root)
+            case _ if isinstance(message, local.FromReader):
+                self._parts.hear(message, memory)
             case local.Published(step):
                 table.publish(step)
+                self._parts.moved(step, steady=True)
             case local.Expecting():
                 table.phase = leases.Phase.EXPECTING
+                self._parts.moved(table.published, steady=False)
             case local.Changing():
                 table.phase = leases.Phase.CHANGING
+                self._parts.moved(table.published, steady=False)
             case local.Withdrawn():
                 table.withdraw("it has withdrawn its state")
+                self._parts.moved(None, steady=False)
                 self._end_relay()
             case local.Slots(count, striped):
                 table.slots, table.striped = count, striped
@@ -220,6 +233,11 @@ class Donor:
                 if session.take(request):
                     self._pin(session, request)
                     self._settle()
+            case wire.Open():
+                self._release(session)
+                self._open(session.link, request)
+            case wire.Order() | wire.Watch() | wire.Outline():
+                self._parts.request(session.link, request)
             case wire.Release():
                 self._release(session)
                 self._settle()
@@ -230,18 +248,50 @@ class Donor:
         run = self._run(pin)
         if pin.relay:
             self._table.release(session)  # It is answered by the tick, once we relay that step.
-        elif run is None or (self._group and self._table.published is None):
-            return self._refuse(session, "it is not a member with a verified state")
-        elif pin.terms.run not in (None, run):
-            return self._refuse(session, "it belongs to another run")
+        elif objection := self._objection(run, pin.terms.run):
+            return self._refuse(session, objection)
         else:
-            session.run, stripe = run, (pin.place, max(1, len(self._ring(pin))))
+            session.run, stripe = run or b"", (pin.place, max(1, len(self._ring(pin))))
             self._table.pin(session, pin.terms, pin.step, bool(pin.key), time.monotonic(), stripe)
         if pin.key and not session.outlet:
-            others = [each.streams for each in self._sessions if each.outlet]
-            seats = min(MAX_STREAMS // (len(others) + 1), MAX_STREAMS - sum(others))
-            session.outlet = _native.Outlet(pin.key, max(seats, MIN_STREAMS))
+            session.outlet = self._new_outlet(pin.key)
         return None
+
+    def _open(self, link: Link, request: wire.Open) -> None:
+        run, asker = self._group.run_id() if self._group else b"", link.peer.name
+
+        def welcome(usual_bytes: int, most_bytes: int) -> wire.Opened:
+            terms = run or b"", self._credit(asker), self._members(()), usual_bytes, most_bytes
+            return wire.Opened(request.attempt, *terms)
+
+        def refusal(reason: str) -> wire.Refused:
+            return wire.Refused(
+                request.attempt, reason, None, self._members(()), self._reloading(asker)
+            )
+
+        if objection := self._objection(run, request.run):
+            link.send(refusal(objection))
+        else:
+            outlet = self._new_outlet(request.key) if request.key else None
+            self._parts.open(Client(link, request, outlet, welcome, refusal))
+
+    def _objection(self, run: bytes | None, wanted: bytes | None) -> str:
+        if run is None or (self._group and self._table.published is None):
+            return "it is not a member with a verified state"
+        return "" if wanted in (None, run) else "it belongs to another run"
+
+    def _outlets(self) -> dict[Link, _native.Outlet]:
+        holders: list[Session | Client] = [*self._sessions, *self._parts.clients.values()]
+        return {each.link: each.outlet for each in holders if each.outlet}
+
+    def _new_outlet(self, key: bytes) -> _native.Outlet:
+        others = [outlet.counters()[0] for outlet in self._outlets().values()]
+        seats = min(MAX_STREAMS // (len(others) + 1), MAX_STREAMS - sum(others))
+        return _native.Outlet(key, max(seats, MIN_STREAMS))
+
+    def _reloading(self, asker: str) -> bool:
+        jury = isinstance(self._group, Jury)
+        return self._table.published is None and jury and self._credit(asker).juror
 
     def _run(self, pin: wire.Pin) -> bytes | None:
         """None if this worker may not serve the pin."""
@@ -257,21 +307,22 @@ class Donor:
 
     def _release(self, session: Session) -> None:
         self._table.release(session)
+        self._parts.close(session.link)
         session.release()
 
     def _refuse(self, session: Session, reason: str, newest_step: int | None = None) -> None:
         if pin := session.pin:
-            reloading = self._table.published is None and not pin.relay
-            reloading &= (
-                isinstance(self._group, Jury) and self._credit(session.link.peer.name).juror
-            )
+            reloading = not pin.relay and self._reloading(session.link.peer.name)
             session.link.send(
                 wire.Refused(pin.attempt, reason, newest_step, self._others(pin), reloading)
             )
         self._release(session)
 
     def _others(self, pin: wire.Pin) -> tuple[str, ...]:
-        members, listed = self._group.addresses() if self._group else (), set(pin.terms.neighbors)
+        return self._members(set(pin.terms.neighbors))
+
+    def _members(self, listed: Collection[str]) -> tuple[str, ...]:
+        members = self._group.addresses() if self._group else ()
         return tuple(each for each in members if each not in listed)[:_NAMED_MEMBERS]
 
     def _ring(self, pin: wire.Pin) -> tuple[str, ...]:
@@ -343,7 +394,7 @@ class Donor:
         self._timer = None
         sent_bytes = self.statistics().sent_bytes
         rate = (sent_bytes - self._sent_by_tick) / _TICK_S
-        may_pack = blocks.packing_pays(rate)
+        may_pack = self._parts.may_pack = blocks.packing_pays(rate)
         if not self._sessions:
             self._rates.clear()
         elif rate or self._rates:
@@ -357,11 +408,15 @@ class Donor:
             pin = session.pin
             if pin and not pin.relay and not session.record and self._run(pin) is None:
                 self._refuse(session, "it is no longer a member")
+        if self._group and self._group.run_id() is None:
+            for client in list(self._parts.clients.values()):
+                self._parts.refuse(client, "it is no longer a member")
         if self._relay:
             self._offer_relay(*self._relay)
         self._introduce_fellows()
         if self._group:  # Otherwise there is no step traffic to make room for.
             outlets = [each.outlet for each in self._sessions if each.outlet and each.record]
+            outlets += [c.outlet for c in self._parts.clients.values() if c.outlet and c.jobs]
             self._pacer.observe(time.monotonic(), {each: Path(*each.path()) for each in outlets})
             _native.set_pace(self._pacer.rate)
         self._settle()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import resource
 import secrets
+import threading
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -46,9 +47,22 @@ def stream_share(donors: int) -> int:
     return max(1, min(MAX_ALL_STREAMS, descriptors // 2) // max(donors, 1))
 
 
+def stop_later(feeds: Sequence[Feed], delay_s: float) -> None:
+    """Ending hundreds of streams stalls this process's other threads, so it can be put off."""
+
+    def stop() -> None:
+        for feed in feeds:
+            feed.stop()
+
+    if feeds:
+        stopper = threading.Timer(delay_s, stop)
+        stopper.daemon = True
+        stopper.start()
+
+
 class Feed:
-    def __init__(self, peer: Peer, number: int) -> None:
-        self.peer = peer
+    def __init__(self, peer: Peer, number: int, shipments: bool = False) -> None:
+        self.peer, self._shipments = peer, shipments
         self.number = number
         """What the table of blocks calls it."""
         self.key = secrets.token_bytes(_native.KEY_BYTES)
@@ -85,10 +99,14 @@ class Feed:
             inlet.attach(sink, self.number)
             self._attached = True
 
+    def expect(self, sink: _native.Sink) -> None:
+        if inlet := self._open():
+            inlet.expect(sink)
+
     def _open(self) -> _native.Inlet | None:
         if not self._inlet and self.peer.endpoint:
             host, port = self.peer.endpoint
-            self._inlet = _native.Inlet(host, str(port), self.key)
+            self._inlet = _native.Inlet(host, str(port), self.key, self._shipments)
         return self._inlet
 
     def refresh(self, now: float) -> None:

@@ -52,7 +52,7 @@ class Freezer:
     def relax(self) -> None:
         self._urgency = Urgency.HINTED
 
-    def prepare(self, state_bytes: int, slot: int = 0) -> None:
+    def prepare(self, state_bytes: int, slot: int | None) -> None:
         """Sizes the slots for a state, and gets this one's memory ready in the background."""
         self._slot_blocks, count = blocks.block_count(state_bytes), MAX_SLOTS
         if self._budget_bytes is not None and self._budget_bytes < MAX_SLOTS * state_bytes:
@@ -65,6 +65,8 @@ class Freezer:
             self._plan = slots
             local.send(self._channel, slots)
         size_bytes = self._slot_blocks * BLOCK_BYTES
+        if slot is None:
+            return
         if slot < count and (slot not in self._slots or len(self._slots[slot]) < size_bytes):
             self._slots[slot] = local.share(self._channel, local.SlotMade(slot), size_bytes)
             local.prefault_later(self._slots[slot])

@@ -4,14 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import threading
 import time
 from collections.abc import Callable
 from typing import TypeVar
 
 from swarmfill import _native
 from swarmfill.transfer import wire
-from swarmfill.transfer.feed import Feed, stream_share
+from swarmfill.transfer.feed import Feed, stop_later, stream_share
 from swarmfill.transfer.fellows import Fellowship
 from swarmfill.transfer.outlook import Outlook
 from swarmfill.transfer.peer import Peer
@@ -124,7 +123,6 @@ class Hearing:
             self.drop(feed.peer.address, reason)
 
     def close(self, linger_s: float = 0.0) -> None:
-        """Ending hundreds of streams stalls this process's other threads, so it can be put off."""
         if self.fellowship:
             self.fellowship.close()
         for peer in self.peers.values():
@@ -133,10 +131,7 @@ class Hearing:
                 asyncio.get_running_loop().call_later(linger_s, peer.release)
             else:
                 peer.release()
-        if feeds := self.all_feeds():
-            stopper = threading.Timer(linger_s, _stop, (feeds,))
-            stopper.daemon = True
-            stopper.start()
+        stop_later(self.all_feeds(), linger_s)
         self.feeds, self.fellowship = {}, None
 
     def _may_give(self, address: str) -> bool:
@@ -204,21 +199,17 @@ class Hearing:
     def on_answer(self, peer: Peer, answer: wire.Answer, payload: bytes) -> None:
         if isinstance(answer, wire.Ping) or answer.attempt != self.attempt:
             return
+        step = self.pinning.chosen.step if self.pinning.chosen else None
         if isinstance(answer, wire.Pinned | wire.Root | wire.Refused):
             self.pinning.answered(peer.address, answer, time.monotonic())
             self._act()
         elif isinstance(answer, wire.Fellows):
             if len(self.fellows) < wire.MAX_NEIGHBORS:
                 self.fellows |= dict.fromkeys(answer.addresses)
-        elif self.pinning.chosen and answer.step == self.pinning.chosen.step:
+        elif isinstance(answer, wire.Described | wire.Hashes) and answer.step == step:
             self._payloads[type(answer), peer.address] = payload
         self._news.set()
 
     def on_lost(self, peer: Peer) -> None:
         self.drop(peer.address, str(peer.error) or "no answer")
         self._news.set()
-
-
-def _stop(feeds: list[Feed]) -> None:
-    for feed in feeds:
-        feed.stop()

@@ -14,9 +14,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from swarmfill.state.layout import Capture
+from swarmfill.state.parts import Parts
 from swarmfill.transfer import local
 from swarmfill.transfer.devices import Detachable
 from swarmfill.transfer.freezer import Freezer, Urgency
+from swarmfill.transfer.rolling.bundles import worth_rolling
+from swarmfill.transfer.rolling.reader import PartReader
 
 log = logging.getLogger(__name__)
 
@@ -39,12 +42,15 @@ class Keeper:
         channel: socket.socket,
         budget_bytes: int | None = None,
         on_freezing: Callable[[bool], None] = lambda _: None,
+        parts: Parts | None = None,
     ) -> None:
         self.max_pause_s = 0.0
         """The longest total time for which serving one join blocked `changing`."""
         self._channel = channel
         self._on_freezing = on_freezing
         self._freezer = Freezer(channel, budget_bytes)
+        self._budget_bytes = budget_bytes
+        self._parts = PartReader(channel, parts, budget_bytes) if parts else None
         self._lock = threading.Condition()
         self._current: _Publication | None = None
         self._last_step: int | None = None
@@ -71,11 +77,13 @@ class Keeper:
                 self._consider(order)
             self._publications += 1
             # An optimizer's state appears in the first steps, so look again at the size.
-            if self._publications.bit_count() == 1:
-                self._read(None, lambda: self._freezer.prepare(capture.describe().nbytes))
+            if prepare := self._publications.bit_count() == 1:
+                self._read(None, lambda: self._prepare(capture, 0))
+            if self._parts:
+                self._parts.publish(step, capture, prepare)
             self._since_use += self._freezer.used
             if self._since_use == _SECOND_SLOT_STEPS:
-                self._read(None, lambda: self._freezer.prepare(capture.describe().nbytes, 1))
+                self._read(None, lambda: self._prepare(capture, 1))
 
     def expect_next(self) -> None:
         """Our gradient is sent, so any member may apply the next step at any moment."""
@@ -109,6 +117,8 @@ class Keeper:
     def close(self) -> None:
         with self._lock:
             self._closed, self._current = True, None
+        if self._parts:
+            self._parts.close()
         self._reader.shutdown()
         with contextlib.suppress(OSError):
             self._channel.shutdown(socket.SHUT_RDWR)
@@ -116,7 +126,15 @@ class Keeper:
         self._channel.close()
         self._freezer = Freezer(self._channel, 0)  # Gives the slots' memory back.
 
+    def _prepare(self, capture: Capture, slot: int) -> None:
+        """A state that rolls needs a slot only for the rare puller that cannot."""
+        state_bytes = capture.describe().nbytes
+        rolls = self._parts and worth_rolling(state_bytes, self._budget_bytes)
+        self._freezer.prepare(state_bytes, None if rolls else slot)
+
     def _drop_all(self) -> None:
+        if self._parts:
+            self._parts.withdraw()
         self._current = self._last_step = None
         self._waiting.clear()
         local.send(self._channel, local.Withdrawn())
@@ -130,6 +148,7 @@ class Keeper:
             if not joins or capture.detach():
                 self._detached = len(self._reading)
         self._freezer.hurry(Urgency.BLOCKING)
+        joins |= self._parts.stop() if self._parts else set()
         self._lock.wait_for(lambda: len(self._reading) == self._detached)
         self._freezer.relax()
         for join in joins:
@@ -143,6 +162,9 @@ class Keeper:
         with contextlib.suppress(OSError):
             while True:
                 message, _ = local.receive(self._channel)
+                if self._parts and isinstance(message, local.ToReader):
+                    self._parts.hear(message)
+                    continue
                 with self._lock:
                     if isinstance(message, local.Take):
                         self._consider(message)

@@ -16,6 +16,7 @@ import msgspec
 from swarmfill import _native
 from swarmfill.net import forks
 from swarmfill.transfer.blocks import Run
+from swarmfill.transfer.wire import Item
 
 _MAX_MESSAGE_BYTES = 1 << 17
 _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
@@ -98,9 +99,87 @@ class Missed(Message, frozen=True):
     failure: str | None = None
 
 
-ToKeeper = Take | Cancel | Needed
+class Copy(Message, frozen=True):
+    """Freeze an item into the pool. Like an `Outline`, it is answered once."""
+
+    serial: int
+    join: bytes
+    layout: bytes
+    item: Item
+    offset: int
+
+    @property
+    def step(self) -> int:
+        return self.item.step
+
+
+class Outline(Message, frozen=True):
+    serial: int
+    join: bytes
+    step: int
+    """The earliest that will do."""
+
+
+class Drop(Message, frozen=True):
+    serial: int
+
+
+class Watch(Message, frozen=True):
+    """The bundles to hash at every step."""
+
+    join: bytes
+    bundles: tuple[int, ...]
+
+
+class Parted(Message, frozen=True):
+    """The state has parts."""
+
+
+class PoolMade(Message, frozen=True):
+    """Comes with the pool's memory, for each new layout."""
+
+    layout: bytes
+    usual_bytes: int
+    most_bytes: int
+    ready: bool
+    """Joiners are expected to roll, so its pages are to be mapped ahead."""
+    obstacle: str
+
+
+class Copied(Message, frozen=True):
+    serial: int
+    step: int
+    same: bool
+
+
+class Uncopied(Message, frozen=True):
+    serial: int
+
+
+class Outlined(Message, frozen=True):
+    """Comes with the payload of a `wire.Outlined`."""
+
+    serial: int
+    step: int
+    layout: bytes
+    description_bytes: int
+
+
+class Rooted(Message, frozen=True):
+    step: int
+    layout: bytes
+    roots: dict[int, bytes]
+
+
+class Unreadable(Message, frozen=True):
+    reason: str
+
+
+ToReader = Copy | Outline | Drop | Watch
+FromReader = Parted | PoolMade | Copied | Uncopied | Outlined | Rooted | Unreadable
+ToKeeper = Take | Cancel | Needed | ToReader
 Position = Published | Expecting | Changing | Withdrawn
-ToDonor = Position | Slots | SlotMade | Relaying | Started | Hashed | Missed
+ToDonor = Position | Slots | SlotMade | Relaying | Started | Hashed | Missed | FromReader
 _DECODER: msgspec.msgpack.Decoder[ToKeeper | ToDonor] = msgspec.msgpack.Decoder(ToKeeper | ToDonor)
 
 
@@ -164,7 +243,7 @@ def _disown() -> None:
 os.register_at_fork(after_in_child=_disown)
 
 
-def prefault_later(memory: mmap.mmap) -> None:
+def prefault_later(memory: mmap.mmap | memoryview) -> None:
     """Fresh pages cost several times as much as the copy into them, so map them ahead of need."""
 
     def run() -> None:

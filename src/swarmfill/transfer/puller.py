@@ -26,7 +26,7 @@ from swarmfill.transfer.keeper import Keeper
 from swarmfill.transfer.peer import Peer
 from swarmfill.transfer.pinning import Pinning
 from swarmfill.transfer.planner import EarliestFinish, PlannerFactory
-from swarmfill.transfer.report import Progress, Pulled, Source
+from swarmfill.transfer.report import Progress, Pulled, sources_of
 
 log = logging.getLogger(__name__)
 
@@ -301,6 +301,7 @@ class Puller:
         final = _progress(hearing, chosen, chosen.state_bytes, tally)
         await report(chosen.state_bytes)
         await on_caller(load.finish, description)
+        feeds = [f for f in hearing.all_feeds() if f.dialed or f.peer.address in hearing.feeds]
         return Pulled(
             run=chosen.run,
             step=chosen.step,
@@ -310,7 +311,7 @@ class Puller:
             wire_bytes=final.wire_bytes,
             state_bytes=chosen.state_bytes,
             bytes_by_source=final.bytes_by_source,
-            sources=_sources(hearing, tally.began),
+            sources=sources_of(feeds, tally.began, final.bytes_by_source),
             pinned_s=pinned_s,
             witnesses=tuple(name for name, v in pinning.voters.items() if v.root == verdict.root),
             outvoted=tuple(self._dissenters(pinning).values()),
@@ -331,18 +332,3 @@ def _progress(
         wire_bytes=tally.wire_bytes + sum(feed.counters.wire_bytes for feed in feeds),
         retries=tally.retries,
     )
-
-
-def _sources(hearing: Hearing, began: float) -> dict[str, Source]:
-    return {
-        feed.peer.name: Source(
-            address=feed.peer.address,
-            rtt_s=feed.peer.rtt_s,
-            streams=feed.most_streams,
-            first_byte_s=feed.first_byte_at and feed.first_byte_at - began,
-            last_byte_s=feed.last_byte_at and feed.last_byte_at - began,
-            bytes=feed.used_bytes,
-        )
-        for feed in sorted(hearing.all_feeds(), key=lambda feed: feed.used_bytes > 0)
-        if feed.peer.name and (feed.dialed or feed.peer.address in hearing.feeds)
-    }

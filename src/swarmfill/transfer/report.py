@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+
+from swarmfill.transfer.feed import Feed
 
 
 @dataclass(frozen=True)
@@ -49,3 +51,19 @@ class Pulled:
     """The members whose root differed from the majority's."""
     witnesses: tuple[str, ...] = ()
     """Those who vouched for this root."""
+
+
+def sources_of(feeds: Iterable[Feed], began: float, used: Mapping[str, int]) -> dict[str, Source]:
+    """Of several feeds from one member, the busiest stands for it."""
+    return {
+        feed.peer.name: Source(
+            address=feed.peer.address,
+            rtt_s=feed.peer.rtt_s,
+            streams=feed.most_streams,
+            first_byte_s=feed.first_byte_at and feed.first_byte_at - began,
+            last_byte_s=feed.last_byte_at and feed.last_byte_at - began,
+            bytes=used.get(feed.peer.name, 0),
+        )
+        for feed in sorted(feeds, key=lambda feed: feed.used_bytes)
+        if feed.peer.name
+    }

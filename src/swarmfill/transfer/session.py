@@ -48,16 +48,12 @@ class Session:
         self.outlet: _native.Outlet | None = None
         self.may_pack = True
         self._bound = False  # The outlet serves `record`, and can serve no other.
-        self._closed_bytes = 0
+        self.closed_bytes = 0
         self._told: wire.Pinned | wire.Fellows | None = None
 
     @property
-    def streams(self) -> int:
-        return self.outlet.counters()[0] if self.outlet else 0
-
-    @property
     def sent_bytes(self) -> int:
-        return self._closed_bytes + (self.outlet.counters()[1] if self.outlet else 0)
+        return self.closed_bytes + (self.outlet.counters()[1] if self.outlet else 0)
 
     def take(self, pin: wire.Pin) -> bool:
         """False if it only confirms the step that we chose ourselves, and have granted."""
@@ -73,7 +69,7 @@ class Session:
     def release(self) -> None:
         if outlet := self.outlet:
             outlet.stop()
-            self._closed_bytes = self.sent_bytes
+            self.closed_bytes = self.sent_bytes
             # Dropping it waits for its threads, so hold it until they have had time to end.
             asyncio.get_running_loop().call_later(0.25, outlet.stop)
         self.pin = self.record = self.outlet = self._told = None

@@ -120,10 +120,14 @@ class Supply:
             window = max(window, width, 48 if rtt_s < 0.01 else 0)
         return window + width, width
 
-    def enqueue(self, want: Sequence[Run], now: float) -> None:
+    def expect(self, now: float) -> None:
+        """Called before its queue grows."""
         if not self.queued:
             self.meter.expect(now + self.reading.rtt_s)
             self.ordered_at = now if self.ordered_at is None else self.ordered_at
+
+    def enqueue(self, want: Sequence[Run], now: float) -> None:
+        self.expect(now)
         self.queue += want
         self.queued += blocks.length(want)
         delay_s, cost_s = self.forecast(now)

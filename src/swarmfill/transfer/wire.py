@@ -29,6 +29,10 @@ Place = Annotated[int, Meta(ge=0, le=1000)]
 Stripe = tuple[Place, Annotated[int, Meta(ge=1, le=1000)]]
 """A donor's place in a ring, and the ring's size. It counts if its budget is under the state's."""
 Key = Annotated[bytes, Meta(min_length=_native.KEY_BYTES, max_length=_native.KEY_BYTES)]
+Ticket = Annotated[int, Meta(ge=0, lt=_native.MAX_TICKETS)]
+Bytes = Annotated[int, Meta(ge=0, lt=1 << 47)]
+Bundle = Annotated[int, Meta(ge=0, lt=1 << 13)]
+Width = Annotated[int, Meta(ge=1, le=255)]
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, gc=False):
@@ -85,7 +89,7 @@ class Want(Message, frozen=True):
 
     want: Runs
     recall: Runs
-    width: Annotated[int, Meta(ge=1, le=255)]
+    width: Width
     pack: bool = False
     """Compress, if there are cores to spare."""
 
@@ -104,6 +108,97 @@ class Release(Message, frozen=True):
 
 class Ping(Message, frozen=True):
     """Renews the lease. The donor sends it back."""
+
+
+class Open(Message, frozen=True):
+    """Begins a rolling pull. Without a key, only roots will be wanted."""
+
+    attempt: int
+    join: Token
+    run: Token | None
+    min_step: Step
+    key: Key | None
+    outline: bool
+
+
+class Outline(Message, frozen=True):
+    """Asks for the description and the common state."""
+
+    attempt: int
+
+
+class Item(msgspec.Struct, frozen=True, array_like=True):
+    """Some bytes of one bundle, of any step from `step` on, or of that `exact` one."""
+
+    ticket: Ticket
+    bundle: Bundle
+    start: Bytes
+    stop: Bytes
+    step: Step
+    exact: bool
+    root: Token = b""
+    """Nothing is sent if the bundle has this root."""
+
+
+class Order(Message, frozen=True):
+    attempt: int
+    layout: Token
+    items: Annotated[tuple[Item, ...], Meta(max_length=1 << 13)]
+    recall: Annotated[tuple[Ticket, ...], Meta(max_length=1 << 13)]
+    width: Width
+    pack: bool
+
+
+class Watch(Message, frozen=True):
+    """Hash these bundles now, and at every step until the next `Watch`."""
+
+    attempt: int
+    layout: Token
+    bundles: Annotated[tuple[Bundle, ...], Meta(max_length=1 << 13)]
+
+
+class Opened(Message, frozen=True):
+    attempt: int
+    run: Token
+    credit: Credit
+    members: Addresses
+    usual_bytes: Bytes
+    """The largest piece that its pool usually takes."""
+    most_bytes: Bytes
+
+
+class Reached(Message, frozen=True):
+    """Every later `Taken` and `Roots` is of this step or a later one."""
+
+    attempt: int
+    step: Step
+    steady: bool
+    """It has yet to contribute, so nobody should have applied the next."""
+
+
+class Outlined(Message, frozen=True):
+    """The payload is the step's description, deflated, and then its common tensors."""
+
+    attempt: int
+    step: Step
+    layout: Token
+    description_bytes: Bytes
+
+
+class Taken(Message, frozen=True):
+    """An item is frozen at this step and on its way. None: it will not come."""
+
+    attempt: int
+    ticket: Ticket
+    step: Step | None
+    same: bool
+
+
+class Roots(Message, frozen=True):
+    attempt: int
+    step: Step
+    layout: Token
+    roots: dict[Bundle, Token]
 
 
 class Pinned(Message, frozen=True):
@@ -155,6 +250,9 @@ class Refused(Message, frozen=True):
     members: Addresses = ()
     reloading: bool = False
     """It is a juror that holds no state for now, so its vote is not to be waited for."""
+    other_layout: bool = False
+    unrollable: bool = False
+    """The whole state has to be pulled at one step."""
 
 
 class Hint(msgspec.Struct, frozen=True, array_like=True):
@@ -166,8 +264,10 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     stripe: Stripe = (0, 1)
 
 
-Request = Pin | Want | Describe | ListHashes | Release | Ping
-Answer = Pinned | Root | Described | Hashes | Fellows | Refused | Ping
+Rolling = Order | Watch | Outline
+Request = Pin | Want | Describe | ListHashes | Open | Rolling | Release | Ping
+Rolled = Opened | Reached | Outlined | Taken | Roots
+Answer = Pinned | Root | Described | Hashes | Fellows | Rolled | Refused | Ping
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 ANSWERS: msgspec.msgpack.Decoder[Answer] = msgspec.msgpack.Decoder(Answer)
 HINTS = msgspec.msgpack.Decoder(Hint)

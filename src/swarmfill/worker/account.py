@@ -42,7 +42,7 @@ class JoinAccount:
         )
         return self._total
 
-    def report(self, commit_step: int) -> JoinReport:
+    def report(self, commit_step: int, parts: int, fallback: str) -> JoinReport:
         """A promoted standby's `join_s` counts from its promotion."""
         pulled = self.pulled
         return JoinReport(
@@ -57,4 +57,6 @@ class JoinAccount:
             transfer_s=self._phases["pull"],
             join_s=time.monotonic() - self._called - self._phases.get("promoted", 0.0),
             phases=dict(self._phases),
+            parts=parts,
+            fallback=fallback,
         )

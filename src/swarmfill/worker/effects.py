@@ -39,7 +39,36 @@ class Pull:
 class Loaded:
     run: bytes
     step: int
-    root: bytes
+    root: bytes | None
+    """None if only the common state is loaded, and the parts are rolling in."""
+
+
+@dataclass(frozen=True)
+class Spoiled:
+    """Answers any effect of a rolling pull that has to begin again."""
+
+    reason: str
+
+
+@dataclass(frozen=True)
+class Fetch:
+    """Lets a rolling pull go on for a moment. None, or the `Behind` that cuts it short."""
+
+
+@dataclass(frozen=True)
+class Scope:
+    """The parts to which the next update must now be applied, or None if it has to wait."""
+
+
+@dataclass(frozen=True)
+class Check:
+    """Compares the state with the jurors' if every part is at one step. `Checked`, or None."""
+
+
+@dataclass(frozen=True)
+class Checked:
+    applied: bool
+    """The state has been through `apply`, which is proven with it."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +76,8 @@ class Apply:
     """Runs the user's `apply`."""
 
     stepped: Stepped
+    scope: tuple[str, ...] | None = None
+    """None for every part."""
 
 
 @dataclass(frozen=True)
@@ -95,4 +126,7 @@ class Promoted:
     """News for a standby: become a member."""
 
 
-Effect = Tell | Receive | Pull | Apply | Publish | Withdraw | Hash | Cost | Witness | Clock
+Rolling = Fetch | Scope | Check
+Effect = (
+    Tell | Receive | Pull | Rolling | Apply | Publish | Withdraw | Hash | Cost | Witness | Clock
+)

@@ -22,6 +22,7 @@ from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.launcher import Launcher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.results import JoinReport, Statistics, Update
+from swarmfill.worker.rolling import Rolling
 
 T = TypeVar("T")
 
@@ -50,6 +51,7 @@ class Engine:
         self.closed = False
         self._owner = forks.Owner("worker")
         self._puller: Puller | None = None
+        self._rolling = Rolling(state, config, self._account)
         self._pulls_at_join = 0
         self._torn = False
         with contextlib.ExitStack() as stack:
@@ -61,6 +63,7 @@ class Engine:
                 self.sidecar.keeper_channel,
                 config.snapshot_budget_bytes,
                 lambda active: self.sidecar.tell(events.Freezing(active)),
+                self._parts,
             )
             stack.callback(self._keeper.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
@@ -99,6 +102,7 @@ class Engine:
             self._exit.close()
             # Cycles, here and in finished pulls, must not keep the caller's arrays alive.
             del self._state, self._apply, self._on_progress
+            self._rolling.forget()
             gc.collect()
 
     def statistics(self) -> Statistics:
@@ -106,7 +110,9 @@ class Engine:
 
     def finish_join(self) -> None:
         self._pulls_at_join = self.life.pulls
-        self.report = self._account.report(self.life.step)
+        self.report = self._account.report(
+            self.life.step, self._rolling.parts, self._rolling.fallback
+        )
 
     def _perform(self, effect: effects.Effect) -> Any:
         match effect:
@@ -116,8 +122,10 @@ class Engine:
                 self.sidecar.tell(command)
             case effects.Receive(timeout_s=timeout_s):
                 return self.sidecar.receive(timeout_s)
-            case effects.Apply(stepped=stepped):
-                self._step(stepped)
+            case effects.Apply(stepped=stepped, scope=scope):
+                self._step(stepped, scope)
+            case effects.Fetch() | effects.Scope() | effects.Check():
+                return self._roll(effect)
             case effects.Publish(step=step, audit=audit):
                 self._publish(step, audit)
             case effects.Withdraw():
@@ -138,12 +146,14 @@ class Engine:
         self._hasher.drop()
         self._keeper.withdraw()
 
-    def _step(self, stepped: events.Stepped) -> None:
+    def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> None:
+        names = self._parts.names if self._parts else ()
+        partial = scope is not None and len(scope) < len(names)
         self._hasher.drop()
         with self._keeper.changing():
-            self._torn = True
-            self._apply(Update.of(stepped, self._parts.names if self._parts else (), False))
-            self._torn = False
+            torn, self._torn = self._torn, True
+            self._apply(Update.of(stepped, names if scope is None else scope, partial))
+            self._torn = torn
 
     def _publish(self, step: int, audit: bool) -> None:
         capture = self._state.capture()
@@ -153,14 +163,17 @@ class Engine:
         self.sidecar.tell(pipe.Figures(figures | dataclasses.asdict(self.statistics())))
 
     def _pull(self, pull: effects.Pull) -> effects.Loaded | events.Behind:
-        first = self.life.pulls == 0 and pull.run is None
+        reuse = self._config.reuse_state or self.life.pulls > 0 or pull.run is not None
         self._release_puller()
         self._account.begin_pull()
-        self._puller = self._open_puller(pull.run, pull.sources)
+        neighbors = self._neighbors(pull.run, pull.sources)
+        if begun := self._rolling.begin(self.credentials, neighbors, pull, reuse, self._pinned):
+            return begun
+        self._puller = self._open_puller(pull.run, neighbors)
         try:
             pulled = self._puller.pull(
                 self._state,
-                reuse=self._config.reuse_state or not first,
+                reuse=reuse,
                 min_step=pull.min_step,
                 on_pinned=self._pinned,
                 on_progress=self._progressed,
@@ -170,6 +183,14 @@ class Engine:
             return behind
         self._account.pulled, self._torn = pulled, False
         return effects.Loaded(pulled.run, pulled.step, pulled.root)
+
+    def _roll(self, effect: effects.Rolling) -> object:
+        try:
+            answer = self._rolling.perform(effect, self._progressed)
+        except _FellBehind as fell:
+            return fell.args[0]
+        self._torn &= not isinstance(answer, effects.Checked)
+        return answer
 
     def _pinned(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         self._account.mark("pin")
@@ -188,14 +209,16 @@ class Engine:
 
     def _witness(self, min_step: int, count: int) -> tuple[int, list[bytes]]:
         self._hasher.start(self._state)
-        self._puller = self._puller or self._open_puller(self.life.run, ())
+        self._puller = self._puller or self._open_puller(
+            self.life.run, self._neighbors(self.life.run, ())
+        )
         try:
             return self._puller.witness(min_step, count)
         except JoinRefused:
             self._release_puller()  # The next try starts from the members of that moment.
             raise
 
-    def _open_puller(self, run: bytes | None, sources: tuple[str, ...]) -> Puller:
+    def _neighbors(self, run: bytes | None, sources: tuple[str, ...]) -> list[str]:
         """A first join asks its neighbors. Later they may be gone, and any member will do."""
         neighbors = list(self._config.neighbors)
         if run is not None and (self.report or not neighbors or self.life.standing):
@@ -203,6 +226,9 @@ class Engine:
             known.pop(self.sidecar.address, None)
             best = sorted(known, key=lambda each: (each not in sources[:1], each not in neighbors))
             neighbors = best[:_REPAIR_DONORS] or neighbors
+        return neighbors
+
+    def _open_puller(self, run: bytes | None, neighbors: list[str]) -> Puller:
         return Puller(
             self.credentials,
             neighbors,
@@ -214,6 +240,7 @@ class Engine:
         )
 
     def _release_puller(self) -> None:
+        self._rolling.end()
         puller, self._puller = self._puller, None
         if puller:
             puller.close()

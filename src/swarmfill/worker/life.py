@@ -9,7 +9,7 @@ from __future__ import annotations
 import logging
 from collections import deque
 from collections.abc import Callable, Generator
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
 
@@ -67,6 +67,8 @@ class Life:
         self._loaded: effects.Loaded | None = None
         self._trusted = False
         self._verified_step: int | None = None
+        self._rolled = False
+        """It passed a rolling pull's check, after which an update needs no check of its own."""
         self._proven = False
         """Its own `apply` has given the same bytes as the group's."""
         self._strikes = 0
@@ -99,6 +101,7 @@ class Life:
             try:
                 yield from self._pull(trouble)
                 yield from self._catch_up(admit=not standby)
+                yield from self._until(lambda: self.standing is not None, PATIENCE_S)
                 return
             except _Ended:
                 raise JoinRefused("every member has left the run", state_changed=True) from None
@@ -212,7 +215,7 @@ class Life:
 
     def _come_back(self, trouble: Exception | None, admit: bool) -> Flow[None]:
         """Replays if it can and pulls if it must, for as long as it takes."""
-        must_pull = False
+        must_pull = self._rolled = False
         while True:
             log.warning("Catching up with the group: %s.", trouble or "this worker was dropped")
             try:
@@ -235,15 +238,39 @@ class Life:
     def _pull(self, trouble: _Reload | None) -> Flow[None]:
         self._trusted, self._verified_step, self.standing = False, None, None
         self._news.clear()
-        self._root = None
+        self._root, self._rolled = None, False
         if trouble and not trouble.salvageable:
             yield effects.Withdraw()
         loaded = yield effects.Pull(self.run, trouble.sources if trouble else (), self.step)
         self.pulls += 1
-        if isinstance(loaded, events.Behind):
-            raise self._fallen_behind(loaded)
+        self._require_going(loaded)
         self._loaded, self.run, self.step = loaded, loaded.run, loaded.step
-        yield effects.Clock("pull")
+        if loaded.root is None:
+            yield from self._roll()
+        else:
+            yield effects.Clock("pull")
+
+    def _roll(self) -> Flow[None]:
+        """Applies each update to the parts that have come, until the whole has been checked."""
+        while not (checked := self._require_going((yield effects.Check()))):
+            self._news += yield effects.Receive(0)
+            while self._news and not isinstance(self._news[0], events.Stepped):
+                yield from self._take(self._news.popleft())
+            scope = self._require_going((yield effects.Scope())) if self._news else None
+            if scope is None:
+                self._require_going((yield effects.Fetch()))
+            else:
+                yield from self._apply(cast(events.Stepped, self._news.popleft()), scope)
+        if checked.applied:
+            self._strikes, self._proven, self._rolled = 0, True, True
+        yield from self._trust()
+
+    def _require_going(self, answer: T) -> T:
+        if isinstance(answer, events.Behind):
+            raise self._fallen_behind(answer)
+        if isinstance(answer, effects.Spoiled):
+            raise _Reload(answer.reason)
+        return answer
 
     def _catch_up(self, admit: bool) -> Flow[None]:
         while True:
@@ -277,15 +304,19 @@ class Life:
 
     def _verify(self) -> Flow[None]:
         """Compares the trainer's own arrays with the members', since equal steps prove nothing."""
-        if self._verified_step == self.step:
+        if self._verified_step == self.step or self._rolled:
             return
-        if self._loaded and self._loaded.step == self.step:
+        if self._loaded and self._loaded.root and self._loaded.step == self.step:
             if (yield effects.Hash()) != self._loaded.root:
                 raise self._strike("the state changed as it was loaded")
         else:
             yield from self._compare_replay()
+        yield from self._trust()
+
+    def _trust(self) -> Flow[None]:
         self._trusted, self._verified_step = True, self.step
         yield effects.Publish(self.step, self._audited)
+        yield effects.Tell(events.Applied(self.step))
         yield effects.Clock("verify")
 
     def _compare_replay(self) -> Flow[None]:
@@ -371,17 +402,17 @@ class Life:
                 self._news += yield effects.Receive(left_s)
         raise _Ended(ended)
 
-    def _apply(self, stepped: events.Stepped) -> Flow[None]:
+    def _apply(self, stepped: events.Stepped, scope: tuple[str, ...] | None = None) -> Flow[None]:
         if stepped.step != self.step + 1:
             raise _Reload(f"update {stepped.step} arrived at step {self.step}")
-        yield effects.Apply(stepped)
+        yield effects.Apply(stepped, scope)
         if self.step == self._computed_on and not self._outcome:
             self._outcome = stepped
         self.step, self._root = stepped.step, None
         self._name_nonfinite(stepped)
         if self._trusted:
             yield effects.Publish(self.step, self._audited)
-        yield effects.Tell(events.Applied(self.step))
+        yield effects.Tell(events.Applied(self.step, pulling=scope is not None))
 
     def _name_nonfinite(self, stepped: events.Stepped) -> None:
         """Once for a spell of such steps. A trainer that declares one expects it, as with fp16."""

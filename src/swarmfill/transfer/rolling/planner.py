@@ -1,0 +1,250 @@
+"""Who sends which bundles. Pure: readings and the time go in, and the ledger's orders change.
+
+Each donor is kept supplied with the largest bundle that it can deliver before the others end, so
+the small ones are left to even out the finish. A bundle that is too large for any one donor is cut
+into pieces of one exact step, and one that another donor could deliver much sooner is recalled.
+"""
+
+from __future__ import annotations
+
+import bisect
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
+from swarmfill.transfer.rolling.ledger import Job, Ledger
+from swarmfill.transfer.schedule import Line, water_fill
+from swarmfill.transfer.supply import Reading, Supply
+
+COVER_S = 0.12
+"""Orders cover this much more than the round trips, since a donor copies nothing in `apply`."""
+HOLD_S = 0.4
+HOLD_SHARE = 0.4
+"""A bundle holds the joiner's step back, so it takes at most `HOLD_S` or this share of the rest."""
+MUTE_S = 0.6
+NEXT_STEP_WAIT_S = 0.6
+"""How long pieces wait for a step that seemed imminent, before they take the present one."""
+_MEASURE_S = 0.6
+
+
+class Offer(NamedTuple):
+    """One donor, as it is now."""
+
+    reading: Reading
+    usual_bytes: int
+    """The largest piece that its pool usually takes."""
+    most_bytes: int
+    steady: bool
+    """Nobody can have left the step that it has reached."""
+
+
+class Plan(NamedTuple):
+    ordered: list[Job]
+    recalled: list[Job]
+    widths: dict[str, int]
+
+
+@dataclass
+class _Donor:
+    offer: Offer
+    supply: Supply
+    jobs: list[Job] = field(default_factory=list)
+    """Those that it can send now, and not at a step that it has yet to reach."""
+    owed_bytes: int = 0
+    delay_s: float = 0.0
+    rate: float = 1.0
+    rests_until: float = 0.0
+
+    def finish_s(self, more_bytes: int) -> float:
+        busy_s = self.delay_s + self.owed_bytes / self.rate
+        return max(busy_s, self.offer.reading.rtt_s) + more_bytes / self.rate
+
+
+class Planner:
+    def __init__(self, ledger: Ledger, now: float) -> None:
+        self._ledger = ledger
+        self._donors: dict[str, _Donor] = {}
+        self._began = self._stepped_at = self._cut_at = now
+        self._top_step = 0
+        self._lead = 0
+        self.finish_s = math.inf
+        self.uncovered = 0
+        """The size of a bundle that all the donors' pools together cannot hold."""
+
+    def missed(self) -> None:
+        """A donor had left an exact step, so the next pieces are ordered further ahead."""
+        self._lead = min(2 * self._lead + 1, 64)
+
+    def plan(self, now: float, offers: Mapping[str, Offer]) -> Plan:
+        plan, ledger = Plan([], [], {}), self._ledger
+        self._read(now, offers, plan)
+        if not self._donors or ledger.landed:
+            return plan
+        self._forecast()
+        self._recall_late(now, plan)
+        free = sorted((ledger.sizes[bundle], bundle) for bundle in ledger.free)
+        able = {name: each for name, each in self._donors.items() if each.rests_until <= now}
+        self._cut_largest(now, free, able, plan)
+        for name, donor in sorted(able.items(), key=lambda each: -each[1].rate):
+            supply = donor.supply
+            window, width = supply.window(gentle=False)
+            target = window * BLOCK_BYTES + (0 if supply.young else COVER_S * donor.rate)
+            while free and (owed := sum(job.left_bytes for job in donor.jobs)) < target:
+                if (at := self._pick(donor, free, able, target - owed)) is None:
+                    break
+                size, bundle = free.pop(at)
+                self._give(now, ledger.order(bundle, {name: size}), plan)
+            if supply.queued and width != supply.width:
+                supply.width = plan.widths[name] = width
+        plan.widths.update(
+            {job.donor: self._donors[job.donor].supply.width or 1 for job in plan.ordered}
+        )
+        return plan
+
+    def _read(self, now: float, offers: Mapping[str, Offer], plan: Plan) -> None:
+        ledger, known = self._ledger, self._donors
+        if (top := max(ledger.reached.values(), default=0)) > self._top_step:
+            self._top_step, self._stepped_at = top, now
+        self._donors = {
+            name: known.get(name) or _Donor(offer, Supply(offer.reading))
+            for name, offer in offers.items()
+        }
+        # A stream that broke may have taken blocks with it.
+        broken = {
+            n for n, d in self._donors.items() if offers[n].reading.breaks > d.offer.reading.breaks
+        }
+        stuck = now - max(self._stepped_at, self._cut_at) > NEXT_STEP_WAIT_S
+        for job in list(ledger.jobs.values()):
+            lost = job.left_bytes or job.step is None
+            lost = lost and (job.donor not in offers or job.donor in broken)
+            early = job.item.exact and job.item.step > self._top_step and stuck
+            if (lost or early) and job.item.ticket in ledger.jobs:
+                plan.recalled.extend(ledger.recall(job.item.bundle))
+        for name, donor in self._donors.items():
+            donor.offer = offer = offers[name]
+            donor.supply.reading = offer.reading
+            self._count(name, donor)
+            reading = offer.reading
+            donor.supply.meter.observe(now, reading.received_bytes, reading.rtt_s, bool(donor.jobs))
+            donor.delay_s, cost_s = donor.supply.forecast(now)
+            donor.rate = BLOCK_BYTES / cost_s
+
+    def _count(self, name: str, donor: _Donor) -> None:
+        own = [job for job in self._ledger.jobs.values() if job.donor == name and job.left_bytes]
+        reached = self._ledger.reached.get(name, 0)
+        donor.jobs = [job for job in own if not job.item.exact or job.item.step <= reached]
+        donor.owed_bytes = sum(job.left_bytes for job in own)
+        donor.supply.queued = block_count(sum(job.left_bytes for job in donor.jobs))
+
+    def _forecast(self) -> None:
+        ledger, donors = self._ledger, self._donors.values()
+        missing = sum(ledger.sizes[b] for b in ledger.free) + sum(d.owed_bytes for d in donors)
+        lines = [Line(max(0.0, each.delay_s), BLOCK_BYTES / each.rate) for each in donors]
+        self.finish_s = water_fill(lines, max(1, block_count(missing)))[1]
+
+    def _recall_late(self, now: float, plan: Plan) -> None:
+        for donor in self._donors.values():
+            others = [d for d in self._donors.values() if d is not donor and d.rests_until <= now]
+            if not donor.jobs or not others:
+                continue
+            rtt_s, silent_s = donor.offer.reading.rtt_s, donor.supply.meter.silent_s
+            if silent_s > MUTE_S + 4 * rtt_s + min(d.supply.meter.silent_s for d in others):
+                late, rest_s = donor.jobs, silent_s
+            else:
+                job, due_s = donor.jobs[-1], donor.finish_s(0)
+                size = self._ledger.sizes[job.item.bundle]
+                sooner_s = min(each.finish_s(size) for each in others)
+                if job.item.exact:
+                    sooner_s = min(
+                        sooner_s, self.finish_s + size / sum(d.rate for d in others) + HOLD_S
+                    )
+                if due_s < 1.25 * max(sooner_s, self.finish_s) + 0.02:
+                    continue
+                late, rest_s = [job], rtt_s + 0.05
+            donor.rests_until = now + rest_s
+            for bundle in {job.item.bundle for job in late}:
+                plan.recalled.extend(self._ledger.recall(bundle))
+            for each in self._donors.items():
+                self._count(*each)
+
+    def _limit(self, donor: _Donor) -> float:
+        """The most that it should be given at once."""
+        hold_s = max(HOLD_S, HOLD_SHARE * self.finish_s)
+        return min(donor.offer.usual_bytes / 2, donor.rate * hold_s)
+
+    def _pick(
+        self, donor: _Donor, free: list[tuple[int, int]], able: Mapping[str, _Donor], short: float
+    ) -> int | None:
+        spare_bytes = (self.finish_s - donor.finish_s(0)) * donor.rate
+        limit = min(self._limit(donor), spare_bytes, short if donor.supply.young else math.inf)
+        if at := bisect.bisect_right(free, (limit, math.inf)):
+            return at - 1
+        size = free[0][0]
+        if size > donor.offer.usual_bytes or (donor.supply.young and donor.jobs):
+            return None
+        # Nothing fits. The smallest goes to it if it is in time, or if nobody is quicker.
+        best_s = min(d.finish_s(size) for d in able.values() if size <= d.offer.usual_bytes)
+        return 0 if donor.finish_s(size) <= max(best_s, self.finish_s) else None
+
+    def _cut_largest(
+        self, now: float, free: list[tuple[int, int]], able: Mapping[str, _Donor], plan: Plan
+    ) -> None:
+        """Once the rates are known, or nothing else is left to measure them with."""
+        self.uncovered = 0
+        if (
+            not free
+            or not able
+            or any(job.item.exact and job.step is None for job in self._ledger.jobs.values())
+        ):
+            return
+        size, bundle = free[-1]
+        limits = {name: self._limit(donor) for name, donor in able.items()}
+        ramping = any(each.supply.meter.ramping for each in able.values())
+        small = free[0][0] <= max(each.offer.usual_bytes for each in able.values())
+        if size <= max(limits.values()) or (ramping and small and now - self._began < _MEASURE_S):
+            return
+        for room in (
+            limits,
+            {name: min(donor.offer.usual_bytes, 1e3 * donor.rate) for name, donor in able.items()},
+            {name: float(donor.offer.most_bytes) for name, donor in able.items()},
+        ):
+            if shares := _shares(size, room, {name: each.rate for name, each in able.items()}):
+                free.pop()
+                self._cut_at = now
+                exact = self._exact_step(now, [*shares]) if len(shares) > 1 else None
+                self._give(now, self._ledger.order(bundle, shares, exact), plan)
+                return
+        self.uncovered = size
+
+    def _exact_step(self, now: float, names: list[str]) -> int:
+        top = max(self._ledger.reached.get(name, 0) for name in names)
+        if now - self._stepped_at > NEXT_STEP_WAIT_S:
+            return top
+        ahead = (name for name in names if self._ledger.reached.get(name, 0) == top)
+        steady = all(self._donors[name].offer.steady for name in ahead)
+        return top + max(self._lead, not steady)
+
+    def _give(self, now: float, jobs: list[Job], plan: Plan) -> None:
+        plan.ordered.extend(jobs)
+        for job in jobs:
+            donor = self._donors[job.donor]
+            donor.supply.expect(now)
+            self._count(job.donor, donor)
+
+
+def _shares(size: int, room: Mapping[str, float], rates: Mapping[str, float]) -> dict[str, int]:
+    """Among the fastest donors that have the room, in proportion to it. Empty if all have not."""
+    chosen, total = dict[str, int](), 0
+    for name in sorted(room, key=lambda name: -rates[name]):
+        if total < size and room[name] >= 1:
+            chosen[name] = int(room[name])
+            total += chosen[name]
+    if total < size:
+        return {}
+    shares, left = {}, size
+    for name, own in chosen.items():
+        shares[name] = min(left, -(-size * own // total))
+        left -= shares[name]
+    return {name: share for name, share in shares.items() if share}

@@ -1,0 +1,61 @@
+"""The shared memory through which a donor's bundles pass, and who has which stretch of it."""
+
+from __future__ import annotations
+
+import bisect
+
+from swarmfill.transfer.blocks import BLOCK_BYTES, INDEX_BYTES, block_count
+
+_USUAL_SHARE = 12
+"""Of the state. It holds what the links carry during an `apply`, with room for a large part."""
+_LEAST_BYTES = 32 << 20
+
+
+def stretch_bytes(size_bytes: int) -> int:
+    """What a piece takes: its index, and then its blocks."""
+    count = block_count(size_bytes)
+    return (block_count(count * INDEX_BYTES) + count) * BLOCK_BYTES
+
+
+def piece_bytes(room_bytes: int) -> int:
+    """The largest piece that fits."""
+    count = room_bytes // BLOCK_BYTES
+    return max(0, count - block_count(count * INDEX_BYTES)) * BLOCK_BYTES
+
+
+def views(memory: memoryview, offset: int, size_bytes: int) -> tuple[memoryview, memoryview]:
+    """A piece's index and slot."""
+    stop = offset + stretch_bytes(size_bytes)
+    slot = stop - block_count(size_bytes) * BLOCK_BYTES
+    return memory[offset:slot], memory[slot:stop]
+
+
+def sizes(state_bytes: int, largest_bytes: int, budget_bytes: int | None) -> tuple[int, int]:
+    """How much is usually used, and the most: a lone donor must be able to give any bundle."""
+    usual = max(state_bytes // _USUAL_SHARE, _LEAST_BYTES)
+    most = max(usual, stretch_bytes(largest_bytes))
+    budget = most if budget_bytes is None else max(budget_bytes, stretch_bytes(1))
+    return min(usual, budget), min(most, budget)
+
+
+class Pool:
+    """First fit, so that the same few pages serve again and again."""
+
+    def __init__(self, usual_bytes: int, most_bytes: int) -> None:
+        self.usual_bytes, self.most_bytes = usual_bytes, most_bytes
+        self._taken: list[tuple[int, int]] = []
+
+    def take(self, size_bytes: int) -> int | None:
+        """The offset of room for a piece, if there is any."""
+        need, offset = stretch_bytes(size_bytes), 0
+        for start, stop in self._taken:
+            if start - offset >= need:
+                break
+            offset = stop
+        if offset + need > (self.usual_bytes if need <= self.usual_bytes else self.most_bytes):
+            return None
+        bisect.insort(self._taken, (offset, offset + need))
+        return offset
+
+    def free(self, offset: int) -> None:
+        del self._taken[bisect.bisect_left(self._taken, (offset, 0))]

@@ -1,0 +1,206 @@
+"""The members that a rolling joiner talks to: who is dialled, who serves, and who may witness."""
+
+from __future__ import annotations
+
+import itertools
+import secrets
+import time
+from collections.abc import Callable, Sequence
+
+from swarmfill.errors import CredentialsError
+from swarmfill.net.credentials import Credentials
+from swarmfill.transfer import wire
+from swarmfill.transfer.feed import Feed, stream_share
+from swarmfill.transfer.peer import Peer
+from swarmfill.transfer.pinning import NEIGHBOR_WAIT_S
+from swarmfill.transfer.puller import DISCOVERED_DONORS
+
+_WITNESSES = 3
+_MAX_KNOWN = 64
+_REDIAL_S = (0.05, 0.1, 0.25, 0.5, 1.0, 2.0)
+
+OnAnswer = Callable[["Member", wire.Answer, bytes], None]
+
+
+class Member:
+    """One try at one address. It watches its `Peer`."""
+
+    def __init__(self, roster: Roster, address: str, donor: bool, earlier: Member | None) -> None:
+        self._roster, self.attempt = roster, next(roster.attempts)
+        self.tries: int = earlier.tries + 1 if earlier else 0
+        reusable = earlier and not earlier.peer.is_over
+        self.peer: Peer = (
+            earlier.peer if earlier and reusable else Peer(address, roster.credentials)
+        )
+        self.feed = Feed(self.peer, self.attempt, shipments=True) if donor else None
+        self.since = time.monotonic()
+        self.opened: wire.Opened | None = None
+        self.steady = self.asked_outline = self.reloading = False
+        self.failure = ""
+        self.width = 1
+        self.peer.watch(self)
+
+    @property
+    def name(self) -> str:
+        return self.peer.name
+
+    def fail(self, reason: str) -> None:
+        if not self.failure:
+            self.failure, self.opened, self.since = reason, None, time.monotonic()
+            self.peer.watch(None)
+            self.peer.release()
+            if self.feed:
+                self.feed.stop()
+
+    def on_reached(self, peer: Peer) -> None:
+        if not self.tries:  # Otherwise it may well refuse again.
+            self._dial()
+
+    def on_connected(self, peer: Peer) -> None:
+        roster = self._roster
+        others = (each for each in roster.members.values() if each is not self and not each.failure)
+        if peer.name == roster.credentials.name:
+            self.fail("it has this worker's own name")
+        elif any(each.name == peer.name and each.peer is not peer for each in others):
+            self.fail(f"it is {peer.name} again")
+        else:
+            self.asked_outline = roster.claim_outline(peer.name)
+            key = self.feed.key if self.feed else None
+            terms = roster.join, roster.run, roster.min_step, key, self.asked_outline
+            peer.send(wire.Open(self.attempt, *terms))
+
+    def on_answer(self, peer: Peer, answer: wire.Answer, payload: bytes) -> None:
+        if isinstance(answer, wire.Ping) or answer.attempt != self.attempt:
+            return
+        if isinstance(answer, wire.Opened | wire.Refused):
+            self._roster.learn(answer.members)
+        if isinstance(answer, wire.Refused):
+            self.reloading = answer.reloading
+            self.fail(answer.reason)
+        elif isinstance(answer, wire.Opened):
+            self.opened, self.reloading = answer, False
+            self._dial()
+        elif isinstance(answer, wire.Reached):
+            self.steady = answer.steady
+        self._roster.on_answer(self, answer, payload)
+
+    def on_lost(self, peer: Peer) -> None:
+        self.fail(str(peer.error) or "no answer")
+
+    def _dial(self) -> None:
+        if self.feed:
+            donors = max(len(self._roster.neighbors), len(self._roster.members))
+            self.feed.dial(self._roster.state_bytes, stream_share(donors))
+
+
+class Roster:
+    def __init__(
+        self,
+        credentials: Credentials,
+        neighbors: Sequence[str],
+        discovery: bool,
+        on_answer: OnAnswer,
+    ) -> None:
+        self.credentials, self.neighbors, self.on_answer = credentials, neighbors, on_answer
+        self.join = secrets.token_bytes(16)
+        self.run: bytes | None = None
+        self.min_step = self.state_bytes = 0
+        self.attempts = itertools.count(1)
+        self.members: dict[str, Member] = {}
+        """By address."""
+        self.feeds: list[Feed] = []
+        """Of every try, for the accounts."""
+        self.shunned: set[str] = set()
+        """The names of those whose bytes were wrong."""
+        self.slow: set[str] = set()
+        """The names of those whose roots were late."""
+        self.wants_donors = False
+        """The pools of those that there are cannot hold some bundle."""
+        self._discovery = discovery
+        self._known: dict[str, None] = {}
+        self._outline_claimed = False
+        self._served_at = time.monotonic()
+
+    @property
+    def open(self) -> list[Member]:
+        """Nearest first."""
+        members = (each for each in self.members.values() if each.opened)
+        return sorted(members, key=lambda each: each.peer.rtt_s)
+
+    @property
+    def donors(self) -> list[Member]:
+        return [each for each in self.open if each.feed and each.name not in self.shunned]
+
+    @property
+    def jurors(self) -> list[Member]:
+        """The slow and the corrupt count only while there are too few others."""
+        jurors = [each for each in self.open if each.opened and each.opened.credit.juror]
+        good = [each for each in jurors if each.name not in self.slow | self.shunned]
+        return good if len(good) > 1 else jurors
+
+    @property
+    def jury_size(self) -> int:
+        size = max((each.opened.credit.jurors for each in self.open if each.opened), default=2)
+        return size - sum(each.reloading for each in self.members.values())
+
+    @property
+    def unserved_s(self) -> float:
+        return time.monotonic() - self._served_at
+
+    def learn(self, addresses: Sequence[str]) -> None:
+        if len(self._known) < _MAX_KNOWN:
+            self._known |= dict.fromkeys(addresses)
+
+    def claim_outline(self, name: str) -> bool:
+        """The first to connect is asked at once, which saves a round trip."""
+        claimed = not self._outline_claimed and name not in self.shunned
+        self._outline_claimed |= claimed
+        return claimed
+
+    def poll(self) -> None:
+        now = time.monotonic()
+        for each in self.open:
+            if each.opened and self.run not in (None, each.opened.run):
+                each.fail("it belongs to another run")
+        self._served_at = now if self.donors else self._served_at
+        for address in self.neighbors:
+            self._dial(address, True, now)
+        spare = [address for address in self._known if address not in self.neighbors]
+        hopeful = [m for m in self.members.values() if not (m.opened or m.failure or m.tries)]
+        hopeful = [each for each in hopeful if now - each.since < NEIGHBOR_WAIT_S]
+        donors = len(self.donors) + sum(bool(each.feed) for each in hopeful)
+        if self._discovery or self.wants_donors or not donors:
+            short = DISCOVERED_DONORS - donors + self.wants_donors * len(spare)
+            self._dial_some(spare, short, True, now)
+        witnesses = sum(each.name not in self.slow | self.shunned for each in self.jurors)
+        self._dial_some(
+            spare, min(_WITNESSES, self.jury_size) - witnesses - len(hopeful), False, now
+        )
+
+    def explain(self, what: str) -> str:
+        """Raises `CredentialsError` if that is all that went wrong."""
+        errors = [each.peer.error for each in self.members.values()]
+        if errors and all(isinstance(error, CredentialsError) for error in errors):
+            raise CredentialsError(str(errors[0]))
+        failures = [f"{at}: {each.failure}" for at, each in self.members.items() if each.failure]
+        return f"{what} ({'; '.join(failures[:8])})" if failures else what
+
+    def _dial_some(self, addresses: list[str], count: int, donor: bool, now: float) -> None:
+        for address in sorted(addresses, key=lambda address: address in self.members):
+            if count > 0 and self._dial(address, donor, now):
+                count -= 1
+
+    def _dial(self, address: str, donor: bool, now: float) -> bool:
+        earlier = self.members.get(address)
+        if earlier and earlier.opened and donor and not earlier.feed:
+            earlier.fail("it is wanted as a donor")
+        elif earlier and not (
+            earlier.failure
+            and now - earlier.since > _REDIAL_S[min(earlier.tries, len(_REDIAL_S) - 1)]
+        ):
+            return False
+        member = self.members[address] = Member(self, address, donor, earlier)
+        if earlier:
+            member.reloading = earlier.reloading
+        self.feeds += filter(None, [member.feed])
+        return True

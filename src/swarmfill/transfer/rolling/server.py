@@ -1,0 +1,275 @@
+"""The sidecar's half of a rolling donor: it queues joiners' orders for the pool, and ships them."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+import mmap
+import socket
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from swarmfill import _native
+from swarmfill.errors import ProtocolError
+from swarmfill.net.link import Link
+from swarmfill.transfer import local, wire
+from swarmfill.transfer.rolling import pool
+from swarmfill.transfer.rolling.bundles import MAX_BUNDLES
+from swarmfill.transfer.session import MAX_UNSENT_BYTES
+
+_AT_KEEPER = 64
+"""Orders at once. The channel to the keeper never blocks, and holds a few hundred."""
+_TICK_S = 0.003
+_FIRST_S, _GIVE_WAY_S = 0.25, 1.0
+"""In between these ages an order that has found no room lets no later one pass it."""
+
+
+@dataclass(eq=False)
+class Client:
+    link: Link
+    request: wire.Open
+    outlet: _native.Outlet | None
+    welcome: Callable[[int, int], wire.Opened]
+    """Given the usual and the largest piece."""
+    refusal: Callable[[str], wire.Refused]
+    opened: bool = False
+    jobs: dict[int, _Job] = field(default_factory=dict)
+    watched: frozenset[int] = frozenset()
+    described: bool = False
+
+
+@dataclass(eq=False)
+class _Job:
+    client: Client
+    item: wire.Item
+    since: float
+    serial: int | None = None
+    """Set while the keeper has it."""
+    room: tuple[pool.Pool, int] | None = None
+    recalled: bool = False
+
+    @property
+    def size(self) -> int:
+        return self.item.stop - self.item.start
+
+
+class PartServer:
+    def __init__(self, channel: socket.socket) -> None:
+        self._channel = channel
+        self.parted = False
+        self.may_pack = True
+        self.clients: dict[Link, Client] = {}
+        self.closed_bytes = 0
+        self._leaving: list[Client] = []
+        self._made: local.PoolMade | None = None
+        self._pool, self._memory = pool.Pool(0, 0), memoryview(b"")
+        self._position: tuple[int, bool] | None = None
+        self._roots = local.Rooted(-1, b"", {})
+        self._watch: frozenset[int] = frozenset()
+        self._waiting: list[_Job] = []
+        self._at_keeper: dict[int, _Job | Client] = {}
+        self._serials = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+
+    # The joiners.
+
+    def open(self, client: Client) -> None:
+        self.clients[client.link] = client
+        if self.parted:
+            self._introduce(client)
+        else:
+            self.refuse(client, "the group declares no parts", unrollable=True)
+
+    def refuse(self, client: Client, reason: str, **flags: bool) -> None:
+        client.link.send(msgspec.structs.replace(client.refusal(reason), **flags))
+        self.close(client.link)
+
+    def close(self, link: Link) -> None:
+        if client := self.clients.pop(link, None):
+            if client.outlet:
+                client.outlet.stop()
+                self._leaving.append(client)
+            for ticket in list(client.jobs):
+                self._recall(client, ticket)
+            self._settle()
+
+    def request(self, link: Link, request: wire.Order | wire.Watch | wire.Outline) -> None:
+        if not (client := self.clients.get(link)) or request.attempt != client.request.attempt:
+            return  # It crossed our refusal.
+        if link.unsent_bytes > MAX_UNSENT_BYTES and not client.described:
+            raise ProtocolError("it asks faster than it reads")
+        if isinstance(request, wire.Outline):
+            self._ask_outline(client)
+        elif not self._made or request.layout != self._made.layout:
+            self.refuse(client, "its layout is another", other_layout=True)
+        elif isinstance(request, wire.Watch):
+            news, client.watched = {*request.bundles} - client.watched, frozenset(request.bundles)
+            self._tell_roots(client, self._roots, news)
+        elif client.outlet:
+            self._order(client, client.outlet, request)
+        self._settle()
+
+    def _introduce(self, client: Client) -> None:
+        if client.opened or not (self._made and self._position):
+            return
+        if self._made.obstacle:
+            self.refuse(client, self._made.obstacle, unrollable=True)
+            return
+        client.opened = True
+        usual, most = map(pool.piece_bytes, (self._pool.usual_bytes, self._pool.most_bytes))
+        client.link.send(wire.Reached(client.request.attempt, *self._position))
+        client.link.send(client.welcome(usual, most))
+        if client.request.outline:
+            self._ask_outline(client)
+
+    def _ask_outline(self, client: Client) -> None:
+        if not client.described:
+            client.described, serial = True, next(self._serials)
+            self._at_keeper[serial] = client
+            local.send(
+                self._channel, local.Outline(serial, client.request.join, client.request.min_step)
+            )
+
+    def _order(self, client: Client, outlet: _native.Outlet, order: wire.Order) -> None:
+        for ticket in order.recall:
+            self._recall(client, ticket)
+        for item in order.items:
+            job = _Job(client, item, time.monotonic())
+            fits = 0 < job.size <= pool.piece_bytes(self._pool.most_bytes)
+            if item.ticket in client.jobs or len(client.jobs) > MAX_BUNDLES or not fits:
+                raise ProtocolError("it orders what cannot be sent")
+            client.jobs[item.ticket] = job
+            self._waiting.append(job)
+        outlet.order((), (), order.width, order.pack and self.may_pack)
+
+    def _recall(self, client: Client, ticket: int) -> None:
+        if (job := client.jobs.get(ticket)) and not job.recalled:
+            job.recalled = True
+            if job.serial is not None:
+                local.send(self._channel, local.Drop(job.serial))
+            elif job.room and client.outlet:
+                client.outlet.recall(ticket)
+            else:
+                self._waiting.remove(job)
+                self._finish(job)
+
+    # The keeper.
+
+    def moved(self, step: int | None, steady: bool) -> None:
+        """None: the state is withdrawn. Not `steady`: others may have applied the next step."""
+        self._position = None if step is None else (step, steady)
+        if step is None:
+            self._roots = local.Rooted(-1, b"", {})
+        for client in list(self.clients.values()):
+            if step is None:
+                self.refuse(client, "it has withdrawn its state")
+            elif client.opened:
+                client.link.send(wire.Reached(client.request.attempt, step, steady))
+            else:
+                self._introduce(client)
+
+    def hear(self, message: local.FromReader, memory: mmap.mmap | None) -> None:
+        match message:
+            case local.Parted():
+                self.parted = True
+            case local.PoolMade() if memory:
+                self._replace_pool(message, memory)
+            case local.Unreadable(reason):
+                for client in list(self.clients.values()):
+                    self.refuse(client, f"it cannot read its state: {reason}")
+            case local.Rooted():
+                known = self._roots.roots if self._roots.step == message.step else {}
+                self._roots = local.Rooted(message.step, message.layout, known | message.roots)
+                for client in self.clients.values():
+                    self._tell_roots(client, message, client.watched)
+            case local.Copied() | local.Uncopied() | local.Outlined():
+                asker = self._at_keeper.pop(message.serial, None)
+                if isinstance(asker, _Job):
+                    self._copied(asker, message if isinstance(message, local.Copied) else None)
+                elif asker and memory and isinstance(message, local.Outlined):
+                    told = message.step, message.layout, message.description_bytes
+                    asker.link.send(wire.Outlined(asker.request.attempt, *told), memory[:])
+        self._settle()
+
+    def _replace_pool(self, made: local.PoolMade, memory: mmap.mmap) -> None:
+        self._made, self._memory = made, memoryview(memory)
+        self._pool = pool.Pool(made.usual_bytes, made.most_bytes)
+        if made.ready:
+            local.prefault_later(self._memory[: made.usual_bytes])
+        for client in list(self.clients.values()):
+            if client.opened:
+                self.refuse(client, "its layout has changed", other_layout=True)
+            else:
+                self._introduce(client)
+
+    def _copied(self, job: _Job, copied: local.Copied | None) -> None:
+        client, ticket, job.serial = job.client, job.item.ticket, None
+        if not job.recalled:
+            step, same = (copied.step, copied.same) if copied else (None, False)
+            client.link.send(wire.Taken(client.request.attempt, ticket, step, same))
+        if copied and not (copied.same or job.recalled) and job.room and client.outlet:
+            client.outlet.ship(ticket, job.size, *pool.views(self._memory, job.room[1], job.size))
+        else:
+            self._finish(job)
+
+    def _tell_roots(
+        self, client: Client, rooted: local.Rooted, of: frozenset[int] | set[int]
+    ) -> None:
+        if roots := {bundle: root for bundle, root in rooted.roots.items() if bundle in of}:
+            client.link.send(wire.Roots(client.request.attempt, rooted.step, rooted.layout, roots))
+
+    # The pool.
+
+    def _finish(self, job: _Job) -> None:
+        del job.client.jobs[job.item.ticket]
+        if job.room:
+            job.room[0].free(job.room[1])
+
+    def _settle(self) -> None:
+        for client in (*self.clients.values(), *self._leaving):
+            for ticket in client.outlet.shipped() if client.outlet else ():
+                self._finish(client.jobs[ticket])
+        for client in list(self._leaving):
+            # Dropping an outlet waits for its threads, so it is held until they have ended.
+            if client.outlet and not client.jobs and not client.outlet.counters()[0]:
+                self.closed_bytes += client.outlet.counters()[1]
+                self._leaving.remove(client)
+        self._grant()
+        watchers = [client for client in self.clients.values() if client.watched]
+        if (watch := frozenset().union(*(each.watched for each in watchers))) != self._watch:
+            self._watch, join = watch, watchers[0].request.join if watchers else b""
+            local.send(self._channel, local.Watch(join, tuple(sorted(watch))))
+        busy = self._leaving or any(client.jobs for client in self.clients.values())
+        if busy and not self._timer:
+            self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._timer = None
+        self._settle()
+
+    def _grant(self) -> None:
+        """Oldest first, within each joiner's share. A piece of an exact step cannot wait."""
+        now, layout = time.monotonic(), self._made.layout if self._made else b""
+        held = {
+            client: sum(job.size for job in client.jobs.values() if job.room)
+            for client in {job.client for job in self._waiting}
+        }
+        share = self._pool.usual_bytes / max(1, sum(bool(c.jobs) for c in self.clients.values()))
+        for job in sorted(self._waiting, key=lambda job: not job.item.exact):
+            if len(self._at_keeper) >= _AT_KEEPER:
+                return
+            if held[job.client] >= share and not job.item.exact:
+                continue
+            if (offset := self._pool.take(job.size)) is None:
+                if _FIRST_S < now - job.since < _GIVE_WAY_S or job.size > self._pool.usual_bytes:
+                    return
+                continue
+            self._waiting.remove(job)
+            held[job.client] += job.size
+            job.room, job.serial = (self._pool, offset), next(self._serials)
+            self._at_keeper[job.serial] = job
+            copy = local.Copy(job.serial, job.client.request.join, layout, job.item, offset)
+            local.send(self._channel, copy)

@@ -1,0 +1,121 @@
+"""Carries out a life's rolling pulls, and decides when a pull cannot be one."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable, Sequence
+
+from swarmfill.config import Config
+from swarmfill.net.credentials import Credentials
+from swarmfill.state.layout import State
+from swarmfill.state.parts import parts_of
+from swarmfill.transfer import Progress
+from swarmfill.transfer.puller import OnPinned
+from swarmfill.transfer.rolling.bundles import worth_rolling
+from swarmfill.transfer.rolling.fetcher import Restart, Unrollable
+from swarmfill.transfer.rolling.roller import Roller
+from swarmfill.worker import effects
+from swarmfill.worker.account import JoinAccount
+
+log = logging.getLogger(__name__)
+
+_RESTARTS = 2
+"""After so many in a row, as when the layout changes at every step, it stops rolling."""
+
+
+class Rolling:
+    def __init__(self, state: State, config: Config, account: JoinAccount) -> None:
+        self._state: State | None = state
+        self._config, self._account = config, account
+        self.parts = 1
+        """How many the last pull rolled."""
+        self.fallback: str = getattr(state, "unparted", "")
+        self._roller: Roller | None = None
+        self._shunned: frozenset[str] = frozenset()
+        self._restarts = 0
+        self._reported: Progress | None = None
+
+    def begin(
+        self,
+        credentials: Credentials,
+        neighbors: Sequence[str],
+        pull: effects.Pull,
+        reuse: bool,
+        on_pinned: OnPinned,
+    ) -> effects.Loaded | None:
+        """None if the whole state has to be pulled at one step."""
+        state, config, self.parts = self._state, self._config, 1
+        while state and (parts := parts_of(state)) and not self.fallback:
+            own_bytes = state.capture().describe().nbytes
+            if not worth_rolling(own_bytes, config.snapshot_budget_bytes):
+                break
+            self._reported = None
+            self._roller = Roller(
+                credentials,
+                neighbors,
+                state,
+                parts,
+                discovery=config.discovery,
+                shunned=self._shunned,
+            )
+            try:
+                run, step = self._roller.begin(pull.run, pull.min_step, own_bytes, reuse, on_pinned)
+            except Restart as restart:
+                self._spoiled(restart)
+            else:
+                self.parts = len(parts.names)
+                return effects.Loaded(run, step, None)
+        return None
+
+    def perform(self, effect: effects.Rolling, on_progress: Callable[[Progress], None]) -> object:
+        if not (roller := self._roller):
+            return effects.Spoiled("the pull has ended")
+        try:
+            if isinstance(effect, effects.Scope):
+                return roller.advance()
+            self._report(roller, roller.progress(isinstance(effect, effects.Fetch)), on_progress)
+            if isinstance(effect, effects.Check) and self._landed and roller.check():
+                self._account.pulled, self._restarts = roller.result(), 0
+                self._shunned, applied = frozenset(), roller.rolled
+                self.end()
+                return effects.Checked(applied)
+        except Restart as restart:
+            return self._spoiled(restart)
+        return None
+
+    def end(self) -> None:
+        roller, self._roller = self._roller, None
+        if roller:
+            roller.close()
+
+    def forget(self) -> None:
+        self._state = None
+
+    @property
+    def _landed(self) -> bool:
+        return bool(self._reported and self._reported.verified_bytes == self._reported.total_bytes)
+
+    def _report(
+        self, roller: Roller, progress: Progress, on_progress: Callable[[Progress], None]
+    ) -> None:
+        """About once for each percent, and when the last bundle lands."""
+        before = self._reported.verified_bytes if self._reported else 0
+        landed = progress.verified_bytes == progress.total_bytes
+        if (
+            landed != self._landed
+            or abs(progress.verified_bytes - before) > progress.total_bytes / 100
+        ):
+            self._reported = progress
+            if landed:
+                self._account.mark("pull")
+            with roller.held():
+                on_progress(progress)
+
+    def _spoiled(self, restart: Restart) -> effects.Spoiled:
+        self.end()
+        self._shunned |= restart.corrupt
+        self._restarts += 1
+        if isinstance(restart, Unrollable) or self._restarts > _RESTARTS:
+            self.fallback = str(restart)
+            log.warning("The state is pulled whole from now on, and not in parts: %s.", restart)
+        return effects.Spoiled(str(restart))

@@ -1,0 +1,238 @@
+"""Rolling joins through the public API, with real sidecars. Each trainer is a thread."""
+
+import dataclasses
+import hashlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill.net.authority import throwaway_run
+
+EVEN = (250_000,) * 24 + (3, 0, 1000, 77)
+BUDGET_BYTES = 3 << 20
+
+
+class Trainer:
+    """Its rate changes at every step, and every fifth step is skipped."""
+
+    def __init__(self, sizes=EVEN, seed=0, separable=True):
+        draw = np.random.default_rng(seed).standard_normal
+        layers = {
+            f"l{n}": {"w": draw(size, np.float32), "n": np.zeros(1)} for n, size in enumerate(sizes)
+        }
+        layers["l1"]["t"] = draw((30, 20)).T
+        self.state = {"layers": layers, "rate": np.ones(1, np.float32), "steps": 0}
+        self.parts = {name: f"layers.{name}" for name in layers}
+        self.separable, self.digests, self.partial = separable, {}, []
+
+    def apply(self, update):
+        state = self.state
+        state["steps"] += 1
+        state["rate"] *= np.float32(0.99)
+        for name in update.scope if update.step % 5 else ():
+            layer = state["layers"][name]
+            layer["w"][::100] -= state["rate"] * update.mean[0]
+            layer["n"] = layer["n"] + (1 if self.separable else len(update.scope))
+        if update.partial:
+            self.partial.append(update.scope)
+        else:
+            self.digests[update.step] = self.digest()
+
+    def digest(self):
+        arrays = [a for layer in self.state["layers"].values() for a in layer.values()]
+        found = hashlib.sha1(repr((self.state["steps"], self.state["rate"])).encode())
+        for array in arrays:
+            found.update(array.reshape(-1)[::50].tobytes())
+        return found.digest()
+
+
+class Group:
+    def __init__(self, folder):
+        self.keys = throwaway_run(folder, [*"abcdxyz"])
+        self.trainers, self.workers, self.stops, self.jobs = {}, {}, {}, []
+        self.threads = ThreadPoolExecutor(12)
+        self.budget_bytes = BUDGET_BYTES
+
+    def enter(self, name, trainer, call=None, reuse_state=False, **options):
+        config = swarmfill.Config(
+            credentials=self.keys[name],
+            listen="127.0.0.1:0",
+            neighbors=[worker.address for worker in self.workers.values()],
+            snapshot_budget_bytes=self.budget_bytes,
+            reuse_state=reuse_state,
+        )
+        call = call or (swarmfill.join if self.workers else swarmfill.found)
+        options.setdefault("parts", trainer.parts)
+        return call(trainer.state, trainer.apply, config, **options)
+
+    def start(self, names="abc", **options):
+        for seed, name in enumerate(names):
+            self.trainers[name], self.stops[name] = Trainer(seed=seed, **options), threading.Event()
+            self.workers[name] = worker = self.enter(name, self.trainers[name])
+            self.jobs.append(self.threads.submit(self.train, worker, self.stops[name]))
+            self.pass_steps(4)
+
+    def train(self, worker, stop):
+        with worker:
+            while not stop.wait(0.02):
+                worker.commit(np.ones(4))
+
+    def pass_steps(self, count):
+        goal = self.workers["a"].step + count
+        while self.workers["a"].step < goal:
+            assert not self.jobs[0].done(), self.jobs[0].result()
+            time.sleep(0.005)
+
+    def slowly(self, progress):
+        """A join that steps overtake several times."""
+        tenth = 10 * progress.verified_bytes // progress.total_bytes
+        if tenth != getattr(self, "tenth", None):
+            self.tenth = tenth
+            self.pass_steps(1)
+
+    def assert_trains_alike(self, worker, trainer):
+        with worker:
+            while not worker.commit(np.ones(4)).used:
+                pass
+            step = worker.step
+            assert worker.statistics().reloads == 0
+        self.pass_steps(2)
+        assert trainer.digests[step] == self.trainers["a"].digests[step]
+
+
+@pytest.fixture
+def group(tmp_path, monkeypatch):
+    # One bundle at a time, or loopback would carry them all within a step.
+    monkeypatch.setattr("swarmfill.transfer.supply.Supply.window", lambda *_, **__: (1, 4))
+    monkeypatch.setattr("swarmfill.transfer.rolling.planner.COVER_S", 0.0)
+    group = Group(tmp_path / "run")
+    yield group
+    for stop in group.stops.values():
+        stop.set()
+    for job in group.jobs:
+        job.result()
+
+
+@pytest.mark.parametrize("members", ["a", "abc"])
+def test_a_state_far_over_the_budget_rolls_in_while_the_group_trains(group, members):
+    group.start(members)
+    trainer = Trainer(seed=9)
+    worker = group.enter("x", trainer, on_progress=group.slowly)
+    report = worker.report
+    assert (report.parts, report.fallback, report.retries) == (len(EVEN), "", 0)
+    assert sum(report.bytes_by_source.values()) == report.state_bytes
+    assert len({len(scope) for scope in trainer.partial}) > 1
+    group.assert_trains_alike(worker, trainer)
+
+
+def test_a_part_larger_than_any_budget_comes_from_several_donors_at_one_step(group):
+    sizes = (1_500_000, *EVEN)
+    group.budget_bytes = 7 << 20
+    group.start("a", sizes=sizes)
+    group.budget_bytes = BUDGET_BYTES
+    group.start("bcd", sizes=sizes)
+    group.workers = {name: group.workers[name] for name in "bcda"}
+    trainer = Trainer(sizes, 9)
+    worker = group.enter("x", trainer, on_progress=group.slowly)
+    assert (worker.report.fallback, worker.report.retries) == ("", 0)
+    group.assert_trains_alike(worker, trainer)
+
+
+def test_a_false_claim_of_separability_is_caught_and_the_state_pulled_whole(group, caplog):
+    group.budget_bytes = 30 << 20
+    group.start(separable=False)
+    trainer, group.budget_bytes = Trainer(seed=9, separable=False), BUDGET_BYTES
+    worker = group.enter("x", trainer, on_progress=group.slowly)
+    assert worker.report.parts == 1 and "gave other bytes" in worker.report.fallback
+    assert "pulled whole" in caplog.text
+    group.assert_trains_alike(worker, trainer)
+
+
+@pytest.mark.parametrize("parts", [{"all": "layers"}, {"one": "layers.l0"}])
+def test_a_joiner_with_other_parts_than_the_groups_pulls_whole(group, parts):
+    group.budget_bytes = 30 << 20
+    group.start("a")
+    trainer, group.budget_bytes = Trainer(seed=9), BUDGET_BYTES
+    whole = trainer.apply
+    trainer.apply = lambda update: whole(dataclasses.replace(update, scope=tuple(trainer.parts)))
+    worker = group.enter("x", trainer, parts=parts)
+    assert "other parts" in worker.report.fallback
+    group.assert_trains_alike(worker, trainer)
+
+
+def test_a_donor_that_leaves_costs_no_finished_part(group):
+    group.start()
+    trainer = Trainer(seed=9)
+
+    def progressed(progress):
+        if 2 * progress.verified_bytes > progress.total_bytes:
+            group.stops["b"].set()
+        group.slowly(progress)
+
+    worker = group.enter("x", trainer, on_progress=progressed)
+    assert worker.report.retries == 0 and worker.report.wasted_bytes < worker.report.state_bytes / 2
+    group.assert_trains_alike(worker, trainer)
+
+
+def test_a_bit_that_flips_in_a_landed_part_fetches_that_part_again(group):
+    group.start()
+    trainer, flipped = Trainer(seed=9), []
+
+    def progressed(progress):
+        if progress.verified_bytes == progress.total_bytes and not flipped:
+            flipped.append(True)
+            trainer.state["layers"]["l3"]["w"][50] += 1
+
+    worker = group.enter("x", trainer, on_progress=progressed)
+    report = worker.report
+    assert (report.fallback, report.retries) == ("", 0)
+    assert 1_000_000 <= report.wasted_bytes < report.state_bytes / 2
+    group.assert_trains_alike(worker, trainer)
+
+
+def test_joiners_that_overlap_all_get_in(group):
+    group.start()
+    trainers = {name: Trainer(seed=9) for name in "xyz"}
+
+    def join(name):
+        worker = group.enter(name, trainers[name])
+        assert (worker.report.fallback, worker.report.retries) == ("", 0)
+        group.assert_trains_alike(worker, trainers[name])
+
+    list(group.threads.map(join, trainers))
+
+
+def test_a_standby_rolls_too(group):
+    group.start("a")
+    trainer = Trainer(seed=9)
+    spare = group.enter("x", trainer, swarmfill.standby, on_progress=group.slowly)
+    assert spare.report.parts == len(EVEN)
+    spare.promote()
+    group.assert_trains_alike(spare.wait(), trainer)
+
+
+def test_parts_that_a_joiner_has_already_are_not_fetched(group):
+    founder, trainer = Trainer(), Trainer()
+    trainer.state["layers"]["l3"]["w"][0] += 1
+    with group.enter("a", founder) as first:
+        group.workers["a"] = first
+        with group.enter("x", trainer, reuse_state=True) as worker:
+            assert 1_000_000 < worker.report.bytes_by_source["a"] < 1_100_000
+            assert trainer.digest() == founder.digest()
+
+
+def test_a_member_with_a_flipped_bit_is_repaired_by_rolling(group):
+    group.start()
+    group.trainers["b"].state["layers"]["l3"]["w"][50] += 1
+    while not group.workers["b"].statistics().reloads:
+        group.pass_steps(1)
+    goal = group.workers["a"].step + 10
+    while group.workers["b"].step < goal:
+        group.pass_steps(1)
+    group.pass_steps(2)
+    step = max(each for each in list(group.trainers["b"].digests) if each < group.workers["a"].step)
+    assert group.trainers["b"].digests[step] == group.trainers["a"].digests[step]
