@@ -137,3 +137,22 @@ def test_a_damaged_file_is_refused(tmp_path, kept):
     path.write_bytes(path.read_bytes()[:kept])
     with pytest.raises(ConfigError, match="as safetensors"):
         Model(workload(state_file=str(path)), False)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_partial_step_advances_its_scope_as_a_whole_step_does_and_nothing_else(seed):
+    draw = random.Random(seed)
+    work = workload(seed=seed, state_bytes=9_500_000, tensors=50, dense=seed % 2 == 1)
+    before, after, model = (Model(work, False) for _ in range(3))
+    names = draw.sample(list(model.division.declared), [0, 1, 25, 49][seed // 2])
+    scope = model.division.scope(names)
+    after.advance(updates(1)[0])
+    model.advance_some(updates(1)[0], scope)
+    tensors = model.state["tensors"]
+    for name, tensor in tensors.items():
+        assert (
+            tensor.tobytes()
+            == (after if name in names else before).state["tensors"][name].tobytes()
+        )
+    assert model.step == 1
+    assert model.division.share(scope) == sum(tensors[name].nbytes for name in names) / 9_500_000

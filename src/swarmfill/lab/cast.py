@@ -73,6 +73,7 @@ class Cast:
             tensors=scenario.tensors,
             update_bytes=scenario.update_bytes,
             dense=scenario.dense,
+            parts=scenario.parts,
             reduction=scenario.reduction,
             state_file=str(options.state_file.resolve()) if options.state_file else None,
         )

@@ -76,6 +76,8 @@ class Account(Struct):
     bytes_by_source: dict[str, int]
     phases: dict[str, float]
     sources: dict[str, Source]
+    parts: int = 1
+    fallback: str = ""
 
 
 class Following(_Record):
@@ -110,7 +112,8 @@ class Applied(_Record):
     contributors: tuple[str, ...]
     weight: float
     update: Digest
-    probes: Digest
+    probes: Digest | None
+    """None if it advanced only some parts, and so could not read the others."""
     took_s: float = 0.0
 
 

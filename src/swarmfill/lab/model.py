@@ -10,6 +10,7 @@ The *probes* are the words that a sparse step touches: the first of each tensor 
 
 from __future__ import annotations
 
+import functools
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -19,12 +20,14 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from swarmfill.lab.division import Division, Scope
 from swarmfill.lab.origin import CHUNK_BYTES, origin_of
 from swarmfill.lab.workload import Workload, digest_of
 
 PROBE_EVERY_BYTES = 4096
 PROBES_AT_ONCE = 1 << 16
 BYTES_PER_THREAD = 64 << 20
+THREADED_PIECE_BYTES = 256 << 10
 ROW_HALVES = 8192
 BLANK_BYTE = 0xA5
 
@@ -57,14 +60,20 @@ class Change(NamedTuple):
 
     def apply(self, chunk: Bytes) -> None:
         """Changes every word. Mapping the high halves too, by 1 x + 0, lets numpy vectorize."""
-        halves = _halves(chunk)
-        rows = len(halves) // ROW_HALVES
-        for part in (
-            halves[: rows * ROW_HALVES].reshape(rows, ROW_HALVES),
-            halves[rows * ROW_HALVES :],
-        ):
-            part *= np.full(part.shape[-1] // 2, self.times | 1 << 16, "<u4").view("<u2")
-            part += np.full(part.shape[-1] // 2, self.plus, "<u4").view("<u2")
+        halves, (times, plus) = _halves(chunk), _rows(self)
+        whole = len(halves) - len(halves) % ROW_HALVES
+        for part in halves[:whole].reshape(-1, ROW_HALVES), halves[whole:]:
+            if part.size:
+                part *= times[: part.shape[-1]]
+                part += plus[: part.shape[-1]]
+
+
+@functools.lru_cache(maxsize=64)
+def _rows(change: Change) -> tuple[Halves, Halves]:
+    return (
+        np.full(ROW_HALVES // 2, change.times | 1 << 16, "<u4").view("<u2"),
+        np.full(ROW_HALVES // 2, change.plus, "<u4").view("<u2"),
+    )
 
 
 class Shape:
@@ -97,6 +106,10 @@ class Model:
     def __init__(self, workload: Workload, blank: bool) -> None:
         self._shape = shape = Shape(workload)
         self.dense = workload.dense
+        self.division = Division(shape.origin.places)
+        counts = np.diff(np.searchsorted(2 * shape.probes, self.division.edges))
+        self._owners = np.repeat(np.arange(len(counts), dtype=np.int32), counts)
+        """The part that each probe is in."""
         self.threads = max(1, min(8, cores(), shape.nbytes // BYTES_PER_THREAD))
         self._bytes = np.empty(shape.nbytes, np.uint8)
         tensors = {
@@ -121,6 +134,32 @@ class Model:
         spread(lambda start: change.apply(self._chunk(start)), self._shape.chunks, self.threads)
         return self.probe_digest()
 
+    def advance_some(self, update_digest: str, scope: Scope) -> None:
+        """Takes one step in these parts, and neither reads nor writes the others."""
+        change = Change.of(update_digest)
+        self.state["step"] += 1
+        if self.dense:
+            pieces = [
+                self._bytes[first : min(end, first + CHUNK_BYTES)]
+                for start, end in self.division.spans(scope)
+                for first in range(start, end, CHUNK_BYTES)
+            ]
+            nbytes = self.division.share(scope) * len(self._bytes)
+            # On small pieces, threads would only contend for the interpreter.
+            threads = self.threads if nbytes > len(pieces) * THREADED_PIECE_BYTES else 1
+            spread(lambda index: change.apply(pieces[index]), range(len(pieces)), threads)
+            return
+        halves = _halves(self._bytes)
+
+        def visit(batch: slice) -> None:
+            indices, owners = self._shape.probes[batch], self._owners[batch]
+            inside = scope[owners[0] : owners[-1] + 1]
+            if inside.any():
+                indices = indices if inside.all() else indices[scope.take(owners)]
+                halves[indices] = change.mapped(halves[indices])
+
+        self._in_batches(visit)
+
     def probe_digest(self) -> str:
         return self._visit_probes(None)
 
@@ -140,15 +179,19 @@ class Model:
     def _visit_probes(self, change: Change | None) -> str:
         halves, probes = _halves(self._bytes), self._shape.probes
 
-        def visit(first: int) -> memoryview:
-            indices = probes[first : first + PROBES_AT_ONCE]
+        def visit(batch: slice) -> memoryview:
+            indices = probes[batch]
             values: Halves = halves[indices]
             if change:
                 halves[indices] = values = change.mapped(values)
             return values.data
 
-        batches = range(0, len(probes), PROBES_AT_ONCE)
-        return digest_of(spread(visit, batches, min(self.threads, len(batches) // 4)))
+        return digest_of(self._in_batches(visit))
+
+    def _in_batches(self, visit: Callable[[slice], _Result]) -> list[_Result]:
+        firsts = range(0, len(self._shape.probes), PROBES_AT_ONCE)
+        threads = min(self.threads, len(firsts) // 4)
+        return spread(lambda first: visit(slice(first, first + PROBES_AT_ONCE)), firsts, threads)
 
     def _chunk(self, start: int) -> Bytes:
         return self._bytes[start : start + CHUNK_BYTES]

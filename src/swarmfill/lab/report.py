@@ -52,6 +52,8 @@ class JoinEntry(Struct, kw_only=True):
     reason: str | None = None
     standby: bool = False
     promoted_ms: float | None = None
+    parts: int | None = None
+    fallback: str | None = None
     phases: dict[str, float] = {}
     donors: dict[str, DonorEntry] = {}
 
@@ -200,6 +202,7 @@ def _add_account(entry: JoinEntry, account: Account) -> None:
     entry.snapshot_step, entry.retries = account.snapshot_step, account.retries
     entry.wasted_bytes, entry.wire_bytes = account.wasted_bytes, account.wire_bytes
     entry.bytes_by_source = account.bytes_by_source
+    entry.parts, entry.fallback = account.parts, account.fallback
     entry.phases = {name: _ms(ended_s) for name, ended_s in account.phases.items()}
     for name, source in account.sources.items():
         donor = entry.donors.setdefault(name, DonorEntry())

@@ -129,6 +129,7 @@ class Scenario(Struct, frozen=True, kw_only=True, omit_defaults=True):
     step_ms: Milliseconds
     duration_ms: Annotated[float, Meta(gt=0, le=1e9)]
     dense: bool = False
+    parts: bool = True
     apply_ms: Milliseconds = 0.0
     reduction: Literal["mean", "gather"] = "mean"
     snapshot_budget_bytes: Size | None = None

@@ -133,11 +133,13 @@ class Trainer:
 
         job, (found, join, standby) = self._job, self._api
         arguments = self._model.state, self._apply, config
+        parts = self._model.division.declared if job.workload.parts else None
         self._record(history.Called(job.role))
         if job.role == "found":
-            worker = found(*arguments, size=job.size, reduction=job.workload.reduction)
+            worker = found(*arguments, parts=parts, size=job.size, reduction=job.workload.reduction)
         elif job.role == "standby":
-            self._standby = stack.enter_context(standby(*arguments, on_progress=progressed))
+            following = standby(*arguments, parts=parts, on_progress=progressed)
+            self._standby = stack.enter_context(following)
             self._record(history.Following(self._account(self._standby.report)))
             # As the library's own handler does, but noting the time. A handler may not record.
             signal.signal(signal.SIGUSR1, lambda *_: threading.Thread(target=self.promote).start())
@@ -145,7 +147,8 @@ class Trainer:
                 self._standby.promote()
             worker = self._standby.wait()
         else:
-            worker = join(*arguments, on_progress=progressed if job.role == "join" else None)
+            watch = progressed if job.role == "join" else None
+            worker = join(*arguments, parts=parts, on_progress=watch)
         return stack.enter_context(worker)
 
     def _train(self, worker: swarmfill.Worker, until: Callable[[int], bool]) -> None:
@@ -185,7 +188,9 @@ class Trainer:
 
     def _apply(self, update: swarmfill.Update) -> None:
         began_s = now_s()
-        time.sleep(self._job.apply_ms / 1000)
+        division = self._model.division
+        scope = division.scope(update.scope) if update.partial else None
+        time.sleep(self._job.apply_ms / 1000 * (1 if scope is None else division.share(scope)))
         is_mean = self._job.workload.reduction == "mean"
         digest = digest_of([update.mean.data] if is_mean else update.parts)
         if self._probing:
@@ -196,7 +201,11 @@ class Trainer:
             self._changing.wait_for(lambda: update.step <= self._last_step)
             held = self._model.step
             odd = self._job.defect == "apply"
-            probes = self._model.advance(digest_of([digest.encode()]) if odd else digest)
+            used, probes = digest_of([digest.encode()]) if odd else digest, None
+            if scope is None:
+                probes = self._model.advance(used)
+            else:
+                self._model.advance_some(used, scope)
             self._wrong |= odd
             names = tuple(self._job.aliases.get(name, name) for name in update.contributors)
             took_s = round(now_s() - began_s, 6)

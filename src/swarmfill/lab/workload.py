@@ -27,6 +27,7 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     tensors: int
     update_bytes: int
     dense: bool = False
+    parts: bool = True
     reduction: Literal["mean", "gather"] = "mean"
     state_file: str | None = None
     """A safetensors file to take the state from, in place of drawing it."""

@@ -14,6 +14,7 @@ JUDGES = (
     steps.one_history,
     steps.right_updates,
     steps.unbroken_sequences,
+    steps.whole_steps,
     steps.honest_commits,
     steps.no_early_gradients,
     steps.no_stray_ranks,

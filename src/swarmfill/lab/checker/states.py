@@ -132,7 +132,7 @@ def _expected(run: Run, updates: list[str]) -> tuple[dict[int, str], dict[int, s
     probes, rests = recompute(run.histories[0].workload, updates, {each.step for each in hashed})
     for step, appliers in run.applied.items():
         if step not in probes:
-            probes[step] = statistics.mode(each.probes for _, each in appliers)
+            probes[step] = statistics.mode([x.probes for _, x in appliers if x.probes] or [""])
     dense = run.histories[0].workload.dense
     for record in hashed:
         probes.setdefault(record.step, record.probes)

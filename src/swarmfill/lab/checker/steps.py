@@ -62,6 +62,20 @@ def unbroken_sequences(run: Run) -> Iterator[Violation]:
                 step = record.step
 
 
+def whole_steps(run: Run) -> Iterator[Violation]:
+    """Only a join or a reload leaves parts out of a step."""
+    for history in run.histories:
+        joined_s, partial = history.time_of(Joined), None
+        for record in history.records:
+            if isinstance(record, Applied) and record.at_s >= joined_s and record.probes is None:
+                partial = partial or record
+            elif isinstance(record, Committed):
+                if partial and not record.reloaded:
+                    message = "it advanced only some parts, as a member that was not reloading"
+                    yield Violation(Promise.ONE_HISTORY, history.host, partial.step, message)
+                partial = None
+
+
 def honest_commits(run: Run) -> Iterator[Violation]:
     """`commit` says truly whether the gradient was used, and cannot tell only after a reload."""
     for history in run.histories:
