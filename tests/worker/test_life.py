@@ -137,6 +137,20 @@ def test_a_replay_that_cannot_gain_is_refused_with_the_numbers():
     assert not world.told(events.Admit)
 
 
+def test_a_replay_that_takes_nineteen_twentieths_of_a_step_gets_in():
+    world, life = World(snapshot=5, head=15), Life()
+
+    def slow_apply(effect):
+        world.step += 1
+        if world.step % 20 and not world.told(events.Admit) and world.head - world.step > 0:
+            world.head += 1
+            world.news.append(stepped(world.head))
+
+    world.apply = slow_apply
+    world.run(life.join())
+    assert life.member and life.step > 150
+
+
 def test_links_that_cannot_carry_the_updates_are_not_tried_twice():
     world, life = World(), Life()
     world.pull = lambda effect: events.Behind("8 Mbps of 80", RUN, (), hopeless=True)

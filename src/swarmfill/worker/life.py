@@ -7,6 +7,7 @@ results, so the real trainer and the simulator run the same decisions.
 from __future__ import annotations
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Generator
 from typing import Any, TypeVar, cast
@@ -30,6 +31,10 @@ LINGER_S = 600.0
 MAX_STRIKES = 3
 """One wrong digest may be a flipped bit. This many in a row are `apply`'s doing."""
 MAX_JOIN_PULLS = 4
+_GAIN_STEPS = 80
+"""A replay that takes 95% of a step gains one in 20, and rounds see that only roughly."""
+_SPARE_STEPS = 64
+"""A backlog can grow by so many without `apply`'s fault, as when late updates come at once."""
 _WITNESSES = 3
 _NAME_AGAIN_STEPS = 100
 _TWIN_DROPS, _TWIN_S = 8, 10.0
@@ -281,15 +286,16 @@ class Life:
             yield from self._admit()
 
     def _replay(self) -> Flow[None]:
-        """Applies what has arrived, in rounds, each of which must leave less than it found."""
-        began, first_step, least, setbacks = (yield effects.Clock()), self.step, None, 0
+        """Applies what has arrived, in rounds, for as long as the backlog shrinks at all."""
+        began, first_step = (yield effects.Clock()), self.step
+        least, least_at = math.inf, self.step
         while True:
             self._news += yield effects.Receive(0)
             backlog = sum(isinstance(news, events.Stepped) for news in self._news)
-            least, setbacks = (
-                (backlog, 0) if not least or backlog < least else (least, setbacks + 1)
-            )
-            if setbacks >= 3 and backlog > 1:
+            if backlog < least:
+                least, least_at = backlog, self.step
+            losing = backlog > 2 * least + _SPARE_STEPS
+            if losing or (backlog > 1 and self.step - least_at > _GAIN_STEPS):
                 each_s = ((yield effects.Clock()) - began) / (self.step - first_step)
                 reason = (
                     f"replay does not gain on the group: an update takes {each_s * 1e3:.0f} ms to "
