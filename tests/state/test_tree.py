@@ -1,7 +1,13 @@
+import gc
+import random
+from collections import OrderedDict
+from copy import deepcopy
+
 import numpy as np
 import pytest
 
 from swarmfill.errors import LayoutMismatch, UnsupportedValue
+from swarmfill.state import arrays, codec
 from swarmfill.state.tree import Tree
 from tests.state.support import copy
 
@@ -96,3 +102,92 @@ def test_each_capture_sees_what_apply_changed(change):
     before = contents(tree)
     change(state)
     assert contents(tree) == contents(Tree(state)) != before
+
+
+def test_a_new_counter_leaves_the_layout_the_same_object():
+    state = make(7) | {"returned": {}}
+    tree = Tree(state)
+    before = tree.capture().describe()
+    state.update(rate=0.5, returned={3: ["w1"]})
+    counted = tree.capture().describe()
+    state["gapped"] = np.ones(4)
+    replaced = tree.capture()
+    assert before.tensors is counted.tensors is replaced.describe().tensors
+    assert before.values != counted.values
+    assert state["gapped"].tobytes() in map(bytes, replaced.buffers())
+
+
+def random_value(chance, depth=0):
+    kind = chance.randrange(9 if depth < 3 else 5)
+    if kind < 5:
+        plain = chance.choice([0, 0.0, -0.0, 1, True, None, "a", b"a", {1}, np.float32(1)])
+        return np.full(chance.randrange(3), chance.random()) if kind < 2 else plain
+    items = [random_value(chance, depth + 1) for _ in range(chance.randrange(4))]
+    maker = (list, tuple, dict, OrderedDict)[kind - 5]
+    return maker(items if kind < 7 else zip(["a", 1, (2, 3), "b"], items, strict=False))
+
+
+def change_something(chance, container):
+    keys = list(container) if isinstance(container, dict) else range(len(container))
+    key = chance.choice(keys) if keys else None
+    inner = container[key] if keys else None
+    if isinstance(inner, dict | list | tuple) and chance.random() < 0.7:
+        change_something(chance, inner)
+    elif isinstance(inner, np.ndarray) and chance.random() < 0.3:
+        inner.shape = (*inner.shape, 1)
+    elif isinstance(container, tuple):
+        pass
+    elif keys and chance.random() < 0.7:
+        container[key] = random_value(chance, chance.choice([2, 3]))
+    elif isinstance(container, list):
+        container.insert(0, container.pop() if keys and chance.random() < 0.5 else inner)
+    else:
+        container[chance.choice(["a", "c", 1.0, key])] = container.pop(key, 5)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_what_is_kept_between_captures_never_hides_a_change(seed):
+    def plainly(root):
+        names, found = {}, {}
+
+        def reduce(value, path):
+            if isinstance(value, np.generic):
+                return str(value.dtype), value.tobytes()
+            found[names.setdefault(id(value), path)] = value.shape, value.tobytes()
+            return names[id(value)]
+
+        return codec.encode(root, reduce), found
+
+    chance = random.Random(seed)
+    state = {name: random_value(chance) for name in "wxyz"}
+    follower = deepcopy(state)
+    tree, following = Tree(state), Tree(follower)
+    tree.prepare()
+    following.prepare()
+    for _ in range(40):
+        change_something(chance, state)
+        capture = tree.capture()
+        pairs = zip(capture.describe().tensors, capture.buffers(), strict=True)
+        found = {spec.name: (spec.shape, bytes(buffer)) for spec, buffer in pairs}
+        assert (capture.describe().values, found) == plainly(state)
+        copy(tree, following)
+        assert plainly(follower) == plainly(state)
+
+
+def test_an_array_out_of_order_is_copied_only_when_it_is_read(monkeypatch):
+    state, copied, bytes_of = {"a": np.eye(3)[:, :2], "b": np.ones((2, 3)).T}, [], arrays.bytes_of
+    monkeypatch.setattr(arrays, "bytes_of", lambda each: copied.append(each) or bytes_of(each))
+    buffers = Tree(state).capture().buffers()
+    assert (len(buffers), copied) == (2, [])
+    assert buffers[-1] == buffers[1:][0] == state["b"].tobytes()
+    assert len(copied) == 1
+
+
+def test_a_tree_that_contains_itself_is_refused():
+    state = {"w": np.ones(1), "inner": []}
+    tree = Tree(state)
+    tree.prepare()
+    state["inner"].append(state)
+    with pytest.raises(UnsupportedValue, match="contains itself"):
+        tree.capture().describe()
+    assert gc.isenabled()

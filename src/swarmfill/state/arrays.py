@@ -19,6 +19,7 @@ from swarmfill.state.placement import Place, Places, Plan, Strides
 
 Array = NDArray[Any]
 
+_BYTE = np.dtype(np.uint8)
 dtype_name = functools.cache(str)
 
 _ALIGNMENT_BYTES = 16
@@ -30,9 +31,11 @@ def spec_of(name: str, array: Array) -> Tensor:
     return Tensor(name, dtype_name(array.dtype), array.shape, array.nbytes)
 
 
-def is_direct(array: Array) -> bool:
-    """Whether `bytes_of` gives the array's own memory."""
-    return array.flags.c_contiguous and _value_mask(array.dtype) is None
+def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
+    """What `bytes_of` gives, if that is the array's own memory."""
+    if array.flags.c_contiguous and _value_mask(array.dtype) is None:
+        return array.ravel().view(_BYTE).data
+    return otherwise
 
 
 def bytes_of(array: Array | np.generic) -> memoryview:

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import struct
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -22,7 +22,7 @@ _NATIVE: dict[str, type] = {kind.__name__: kind for kind in (type(None), bool, s
 _SEQUENCES: dict[str, type] = {kind.__name__: kind for kind in (list, tuple, set, frozenset)}
 _MAPPINGS: dict[str, type] = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 _KNOWN = {*_NATIVE.values(), *_SEQUENCES.values(), *_MAPPINGS.values(), int, float}
-_EXTENSION = "extension"
+EXTENSION = "extension"
 
 Reduce = Callable[[Any, str], Any]
 """From a value of an unknown type and its path to plain values, or to NotImplemented."""
@@ -34,12 +34,16 @@ def child_path(path: str, key: object) -> str:
     return f"{path}.{key}" if path else str(key)
 
 
-def encode(value: object, reduce: Reduce | None = None, path: str = "") -> bytes:
+def require_depth(path: str, depth: int) -> None:
+    if depth > MAX_DEPTH:
+        raise UnsupportedValue(path, f"it contains itself, or nests over {MAX_DEPTH} deep")
+
+
+def encode(value: object, reduce: Reduce | None = None, path: str = "", depth: int = 0) -> bytes:
     """Raises `UnsupportedValue`, with its path, for a type that neither it nor `reduce` knows."""
 
     def tag(value: Any, path: str, depth: int) -> tuple[str, Any]:
-        if depth > MAX_DEPTH:
-            raise UnsupportedValue(path, f"it contains itself, or nests over {MAX_DEPTH} deep")
+        require_depth(path, depth)
         kind, name = type(value), type(value).__name__
         if kind is str:
             return name, value
@@ -47,7 +51,7 @@ def encode(value: object, reduce: Reduce | None = None, path: str = "") -> bytes
             plain = reduce(value, path) if reduce else NotImplemented
             if plain is NotImplemented:
                 raise UnsupportedValue(path, f"{name} is neither an array nor a plain value")
-            return _EXTENSION, tag(plain, path, depth + 1)
+            return EXTENSION, tag(plain, path, depth + 1)
         if kind is int:
             return name, value.to_bytes(value.bit_length() // 8 + 1, "big", signed=True)
         if kind is float:
@@ -64,33 +68,32 @@ def encode(value: object, reduce: Reduce | None = None, path: str = "") -> bytes
             return name, items
         return name, value
 
-    return msgspec.msgpack.encode(tag(value, path, 0))
+    return msgspec.msgpack.encode(tag(value, path, depth))
 
 
 def decode(data: bytes, rebuild: Rebuild | None = None) -> Any:
     """Raises `ProtocolError` for anything that `encode` cannot have written."""
 
-    def each(items: Any, depth: int) -> Iterable[Any]:
-        if not isinstance(items, list):
-            raise ValueError("a container's content is not a list")
-        return (untag(item, depth + 1) for item in items)
-
     def untag(tagged: Any, depth: int) -> Any:
         if depth > MAX_DEPTH:
             raise ValueError(f"nested over {MAX_DEPTH} deep")
-        match tagged:
-            case ["int", bytes(content)]:
-                return int.from_bytes(content, "big", signed=True)
-            case ["float", bytes(content)]:
-                return _FLOAT.unpack(content)[0]
-            case [str(name), content] if type(content) is _NATIVE.get(name):
-                return content
-            case [str(name), content] if name in _SEQUENCES:
-                return _SEQUENCES[name](each(content, depth))
-            case [str(name), list(pairs)] if name in _MAPPINGS:
-                return _MAPPINGS[name](dict(tuple(each(pair, depth)) for pair in pairs))
-            case [str(name), content] if name == _EXTENSION and rebuild:
-                return rebuild(untag(content, depth + 1))
+        if type(tagged) is not list:
+            raise ValueError("unknown type")
+        name, content = tagged
+        kind, depth = type(content), depth + 1
+        if kind is _NATIVE.get(name):
+            return content
+        if name == EXTENSION and rebuild:
+            return rebuild(untag(content, depth))
+        if kind is bytes and name == "int":
+            return int.from_bytes(content, "big", signed=True)
+        if kind is bytes and name == "float":
+            return _FLOAT.unpack(content)[0]
+        if kind is list and name in _SEQUENCES:
+            return _SEQUENCES[name]([untag(item, depth) for item in content])
+        if kind is list and name in _MAPPINGS:
+            items = {untag(key, depth): untag(item, depth) for key, item in content}
+            return items if name == "dict" else _MAPPINGS[name](items)
         raise ValueError("unknown type")
 
     try:

@@ -90,14 +90,12 @@ class _Root:
         self._odd: _Odd = {}
 
     def flatten(self) -> Flat:
-        """The last result serves again while the tree holds the very same objects."""
         with self._lock:
-            if self._flat is None or not self._flat.current():
-                try:
-                    self._flat = Flat(self._root, self._flat)
-                except UnsupportedValue as error:
-                    self.failure = error  # The training thread raises it at its next step.
-                    raise
+            try:
+                self._flat = Flat(self._root, self._flat)
+            except UnsupportedValue as error:
+                self.failure = error  # The training thread raises it at its next step.
+                raise
             return self._flat
 
     def begin(self) -> Flat:
@@ -122,12 +120,13 @@ class _Root:
         flat = self.begin()
         ours = self.placement(flat)
         follows = theirs is not None and theirs.origin == ours.origin
-        if not follows and tuple(specs) != flat.memory.tensors:
+        same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors
+        if not follows and not same:
             require_same(flat.memory.tensors, specs)
         for name in self._read_only:
             raise UnsupportedValue(name, "the array is read-only")
         theirs = theirs or ours
-        kept = self._held(flat, specs, {*ours.places, *theirs.places})
+        kept = self._held(flat, None if same else specs, {*ours.places, *theirs.places})
         plan = placement.plan(ours.places, theirs.places, kept, () if follows else kept)
         for name in plan.moved:
             del kept[name]
@@ -138,7 +137,7 @@ class _Root:
             own, usual = flat.memory.places.get(name), theirs.places.get(name)
             if own != usual:
                 odd[name] = kept[name], own, usual
-        if made or tuple(specs) != flat.memory.tensors:  # Another `State` may order them otherwise.
+        if made or not same:  # Another `State` may order them otherwise.
             made |= kept
             return _Filling(self, flat, {s.name: made[s.name] for s in specs}, theirs.origin, odd)
         return _Filling(self, flat, flat.arrays, theirs.origin, odd)
@@ -153,11 +152,16 @@ class _Root:
             )
         self._origin, self._odd = origin, odd
 
-    def _held(self, flat: Flat, specs: Sequence[Tensor], placed: set[str]) -> dict[str, Array]:
-        """Our arrays that can take the group's bytes, with those that matter most at the front."""
+    def _held(
+        self, flat: Flat, specs: Sequence[Tensor] | None, placed: set[str]
+    ) -> dict[str, Array]:
+        """Our arrays that can take the group's bytes, with those that matter most at the front.
+
+        `specs` are the group's, or None if they are ours.
+        """
         own = flat.memory.tensors
         named = flat.arrays
-        if tuple(specs) != own:
+        if specs is not None:
             named = {spec.name: named[spec.name] for spec in set(specs) & set(own)}
         held = {name: array for name, array in named.items() if array.flags.writeable}
 
@@ -178,7 +182,7 @@ class _Filling:
         self._root, self._flat, self._targets = root, flat, targets
         self._origin, self._odd = origin, odd
         self._memory = flat.memory if targets is flat.arrays else Memory(targets)
-        self.buffers = self._memory.buffers()
+        self.buffers = list(self._memory.buffers())
 
     def settle(self, tensors: Sequence[int] | None = None) -> None:
         self._memory.write_back(self.buffers, tensors)
@@ -200,7 +204,7 @@ class _Capture:
         said = {"placement": self._root.placement(flat).encode(), "seeded": self._seeded}
         return Description(flat.memory.tensors, flat.values, codec.encode(said))
 
-    def buffers(self) -> list[memoryview]:
+    def buffers(self) -> Sequence[memoryview]:
         return self._flatten().memory.buffers()
 
     def _flatten(self) -> Flat:

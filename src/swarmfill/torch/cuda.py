@@ -32,7 +32,9 @@ def gpus_of(tensors: Iterable[torch.Tensor]) -> set[torch.device]:
 
 
 def capture(
-    gpus: set[torch.device], flatten: Callable[[], Flat], seeded: Callable[[], bytes] = bytes
+    gpus: set[torch.device],
+    flatten: Callable[[], Flat],
+    seeded: Callable[[], bytes] = bytes,
 ) -> TensorCapture:
     return CudaCapture(gpus, flatten, seeded) if gpus else TensorCapture(flatten, seeded)
 

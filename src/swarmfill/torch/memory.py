@@ -52,9 +52,11 @@ def held(tensor: torch.Tensor) -> torch.Tensor:
 
 def dense(tensor: torch.Tensor) -> torch.Tensor:
     """The tensor itself if its memory holds its values in C order, otherwise a copy that does."""
-    if tensor.is_contiguous() and not tensor.is_conj() and not tensor.is_neg():
-        return tensor
-    return held(tensor).resolve_conj().resolve_neg().contiguous()
+    return tensor if is_dense(tensor) else held(tensor).resolve_conj().resolve_neg().contiguous()
+
+
+def is_dense(tensor: torch.Tensor) -> bool:
+    return tensor.is_contiguous() and not tensor.is_conj() and not tensor.is_neg()
 
 
 def on_host(tensor: torch.Tensor) -> torch.Tensor:

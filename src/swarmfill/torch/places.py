@@ -19,7 +19,18 @@ _STORAGE_BYTES = 1 << 42
 """Each storage is surveyed as a range of this size, since real addresses may move meanwhile."""
 
 
-def places_of(flat: Flat, fixed: tuple[str, ...] = ()) -> dict[str, Place]:
+def places_of(flat: Flat) -> dict[str, Place]:
+    return tensor_places(flat) | array_places(flat)
+
+
+def array_places(flat: Flat) -> dict[str, Place]:
+    places: dict[str, Place] = {}
+    for name, array in flat.arrays.items():
+        places |= arrays.places_of({name: array})
+    return places
+
+
+def tensor_places(flat: Flat, fixed: tuple[str, ...] = ()) -> dict[str, Place]:
     """Names that begin with `fixed` cannot be moved, so their alignment alone is not told."""
     names, tensors = list(flat.tensors), list(flat.tensors.values())
     firsts = [int(tensor.storage_offset()) for tensor in tensors]
@@ -45,8 +56,6 @@ def places_of(flat: Flat, fixed: tuple[str, ...] = ()) -> dict[str, Place]:
         for at in unusual:
             extents[at] = extent_bytes(tensors[at])
         places = placement.survey(names, lows, extents, unusual, skew, _ALIGNMENT_BYTES)
-    for name, array in flat.arrays.items():
-        places |= arrays.places_of({name: array})
     return places
 
 

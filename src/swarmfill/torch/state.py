@@ -13,14 +13,16 @@ from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
 from swarmfill.state import placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
 from swarmfill.state.parts import Parts
-from swarmfill.state.placement import Placement, Places, Plan
+from swarmfill.state.placement import Place, Placement, Places, Plan
 from swarmfill.torch import cuda, places, tensors
 from swarmfill.torch.components import Component, OptimizerComponent, Stateful
+from swarmfill.torch.memo import LayoutMemo, ViewMemo
 from swarmfill.torch.probe import Probe
 from swarmfill.torch.stream import TensorCapture, TensorPartLoad
 from swarmfill.torch.weights import Weights
 
 _OWN = "swarmfill"
+_Survey = tuple[tensors.Flat, dict[str, Place]]
 
 
 class TorchState:
@@ -80,7 +82,8 @@ class TorchState:
         self._probe = Probe(optimizers, scheduled) if probe else None
         self._record = self._probe.record if self._probe else None
         self._last: TensorCapture | None = None
-        flat = self._reader()()  # Refuses an unsupported value now, and not in the first join.
+        self._layout, self._views = LayoutMemo(self._fixed), ViewMemo()
+        flat, _ = self.survey()  # Refuses an unsupported value now, and not in the first join.
         self.gpus = cuda.gpus_of([*flat.tensors.values(), *self._weights.replicated.values()])
         tensors.pack(self._copy_seeded())
         # An optimizer may have been stepped already, and the fixed tensors are always compared.
@@ -91,14 +94,14 @@ class TorchState:
     def capture(self) -> TensorCapture:
         if self._last and self._last.failure:
             raise self._last.failure
-        seeded, flatten = self._copy_seeded(), functools.cache(self._reader())
-        origin, fixed = self._origin, self._fixed
+        seeded, read, origin = self._copy_seeded(), functools.cache(self._reader()), self._origin
 
         def pack() -> bytes:
-            said = Placement(origin, places.places_of(flatten(), fixed))
-            return tensors.pack({**seeded, "placement": said.encode()})
+            return tensors.pack({**seeded, "placement": Placement(origin, read()[1]).encode()})
 
-        self._last = cuda.capture(self.gpus, flatten, pack)
+        self._views.captured()
+        self._last = cuda.capture(self.gpus, lambda: read()[0], pack)
+        self._last.views = self._views.views
         return self._last
 
     def load(self, description: Description) -> Load:
@@ -129,6 +132,7 @@ class TorchState:
         return TensorPartLoad(
             list(targets.values()),
             finish,
+            self._views.views,
             lambda: [at for at, name in enumerate(targets) if parts.of(name) is None],
             functools.partial(self._take_values, targets, said, whole=False),
             functools.partial(setattr, self, "_incomplete", True),
@@ -140,10 +144,9 @@ class TorchState:
         if incomplete and self._after_load:
             self._after_load()
 
-    def survey(self) -> tuple[tensors.Flat, Places]:
+    def survey(self) -> _Survey:
         """The replicated tensors as they are now, and how they lie."""
-        flat = self._reader()()
-        return flat, places.places_of(flat, self._fixed)
+        return self._reader()()
 
     def _name_parameters(self, optimizers: dict[str, torch.optim.Optimizer]) -> dict[int, str]:
         """Also takes on parameters that are not the model's, such as master weights."""
@@ -161,18 +164,18 @@ class TorchState:
         objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
         return {**self._weights.copy_seeded(), "objects": objects}
 
-    def _reader(self) -> Callable[[], tensors.Flat]:
+    def _reader(self) -> Callable[[], _Survey]:
         """Takes references now, and leaves the slow part to whoever needs it, on any thread."""
         state_dicts = [component.read() for component in self._components]
         trained = bytes([tensor.requires_grad for tensor in self.tensors.values()])
         own = {"settings": self._settings, "probe": self._record, "trained": trained}
 
-        def flatten() -> tensors.Flat:
-            flat, pairs = (
-                tensors.Flat(self.tensors),
-                zip(self._components, state_dicts, strict=True),
-            )
-            return flat.of({_OWN: own, **{c.name: c.arrange(each, flat) for c, each in pairs}})
+        components, named, layout = self._components, self.tensors, self._layout
+
+        def flatten() -> _Survey:
+            flat, pairs = tensors.Flat(named), zip(components, state_dicts, strict=True)
+            flat.encode({_OWN: own, **{c.name: c.arrange(each, flat) for c, each in pairs}})
+            return flat, layout.survey(flat)
 
         return flatten
 
@@ -208,6 +211,8 @@ class TorchState:
 
         If this worker `follows`, having begun as the run did, they may also have changed form.
         """
+        if ours is theirs:
+            return
         own, others = ({spec.name: spec for spec in side} for side in (ours, theirs))
         differing = [
             name

@@ -8,9 +8,14 @@ from collections.abc import Callable, Sequence
 import torch
 
 from swarmfill.errors import SwarmfillError
+from swarmfill.state.buffers import with_copies
 from swarmfill.state.layout import Description
-from swarmfill.torch.memory import HostViews, assign, on_host
+from swarmfill.torch.memory import HostViews, assign, held, is_dense, on_host
 from swarmfill.torch.tensors import Flat
+
+Views = Callable[[Sequence[torch.Tensor]], HostViews]
+
+_NOTHING = torch.empty(0, device="cpu")
 
 
 class TensorCapture:
@@ -18,6 +23,8 @@ class TensorCapture:
 
     def __init__(self, flatten: Callable[[], Flat], seeded: Callable[[], bytes] = bytes) -> None:
         self._flatten, self._seeded = flatten, seeded
+        self.views: Views = HostViews
+        """Its owner may put a way here that reuses those of earlier steps."""
         self._lock = threading.Lock()
         self._done: tuple[Description, list[torch.Tensor]] | None = None
         self.failure: SwarmfillError | None = None
@@ -26,8 +33,13 @@ class TensorCapture:
     def describe(self) -> Description:
         return self._work()[0]
 
-    def buffers(self) -> list[memoryview]:
-        return HostViews([on_host(tensor) for tensor in self.tensors()]).buffers
+    def buffers(self) -> Sequence[memoryview]:
+        tensors = self.tensors()
+        apart = {at: held(t) for at, t in enumerate(tensors) if not (t.is_cpu and is_dense(t))}
+        if apart:
+            tensors = [_NOTHING if at in apart else tensor for at, tensor in enumerate(tensors)]
+        own = self.views(tensors).buffers
+        return with_copies(own, apart, lambda at: HostViews([on_host(apart[at])]).buffers[0])
 
     def tensors(self) -> list[torch.Tensor]:
         return self._work()[1]
@@ -49,14 +61,17 @@ class TensorLoad:
     """Receives straight into each tensor whose memory allows it, and into a copy otherwise."""
 
     def __init__(
-        self, targets: Sequence[torch.Tensor], then: Callable[[Description], None]
+        self,
+        targets: Sequence[torch.Tensor],
+        then: Callable[[Description], None],
+        views: Views = HostViews,
     ) -> None:
         self._targets, self._then = targets, then
         self._hosts = [on_host(tensor) for tensor in targets]
-        self._views = HostViews(self._hosts)
+        self._views = views(self._hosts)
 
     def buffers(self) -> list[memoryview]:
-        return self._views.buffers
+        return self._views.buffers.copy()
 
     def finish(self, description: Description) -> None:
         self.settle(range(len(self._targets)))
@@ -78,11 +93,12 @@ class TensorPartLoad(TensorLoad):
         self,
         targets: Sequence[torch.Tensor],
         then: Callable[[Description], None],
+        views: Views,
         common: Callable[[], Sequence[int]],
         begun: Callable[[Description], None],
         settled: Callable[[], None],
     ) -> None:
-        super().__init__(targets, then)
+        super().__init__(targets, then, views)
         self._common, self._begun, self._settled = common, begun, settled
 
     def begin(self, description: Description) -> None:

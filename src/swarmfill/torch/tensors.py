@@ -92,8 +92,12 @@ class Flat:
         self._names[id(tensor)], self.tensors[path] = path, tensor
         return True
 
-    def of(self, root: Any) -> Self:
+    def encode(self, root: Any) -> None:
+        """Like `of`, for a caller that has another way to the `specs`."""
         self.values = codec.encode(root, self._reduce)
+
+    def of(self, root: Any) -> Self:
+        self.encode(root)
         self.specs = tuple(itertools.starmap(spec_of, self.tensors.items()))
         return self
 

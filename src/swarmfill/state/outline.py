@@ -1,0 +1,158 @@
+"""A tree's encoding with gaps for its plain values, so that a new counter needs no new walk."""
+
+from __future__ import annotations
+
+import itertools
+import operator
+import secrets
+from collections import Counter, OrderedDict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from swarmfill.errors import UnsupportedValue
+from swarmfill.state import arrays, codec
+from swarmfill.state.arrays import Array
+
+_ARRAYS = frozenset((np.ndarray, np.memmap))
+_MAPPINGS = frozenset((dict, OrderedDict, Counter))
+_CONTAINERS = _MAPPINGS | {list, tuple}
+_IMMUTABLE = frozenset((type(None), bool, int, float, str, bytes))
+_MARK = secrets.token_bytes(16)
+_GAP = msgspec.Raw(_MARK)
+_BATCH = 4096
+"""So many objects are compared in one turn at the interpreter lock, which takes under 1 ms."""
+_FORM = operator.attrgetter("shape", "strides", "dtype")
+"""What can change in an array that stays the same object."""
+
+
+class _Gap(msgspec.Struct, gc=False):
+    """A largest subtree that has no array, and what it was when it was last encoded."""
+
+    container: Any
+    key: Any
+    path: str
+    depth: int
+    value: Any = _GAP
+    encoded: bytes = b""
+
+
+class Outline:
+    """The containers that lead to arrays, and the arrays, each under its first name."""
+
+    def __init__(self, root: Any) -> None:
+        self.arrays: dict[str, Array] = {}
+        self._names: dict[int, str] = {}
+        self._gaps: list[_Gap] = []
+        self._containers: list[Any] = []
+        self._kept: list[bool] = []  # For each item of those: it is no gap.
+        if type(root) not in _CONTAINERS:
+            codec.encode(root)  # Raises, since it is of a subclass.
+        self._between = msgspec.msgpack.encode(self._walk(root, "", 0)).split(_MARK)
+        self._mappings = [each for each in self._containers if type(each) in _MAPPINGS]
+        self._lengths = list(map(len, self._containers))
+        self._keys, self._items = list(self._live_keys()), list(self._live_items())
+        self._forms = list(map(_FORM, self.arrays.values()))
+        self._values = b""
+
+    def current(self) -> bool:
+        """Whether the same arrays are in the same places, and have the same forms."""
+        return (
+            list(map(len, self._containers)) == self._lengths
+            and _all(map(operator.is_, self._live_keys(), self._keys))
+            and _all(map(operator.is_, self._live_items(), self._items))
+            and _all(map(operator.eq, map(_FORM, self.arrays.values()), self._forms))
+        )
+
+    def has_arrays_of(self, other: Outline) -> bool:
+        return (
+            list(self.arrays) == list(other.arrays)
+            and _all(map(operator.is_, self.arrays.values(), other.arrays.values()))
+            and _all(map(operator.eq, self._forms, other._forms))
+        )
+
+    def values(self) -> bytes:
+        """As `codec.encode` gives them. Raises `UnsupportedValue` also for an array in a gap."""
+        for gap in self._gaps:
+            value = gap.container[gap.key]
+            if value is not gap.value or type(value) not in _IMMUTABLE:
+                encoded = codec.encode(value, _reduce_scalar, gap.path, gap.depth)
+                if encoded != gap.encoded:
+                    self._values = b""
+                gap.value, gap.encoded = value, encoded
+        if not self._values:
+            pieces = [b""] * (2 * len(self._between) - 1)
+            pieces[::2], pieces[1::2] = self._between, [gap.encoded for gap in self._gaps]
+            self._values = b"".join(pieces)
+        return self._values
+
+    def _walk(self, container: Any, path: str, depth: int) -> Any:
+        """Its tagged form, or `_GAP` if it is not the root and has no array."""
+        first_gap, is_mapping = len(self._gaps), type(container) in _MAPPINGS
+        keys: Sequence[Any] = list(container) if is_mapping else range(len(container))
+        tagged = []
+        for key, item in zip(keys, _items_of(container), strict=True):
+            inner = codec.child_path(path, key)
+            found: Any = _GAP
+            if type(item) in _ARRAYS:
+                codec.require_depth(inner, depth + 2)
+                found = (codec.EXTENSION, ("str", self._name(item, inner)))
+            elif type(item) in _CONTAINERS:
+                codec.require_depth(inner, depth + 1)
+                found = self._walk(item, inner, depth + 1)
+            if found is _GAP:
+                self._gaps.append(_Gap(container, key, inner, depth + 1))
+            tagged.append(found)
+        kept = [each is not _GAP for each in tagged]
+        if depth and not any(kept):
+            del self._gaps[first_gap:]
+            return _GAP
+        self._containers.append(container)
+        self._kept += kept
+        if not is_mapping:
+            return type(container).__name__, tagged
+        tagged_keys = [
+            ("str", key)
+            if type(key) is str
+            else msgspec.Raw(codec.encode(key, _reduce_scalar, path, depth + 1))
+            for key in keys
+        ]
+        return type(container).__name__, list(zip(tagged_keys, tagged, strict=True))
+
+    def _name(self, array: Array, path: str) -> str:
+        if id(array) in self._names:
+            return self._names[id(array)]
+        if array.dtype.hasobject:
+            raise UnsupportedValue(path, "an array of Python objects has no bytes to send")
+        if path in self.arrays:
+            raise UnsupportedValue(path, "two arrays have this path; rename a key")
+        self._names[id(array)], self.arrays[path] = path, array
+        return path
+
+    def _live_keys(self) -> Iterator[Any]:
+        return itertools.chain.from_iterable(self._mappings)
+
+    def _live_items(self) -> Iterator[Any]:
+        items = itertools.chain.from_iterable(map(_items_of, self._containers))
+        return itertools.compress(items, self._kept)
+
+
+def _items_of(container: Any) -> Iterable[Any]:
+    items: Iterable[Any] = container.values() if type(container) in _MAPPINGS else container
+    return items
+
+
+def _all(verdicts: Iterator[bool]) -> bool:
+    """Like `all`, which would keep every other thread waiting until it had finished."""
+    while batch := list(itertools.islice(verdicts, _BATCH)):
+        if not all(batch):
+            return False
+    return True
+
+
+def _reduce_scalar(value: Any, _path: str) -> Any:
+    if isinstance(value, np.number | np.bool_):
+        return arrays.dtype_name(value.dtype), bytes(arrays.bytes_of(value))
+    return NotImplemented
