@@ -8,15 +8,34 @@ with us is corrupt, and one that does not shows that the fault is here.
 from __future__ import annotations
 
 import enum
-from collections.abc import Mapping, Sequence
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
+from swarmfill.transfer.pinning import LAST_VOTE_S, VOTE_WAIT_S
+from swarmfill.transfer.rolling.bundles import COMMON
 from swarmfill.transfer.rolling.ledger import Ledger
+from swarmfill.transfer.wire import Credit
 
 _KEPT_STEPS = 64
 _BYTES_PER_WITNESS = 1 << 30
 """So much is hashed in about the time that a far juror's answer takes longer than a near one's."""
 _LEAST_WITNESSES = 3
+_HASHED_BYTES_PER_S = 2e9
+"""A witness that is slower than this is replaced, if there is another."""
+_REFETCHES = 2
+
+
+def panel(credits: Mapping[str, Credit], doubted: Collection[str]) -> list[str]:
+    """Who may witness. The slow and the corrupt count only while there are too few others."""
+    jurors = [name for name, credit in credits.items() if credit.juror]
+    good = [name for name in jurors if name not in doubted]
+    return good if len(good) > 1 else jurors
+
+
+def jury_size(credits: Mapping[str, Credit], reloading: int) -> int:
+    """A member that is cut off knows of the others all the same, so it cannot vouch alone."""
+    return max((credit.jurors for credit in credits.values()), default=2) - reloading
 
 
 class Outlook(enum.Enum):
@@ -26,12 +45,21 @@ class Outlook(enum.Enum):
     """A witness has left the step without hashing it, so only a later step can be checked."""
 
 
+class Remedy(enum.Enum):
+    REFETCH = enum.auto()
+    RESTART = enum.auto()
+    """The common state was a donor's wrong one, and every update has spread that."""
+    PULL_WHOLE = enum.auto()
+    """One bundle that went wrong here may be a flipped bit. More are `apply`'s doing."""
+
+
 class Faults(NamedTuple):
     wrong: set[int]
     corrupt: set[str]
     """Donors that hold the same wrong bytes."""
     own: set[int]
     """Those of the `wrong` that no donor holds as we do."""
+    remedy: Remedy
 
 
 class Check:
@@ -40,6 +68,7 @@ class Check:
         self.watched: dict[str, set[int]] = {}
         self._roots: dict[int, dict[str, dict[int, bytes]]] = {}
         self._doubted: set[int] = set()
+        self._failures: Counter[int] = Counter()
         self._jurors: set[str] = set()
         self._alone = False
         self._uncovered = True
@@ -47,7 +76,8 @@ class Check:
     def assign(self, jurors: Sequence[str], others: Sequence[str], alone: bool) -> None:
         """`jurors` are those that answer, nearest first. `alone`: the group has no second one."""
         sizes, sources = self._ledger.sizes, self._ledger.sources
-        self._alone, self._uncovered = alone, False
+        # The jury's size is hearsay, and may be out of date. A second juror that answers is not.
+        self._alone, self._uncovered = alone and len(jurors) <= 1, False
         before = self.watched
         self.watched = {name: set() for name in (*jurors, *others)}
         near = {*jurors[: max(_LEAST_WITNESSES, sum(sizes) // _BYTES_PER_WITNESS)]}
@@ -77,6 +107,13 @@ class Check:
         heard = self._roots.get(self._ledger.step, {})
         return [name for name, of in self.watched.items() if not of <= heard.get(name, {}).keys()]
 
+    def patience_s(self) -> tuple[float, float]:
+        """How long the awaited have until they count as slow, and until the check is given up."""
+        sizes = self._ledger.sizes
+        loads = (sum(sizes[bundle] for bundle in self.watched[name]) for name in self.awaited())
+        work_s = max(loads, default=0) / _HASHED_BYTES_PER_S
+        return VOTE_WAIT_S + work_s, LAST_VOTE_S + 10 * work_s
+
     def outlook(self) -> Outlook:
         ledger, awaited = self._ledger, self.awaited()
         if any(ledger.reached.get(name, 0) > ledger.step for name in awaited):
@@ -95,10 +132,17 @@ class Check:
             self._doubted |= wrong
             return None
         corrupt = {name for bundle in wrong for name in agreeing[bundle] & sources[bundle]}
-        # Whether a donor that has gone was corrupt cannot be told.
-        known = {bundle for bundle in wrong if sources[bundle] <= self.watched.keys()}
+        # Whether a donor that has gone, or has come back, was corrupt cannot be told.
+        known = {b for b in wrong - self._ledger.orphans if sources[b] <= self.watched.keys()}
         own = {bundle for bundle in known if len(sources[bundle]) == 1 and not agreeing[bundle]}
-        return Faults(wrong, corrupt, own)
+        self._failures.update(wrong)
+        return Faults(wrong, corrupt, own, self._remedy(wrong, own))
+
+    def _remedy(self, wrong: set[int], own: set[int]) -> Remedy:
+        if COMMON in wrong - own:
+            return Remedy.RESTART
+        again = any(self._failures[bundle] > _REFETCHES for bundle in wrong)
+        return Remedy.PULL_WHOLE if COMMON in own or len(own) > 1 or again else Remedy.REFETCH
 
     def _suffices(self, jurors: set[str], bundle: int) -> bool:
         independent = jurors - self._ledger.sources[bundle]

@@ -29,6 +29,10 @@ class Job:
     def size(self) -> int:
         return self.item.stop - self.item.start
 
+    @property
+    def done(self) -> bool:
+        return not self.left_bytes and self.step is not None
+
 
 class Ledger:
     def __init__(self, sizes: Iterable[int], step: int, describer: str) -> None:
@@ -43,8 +47,8 @@ class Ledger:
         """By ticket, oldest first."""
         self.reached: dict[str, int] = {}
         """A donor copies nothing at an earlier step than the last that it has announced."""
-        self.rolled = False
-        """An update has been applied to some part."""
+        self.orphans: set[int] = set()
+        """Bundles whose donor was lost after giving them. It may since have been repaired."""
         self.own_roots: dict[int, bytes] = {}
         """Of bundles that the joiner may have already."""
         self._pieces: dict[int, list[Job]] = {}
@@ -58,6 +62,11 @@ class Ledger:
     def level(self) -> bool:
         """Every bundle is at the joiner's step."""
         return self.landed and max(self.held.values()) <= self.step
+
+    @property
+    def rolled(self) -> bool:
+        """An update has been applied to some part that is still held."""
+        return any(step < self.step for bundle, step in self.held.items() if bundle != COMMON)
 
     def order(self, bundle: int, shares: Mapping[str, int], exact: int | None = None) -> list[Job]:
         """Pieces from several donors must all be of one `exact` step."""
@@ -80,18 +89,27 @@ class Ledger:
         jobs = self._end(bundle)
         self.held.pop(bundle, None)
         del self.sources[bundle]
+        self.orphans.discard(bundle)
         self.free.add(bundle)
         return jobs
 
+    def lose(self, donor: str) -> list[Job]:
+        """Its link has ended, or it has withdrawn its state. Returns the jobs that that ends."""
+        owed = [job for job in self.jobs.values() if job.donor == donor and not job.done]
+        ended = [each for job in owed for each in self.recall(job.item.bundle)]
+        self.orphans |= {bundle for bundle, names in self.sources.items() if donor in names}
+        self.reached.pop(donor, None)
+        return ended
+
     def fits(self, job: Job, step: int) -> bool:
         """Whether a donor's copy is of a step that was ordered."""
-        least = max(job.item.step, self.reached.get(job.donor, 0))
+        least = max(job.item.step, self.step, self.reached.get(job.donor, 0))
         return step == job.item.step if job.item.exact else step >= least
 
     def settle(self, bundle: int) -> list[Job]:
         """Takes the bundle as held if all its pieces have come, and then returns them."""
         jobs = self._pieces.get(bundle, [])
-        if not jobs or any(job.left_bytes or job.step is None for job in jobs):
+        if not jobs or not all(job.done for job in jobs):
             return []
         self.held[bundle] = jobs[0].step or 0
         return self._end(bundle)
@@ -102,7 +120,6 @@ class Ledger:
             return None
         scope = [bundle for bundle, step in self.held.items() if step <= self.step]
         self.step += 1
-        self.rolled |= len(scope) > 1
         return scope
 
     def _earliest(self, job: Job) -> int:

@@ -20,7 +20,7 @@ def stretch_bytes(size_bytes: int) -> int:
 def piece_bytes(room_bytes: int) -> int:
     """The largest piece that fits."""
     count = room_bytes // BLOCK_BYTES
-    return max(0, count - block_count(count * INDEX_BYTES)) * BLOCK_BYTES
+    return count * BLOCK_BYTES // (BLOCK_BYTES + INDEX_BYTES) * BLOCK_BYTES
 
 
 def views(memory: memoryview, offset: int, size_bytes: int) -> tuple[memoryview, memoryview]:

@@ -88,10 +88,9 @@ class PartReader:
             return joins
 
     def withdraw(self) -> None:
-        with self._lock:
-            for serial in list(self._orders):
-                self._drop(serial)
+        self._drop_all()
         self.stop()
+        self._drop_all()  # A read that was interrupted has queued itself again.
 
     def hear(self, message: local.Copy | local.Outline | local.Watch | local.Drop) -> None:
         with self._lock:
@@ -118,6 +117,11 @@ class PartReader:
         self._interruptions.pop(serial, None)
         if self._orders.pop(serial, None):
             local.send(self._channel, local.Uncopied(serial))
+
+    def _drop_all(self) -> None:
+        with self._lock:
+            for serial in list(self._orders):
+                self._drop(serial)
 
     def _exact(self) -> list[local.Copy]:
         step = self._step.number if self._step else -1
@@ -187,12 +191,12 @@ class PartReader:
         tensors, known = description.tensors, self._division
         if known and (known.tensors is tensors or known.tensors == tensors):
             return known
-        division = self._division = Division(tensors, self._parts)
+        division = Division(tensors, self._parts)
         largest = max(each.nbytes for each in division.bundles)
         usual, most = pool.sizes(division.nbytes, largest, self._budget_bytes)
         ready = bundles.worth_rolling(division.nbytes, self._budget_bytes) and not division.obstacle
         made = local.PoolMade(division.digest, usual, most, ready, division.obstacle)
-        self._pool = local.share(self._channel, made, most)
+        self._pool, self._division = local.share(self._channel, made, most), division
         if ready:
             local.prefault_later(memoryview(self._pool)[:usual])
         return division
@@ -242,12 +246,14 @@ class PartReader:
         outlined = local.Outlined(order.serial, step.number, division.digest, len(packed))
         local.share(self._channel, outlined, 0, content)
 
-    def _copy(self, order: local.Copy, step: _Step, read: _Read) -> local.Copied | None:
+    def _copy(
+        self, order: local.Copy, step: _Step, read: _Read
+    ) -> local.Copied | local.Uncopied | None:
         """None if it was interrupted, and is queued again."""
         _, division, buffers = self._open(step)
         item, size = order.item, order.item.stop - order.item.start
         if item.bundle >= len(division.bundles) or item.stop > division.bundles[item.bundle].nbytes:
-            raise ValueError("a joiner has ordered bytes that are in no bundle")
+            return local.Uncopied(order.serial)
         if item.root and self._roots([item.bundle], step, read) == {item.bundle: item.root}:
             return local.Copied(order.serial, step.number, same=True)
         index, slot = pool.views(memoryview(self._pool or b""), order.offset, size)

@@ -5,8 +5,10 @@ from __future__ import annotations
 import asyncio
 import itertools
 import mmap
+import select
 import socket
 import time
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -21,7 +23,9 @@ from swarmfill.transfer.rolling.bundles import MAX_BUNDLES
 from swarmfill.transfer.session import MAX_UNSENT_BYTES
 
 _AT_KEEPER = 64
-"""Orders at once. The channel to the keeper never blocks, and holds a few hundred."""
+"""Orders at once. The rest wait here, where they can still be put in a fair order."""
+_MAX_HELD = 256
+_NOTHING = wire.Item(0, 0, 0, 0, 0, False)
 _TICK_S = 0.003
 _FIRST_S, _GIVE_WAY_S = 0.25, 1.0
 """In between these ages an order that has found no room lets no later one pass it."""
@@ -35,10 +39,16 @@ class Client:
     welcome: Callable[[int, int], wire.Opened]
     """Given the usual and the largest piece."""
     refusal: Callable[[str], wire.Refused]
-    opened: bool = False
+    opened: wire.Opened | None = None
+    """As it was last told."""
+    layout: bytes | None = None
+    """That of its orders, once one has been accepted."""
+    held: list[wire.Order | wire.Watch] | None = None
+    """What it has asked since it named an unknown layout, until the keeper has looked again."""
     jobs: dict[int, _Job] = field(default_factory=dict)
     watched: frozenset[int] = frozenset()
     described: bool = False
+    unsent_limit_bytes: int = MAX_UNSENT_BYTES
 
 
 @dataclass(eq=False)
@@ -71,12 +81,16 @@ class PartServer:
         self._watch: frozenset[int] = frozenset()
         self._waiting: list[_Job] = []
         self._at_keeper: dict[int, _Job | Client] = {}
+        self._outbox: deque[local.ToReader] = deque()
+        self._writable = select.poll()
+        self._writable.register(channel, select.POLLOUT)
         self._serials = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
 
     # The joiners.
 
     def open(self, client: Client) -> None:
+        _require_reading(client)
         self.clients[client.link] = client
         if self.parted:
             self._introduce(client)
@@ -94,34 +108,68 @@ class PartServer:
                 self._leaving.append(client)
             for ticket in list(client.jobs):
                 self._recall(client, ticket)
+            for serial, asker in self._at_keeper.items():
+                if asker is client:
+                    self._outbox.append(local.Drop(serial))
             self._settle()
 
     def request(self, link: Link, request: wire.Order | wire.Watch | wire.Outline) -> None:
         if not (client := self.clients.get(link)) or request.attempt != client.request.attempt:
             return  # It crossed our refusal.
-        if link.unsent_bytes > MAX_UNSENT_BYTES and not client.described:
-            raise ProtocolError("it asks faster than it reads")
+        _require_reading(client)
         if isinstance(request, wire.Outline):
             self._ask_outline(client)
-        elif not self._made or request.layout != self._made.layout:
+        elif client.held is None and (client.layout or self._knows(request.layout)):
+            self._obey(client, request)
+        else:
+            self._hold(client, request)
+        self._settle()
+
+    def _knows(self, layout: bytes) -> bool:
+        return self._made is not None and layout == self._made.layout
+
+    def _obey(self, client: Client, request: wire.Order | wire.Watch) -> None:
+        if not self._knows(request.layout):
             self.refuse(client, "its layout is another", other_layout=True)
-        elif isinstance(request, wire.Watch):
+            return
+        client.layout = request.layout
+        if isinstance(request, wire.Watch):
             news, client.watched = {*request.bundles} - client.watched, frozenset(request.bundles)
             self._tell_roots(client, self._roots, news)
         elif client.outlet:
             self._order(client, client.outlet, request)
-        self._settle()
+
+    def _hold(self, client: Client, request: wire.Order | wire.Watch) -> None:
+        """The state may have grown since it was last read. An order of nothing has it read."""
+        if client.held is None:
+            client.held, serial = [], next(self._serials)
+            self._at_keeper[serial] = client
+            self._outbox.append(local.Copy(serial, client.request.join, b"", _NOTHING, 0))
+        if len(client.held) >= _MAX_HELD:
+            raise ProtocolError("it asks faster than it is answered")
+        client.held.append(request)
+
+    def _obey_held(self, client: Client) -> None:
+        requests, client.held = client.held or [], None
+        try:
+            for request in requests:
+                if self.clients.get(client.link) is client:
+                    self._obey(client, request)
+        except ProtocolError as error:
+            self.refuse(client, str(error))
 
     def _introduce(self, client: Client) -> None:
-        if client.opened or not (self._made and self._position):
+        """Tells it the step, and what is new of the pool and the jury."""
+        if not (self._made and self._position):
             return
         if self._made.obstacle:
             self.refuse(client, self._made.obstacle, unrollable=True)
             return
-        client.opened = True
         usual, most = map(pool.piece_bytes, (self._pool.usual_bytes, self._pool.most_bytes))
         client.link.send(wire.Reached(client.request.attempt, *self._position))
-        client.link.send(client.welcome(usual, most))
+        if (opened := client.welcome(usual, most)) != client.opened:
+            client.opened = opened
+            client.link.send(opened)
         if client.request.outline:
             self._ask_outline(client)
 
@@ -129,9 +177,8 @@ class PartServer:
         if not client.described:
             client.described, serial = True, next(self._serials)
             self._at_keeper[serial] = client
-            local.send(
-                self._channel, local.Outline(serial, client.request.join, client.request.min_step)
-            )
+            self._outbox.append(local.Outline(serial, client.request.join, client.request.min_step))
+            self._settle()
 
     def _order(self, client: Client, outlet: _native.Outlet, order: wire.Order) -> None:
         for ticket in order.recall:
@@ -149,7 +196,7 @@ class PartServer:
         if (job := client.jobs.get(ticket)) and not job.recalled:
             job.recalled = True
             if job.serial is not None:
-                local.send(self._channel, local.Drop(job.serial))
+                self._outbox.append(local.Drop(job.serial))
             elif job.room and client.outlet:
                 client.outlet.recall(ticket)
             else:
@@ -166,8 +213,6 @@ class PartServer:
         for client in list(self.clients.values()):
             if step is None:
                 self.refuse(client, "it has withdrawn its state")
-            elif client.opened:
-                client.link.send(wire.Reached(client.request.attempt, step, steady))
             else:
                 self._introduce(client)
 
@@ -191,7 +236,10 @@ class PartServer:
                     self._copied(asker, message if isinstance(message, local.Copied) else None)
                 elif asker and memory and isinstance(message, local.Outlined):
                     told = message.step, message.layout, message.description_bytes
+                    asker.unsent_limit_bytes += len(memory)
                     asker.link.send(wire.Outlined(asker.request.attempt, *told), memory[:])
+                elif asker:
+                    self._obey_held(asker)
         self._settle()
 
     def _replace_pool(self, made: local.PoolMade, memory: mmap.mmap) -> None:
@@ -200,7 +248,7 @@ class PartServer:
         if made.ready:
             local.prefault_later(self._memory[: made.usual_bytes])
         for client in list(self.clients.values()):
-            if client.opened:
+            if client.layout:
                 self.refuse(client, "its layout has changed", other_layout=True)
             else:
                 self._introduce(client)
@@ -239,12 +287,19 @@ class PartServer:
                 self._leaving.remove(client)
         self._grant()
         watchers = [client for client in self.clients.values() if client.watched]
-        if (watch := frozenset().union(*(each.watched for each in watchers))) != self._watch:
+        watch = frozenset().union(*(each.watched for each in watchers))
+        if self._flush() and watch != self._watch:
             self._watch, join = watch, watchers[0].request.join if watchers else b""
-            local.send(self._channel, local.Watch(join, tuple(sorted(watch))))
+            self._outbox.append(local.Watch(join, tuple(sorted(watch))))
         busy = self._leaving or any(client.jobs for client in self.clients.values())
-        if busy and not self._timer:
+        if (not self._flush() or busy) and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
+
+    def _flush(self) -> bool:
+        """Whether all is sent. The channel never blocks, and would lose what it had no room for."""
+        while self._outbox and self._writable.poll(0):
+            local.send(self._channel, self._outbox.popleft())
+        return not self._outbox
 
     def _tick(self) -> None:
         self._timer = None
@@ -272,4 +327,9 @@ class PartServer:
             job.room, job.serial = (self._pool, offset), next(self._serials)
             self._at_keeper[job.serial] = job
             copy = local.Copy(job.serial, job.client.request.join, layout, job.item, offset)
-            local.send(self._channel, copy)
+            self._outbox.append(copy)
+
+
+def _require_reading(client: Client) -> None:
+    if client.link.unsent_bytes > client.unsent_limit_bytes:
+        raise ProtocolError("it asks faster than it reads")
