@@ -116,11 +116,22 @@ void crew_stop(Crew *crew);
 /* Stops the crew and waits for its threads, without the GIL. */
 void crew_disband(Crew *crew);
 
+/* transport.c: a stream's bytes on the wire. A server buffers what it sends, and a client what it gets. */
+enum { MAX_BATCH_BLOCKS = 8 }; /* So many can be written before a flush, without blocking. */
+typedef struct { uint8_t *data; size_t start, stop; } Buffer;
+typedef struct { Buffer in, out; uint64_t received_bytes; } Transport;
+struct Stream;
+
+BIO_METHOD *transport_method(void); /* For a BIO whose data is its stream. */
+bool transport_buffer(struct Stream *stream); /* Not for a stranger. */
+void transport_free(Transport *transport);
+
 /* tls.c: TLS 1.3 on an external pre-shared key. */
 typedef struct { uint8_t identity[IDENTITY_BYTES], secret[KEY_BYTES]; } Key;
 typedef struct Stream {
     Hand hand;
     SSL *ssl;
+    Transport transport;
     double deadline_s;                /* Of the handshake; 0 after it. */
     _Atomic uint64_t *read_bytes;     /* Counts what the socket delivers, if set. */
     Codec codec;

@@ -23,10 +23,10 @@ static bool do_batch(Freeze *self) {
         size_t block = self->order[at];
         size_t size = block_size(self->memory->bytes, block), place = self->places[block];
         const uint8_t *data = memory_read(self->memory, block, scratch);
+        /* The copy goes first, so that its writes overlap the slow first reading. */
+        if (place) copy_past_cache((uint8_t *)self->slot.buf + (place - 1) * BLOCK_BYTES, data, size);
         hash_block(data, size, (uint8_t *)self->index.buf + block * HASH_BYTES);
-        if (!place) continue;
-        copy_past_cache((uint8_t *)self->slot.buf + (place - 1) * BLOCK_BYTES, data, size);
-        atomic_store_explicit(&frozen[block], place, memory_order_release);
+        if (place) atomic_store_explicit(&frozen[block], place, memory_order_release);
     }
     return start < self->blocks;
 }

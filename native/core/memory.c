@@ -2,19 +2,23 @@
 #include "core.h"
 
 #include <structmember.h>
-#ifdef __SSE2__
-#include <emmintrin.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+
+__attribute__((target("avx"))) static void stream_lines(uint8_t *to, const uint8_t *from, size_t size) {
+    for (size_t at = 0; at < size; at += 32)
+        _mm256_stream_si256((__m256i *)(to + at), _mm256_loadu_si256((const __m256i *)(from + at)));
+    _mm_sfence();
+}
 #endif
 
 /* The destination is not read soon, so fetching it into the cache first would be wasted. */
 void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size) {
-#ifdef __SSE2__
-    if (size >= 4096) {
-        size_t at = -(uintptr_t)to % 64, stop = at + (size - at) / 64 * 64;
-        memcpy(to, from, at);
-        for (; at < stop; at += 16)
-            _mm_stream_si128((__m128i *)(to + at), _mm_loadu_si128((const __m128i *)(from + at)));
-        _mm_sfence();
+#ifdef __x86_64__
+    if (size >= 4096 && __builtin_cpu_supports("avx")) {
+        size_t start = -(uintptr_t)to % 64, stop = start + (size - start) / 64 * 64;
+        memcpy(to, from, start);
+        stream_lines(to + start, from + start, stop - start);
         to += stop, from += stop, size -= stop;
     }
 #endif

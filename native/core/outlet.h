@@ -2,7 +2,10 @@
 #pragma once
 #include "core.h"
 
+#include <linux/tcp.h>
+
 enum { MAX_RUNS = 4096 };
+#define UNSENT_S 0.002 /* A sender wakes within this time. */
 
 /* Frozen blocks, under the step or ticket that their headers carry. */
 typedef struct {
@@ -16,6 +19,7 @@ typedef struct Shipment {
     Source source;
     size_t next;        /* The first block that no stream has taken. Under the crew's lock. */
     atomic_int senders; /* The streams that are reading it. */
+    atomic_bool recalled;
     struct Shipment *later;
 } Shipment;
 
@@ -32,7 +36,8 @@ typedef struct Outlet {
     Shipment *shipments; /* Oldest first. */
     size_t head, tail, queued;
     uint8_t *wanted;   /* Cleared for a block that was sent or taken back. */
-    int width, active; /* How many streams are to send, and how many do. */
+    atomic_int width;  /* How many streams are to send. */
+    int active;        /* How many do. */
     atomic_bool packing;
     _Atomic uint64_t sent_bytes;
 } Outlet;
@@ -41,6 +46,14 @@ typedef struct Outlet {
 void lobby_register(Outlet *outlet);
 void lobby_unregister(Outlet *outlet);
 void lobby_reset(void); /* In a forked child. */
-/* outlet.c */
+
+/* tcp.c */
+struct tcp_info read_tcp(int fd);
+double retune(int fd, bool *capped); /* Returns the stream's rate. `capped` starts false. */
+/* How long a stream lets others go first, by the round trips that it needs for one more block. */
+double handicap_s(int fd);
+
+/* sender.c */
+void outlet_mark(Outlet *outlet, Run run, bool wanted); /* Needs the crew's lock. */
 void pace_reset(void);
 void outlet_serve(Outlet *outlet, Stream *stream);

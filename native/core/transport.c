@@ -1,0 +1,86 @@
+/* What lies between OpenSSL and a stream's socket. It makes one system call for many records.
+   OpenSSL's own read-ahead would too, but it moves all that it holds again for each record. */
+#include "core.h"
+
+#include <sys/socket.h>
+
+enum { MAX_HANDSHAKE_BYTES = 16 << 10 };
+enum { FLIGHT_BYTES = 256 }; /* What a server sends in the handshake, or just over. */
+enum { FRAME_BYTES = BLOCK_BYTES + 256 }; /* With its header, and those of its records. */
+enum { RECEIVE_BYTES = 2 * FRAME_BYTES, SEND_BYTES = MAX_BATCH_BLOCKS * FRAME_BYTES };
+
+/* A thread waits outside the fork gate. Stopping and continuing a process can interrupt a call,
+   though its signals are blocked. */
+#define BLOCKING(call) ({ gate_leave(); ssize_t done = TEMP_FAILURE_RETRY(call); gate_enter(); done; })
+
+/* Counts bytes as they arrive, so that a slow link shows progress inside a block. It also ends
+   a handshake that drips or goes on and on. */
+static size_t receive(Stream *stream, void *data, size_t room) {
+    Transport *transport = &stream->transport;
+    if (stream->deadline_s &&
+        (now_s() > stream->deadline_s || (stream->find_key && transport->received_bytes > MAX_HANDSHAKE_BYTES)))
+        return 0;
+    ssize_t size = BLOCKING(recv(stream->hand.fd, data, room, 0));
+    if (size <= 0) return 0;
+    transport->received_bytes += size;
+    if (stream->read_bytes && transport->received_bytes > FLIGHT_BYTES) /* A block may come with the flight. */
+        *stream->read_bytes += LESSER((uint64_t)size, transport->received_bytes - FLIGHT_BYTES);
+    return size;
+}
+
+static bool send_all(Stream *stream, const uint8_t *data, size_t size) {
+    for (ssize_t sent; size; data += sent, size -= sent)
+        if ((sent = BLOCKING(send(stream->hand.fd, data, size, MSG_NOSIGNAL))) <= 0) return false;
+    return true;
+}
+
+static bool flush(Stream *stream) {
+    Buffer *out = &stream->transport.out;
+    size_t size = out->stop;
+    out->stop = 0;
+    return send_all(stream, out->data, size);
+}
+
+static int on_read(BIO *bio, char *data, size_t room, size_t *size) {
+    Stream *stream = BIO_get_data(bio);
+    Buffer *in = &stream->transport.in;
+    if (!in->data) return (*size = receive(stream, data, room)) > 0;
+    if (in->start == in->stop) in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
+    memcpy(data, in->data + in->start, *size = LESSER(room, in->stop - in->start));
+    in->start += *size;
+    return *size > 0;
+}
+
+static int on_write(BIO *bio, const char *data, size_t size, size_t *written) {
+    Stream *stream = BIO_get_data(bio);
+    Buffer *out = &stream->transport.out;
+    *written = size;
+    if (!out->data || size > SEND_BYTES - out->stop) return flush(stream) && send_all(stream, (const uint8_t *)data, size);
+    memcpy(out->data + out->stop, data, size);
+    out->stop += size;
+    return true;
+}
+
+static long on_control(BIO *bio, int command, long number, void *pointer) {
+    return command == BIO_CTRL_FLUSH && flush(BIO_get_data(bio));
+}
+
+BIO_METHOD *transport_method(void) {
+    BIO_METHOD *method = BIO_meth_new(BIO_TYPE_SOURCE_SINK | BIO_get_new_index(), "swarmfill");
+    if (method) {
+        BIO_meth_set_read_ex(method, on_read);
+        BIO_meth_set_write_ex(method, on_write);
+        BIO_meth_set_ctrl(method, on_control);
+    }
+    return method;
+}
+
+bool transport_buffer(Stream *stream) {
+    Transport *transport = &stream->transport;
+    return stream->find_key ? (transport->out.data = malloc(SEND_BYTES)) : (transport->in.data = malloc(RECEIVE_BYTES));
+}
+
+void transport_free(Transport *transport) {
+    free(transport->in.data);
+    free(transport->out.data);
+}
