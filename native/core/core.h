@@ -58,6 +58,7 @@ typedef struct {
 /* A block's bytes: in place if one buffer holds them, otherwise gathered into scratch. */
 const uint8_t *memory_read(const Memory *memory, size_t block, uint8_t *scratch);
 void memory_write(const Memory *memory, size_t block, const uint8_t *data);
+void memory_prefer_huge_pages(const Memory *memory);
 void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 
 /* A snapshot's index, in shared memory: every block's hash, then every block's place. A place is

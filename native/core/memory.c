@@ -2,6 +2,7 @@
 #include "core.h"
 
 #include <structmember.h>
+#include <sys/mman.h>
 #ifdef __x86_64__
 #include <immintrin.h>
 
@@ -59,6 +60,16 @@ const uint8_t *memory_read(const Memory *memory, size_t block, uint8_t *scratch)
 
 void memory_write(const Memory *memory, size_t block, const uint8_t *data) {
     copy_block(memory, block, NULL, data);
+}
+
+/* Fresh memory in small pages costs more to fault in than to receive. NumPy gives the same advice
+   for arrays of the same size, and PyTorch gives none. */
+void memory_prefer_huge_pages(const Memory *memory) {
+    uintptr_t page_bytes = sysconf(_SC_PAGESIZE);
+    for (const Py_buffer *view = memory->views; view < memory->views + memory->count; view++) {
+        uintptr_t before = (uintptr_t)view->buf % page_bytes;
+        if (view->len >= 4 << 20) madvise((uint8_t *)view->buf - before, before + view->len, MADV_HUGEPAGE);
+    }
 }
 
 static PyObject *memory_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {

@@ -143,11 +143,11 @@ static bool send_opening(Outlet *self, Stream *stream, bool *active) {
 
 void outlet_serve(Outlet *self, Stream *stream) {
     struct pollfd room = {stream->hand.fd, POLLOUT};
-    bool active = false, capped = false;
-    bool open = send_opening(self, stream, &active) && stream_confirm(stream);
+    Tuning tuning = {0};
+    bool active = false, open = send_opening(self, stream, &active) && stream_confirm(stream);
     for (size_t turns = 0, most = 1; open; turns++) {
         Turn turn = {0};
-        if (turns % RETUNE_TURNS == 0) most = batch_blocks(self, retune(room.fd, &capped));
+        if (turns % RETUNE_TURNS == 0) most = batch_blocks(self, retune(room.fd, &tuning));
         poll(&room, 1, -1);
         double asked_at = now_s();
         if (!next_turn(self, room.fd, most, &active, &turn)) break;

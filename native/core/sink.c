@@ -62,8 +62,10 @@ static PyObject *sink_new(PyTypeObject *type, PyObject *args, PyObject *keywords
         self->bytes = self->memory->bytes;
         self->generation = generation;
         Py_ssize_t blocks = block_count(self->bytes);
-        if (self->memory->writable && self->sources.len == blocks && self->hashes.len == blocks * HASH_BYTES)
+        if (self->memory->writable && self->sources.len == blocks && self->hashes.len == blocks * HASH_BYTES) {
+            memory_prefer_huge_pages(self->memory);
             return (PyObject *)self;
+        }
         PyErr_SetString(PyExc_ValueError, "a sink needs writable memory, and tables of its size");
     }
     Py_DECREF(self);

@@ -7,7 +7,7 @@
 #define SO_BUF_LOCK 72 /* Since Linux 5.15. */
 #endif
 
-enum { MIN_UNSENT_BYTES = 32 << 10, MAX_UNSENT_BYTES = 2 << 20, CAPPED_BYTES = 256 << 10 };
+enum { MIN_UNSENT_BYTES = 32 << 10, MAX_UNSENT_BYTES = 2 << 20, CAPPED_BYTES = 384 << 10 };
 enum { NEAR_US = 200, PROMPT_US = 2000, LATE_US = 8000 };
 static const double CPU_BOUND_RATE = 500e6;
 
@@ -17,25 +17,33 @@ struct tcp_info read_tcp(int fd) {
     return info;
 }
 
-/* A fast stream within a rack needs little in flight. The megabytes that the kernel would allow
-   leave the cache before they are read, and BBR sets a timer for each of their packets. */
-static void cap_if_near(int fd, const struct tcp_info *info, bool *capped) {
+static bool set_option(int fd, int name, int value) { return !setsockopt(fd, SOL_SOCKET, name, &value, sizeof value); }
+
+static void set_congestion(int fd, const char *name) { setsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, name, strlen(name)); }
+
+/* A fast stream within a rack needs little in flight, and the megabytes that the kernel would allow
+   leave the cache before they are read. So small a window also makes BBR needless, whose pacing
+   sets a timer for each packet. Every kernel has Reno, and lets anyone choose it. */
+static void cap_while_near(int fd, const struct tcp_info *info, Tuning *tuning) {
     bool near = info->tcpi_min_rtt < NEAR_US && info->tcpi_rtt < PROMPT_US;
-    if (!*capped && near && info->tcpi_delivery_rate > CPU_BOUND_RATE) {
+    if (!tuning->capped && near && info->tcpi_delivery_rate > CPU_BOUND_RATE) {
+        socklen_t room = sizeof tuning->congestion - 1;
         /* Only a kernel that can lift the cap again gets one. */
-        *capped = !setsockopt(fd, SOL_SOCKET, SO_BUF_LOCK, &(int){0}, sizeof(int)) &&
-                  !setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &(int){CAPPED_BYTES}, sizeof(int));
-    } else if (*capped && info->tcpi_rtt > LATE_US) {
-        *capped = setsockopt(fd, SOL_SOCKET, SO_BUF_LOCK, &(int){0}, sizeof(int)) != 0;
+        tuning->capped = !getsockopt(fd, IPPROTO_TCP, TCP_CONGESTION, tuning->congestion, &room) &&
+                         set_option(fd, SO_BUF_LOCK, 0) && set_option(fd, SO_SNDBUF, CAPPED_BYTES);
+        if (tuning->capped) set_congestion(fd, "reno");
+    } else if (tuning->capped && info->tcpi_rtt > LATE_US) {
+        tuning->capped = !set_option(fd, SO_BUF_LOCK, 0);
+        set_congestion(fd, tuning->congestion);
     }
 }
 
-double retune(int fd, bool *capped) {
+double retune(int fd, Tuning *tuning) {
     struct tcp_info info = read_tcp(fd);
     /* What the kernel has taken cannot be taken back, so give it only enough to cover our wake-up. */
     int limit = GREATER(LESSER(info.tcpi_delivery_rate * UNSENT_S, MAX_UNSENT_BYTES), MIN_UNSENT_BYTES);
     setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
-    cap_if_near(fd, &info, capped);
+    cap_while_near(fd, &info, tuning);
     return info.tcpi_delivery_rate;
 }
 

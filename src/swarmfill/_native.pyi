@@ -116,11 +116,16 @@ class Outlet:
     def ship(
         self, ticket: int, size_bytes: int, index: ReadableBuffer, slot: ReadableBuffer, /
     ) -> None:
-        """Queues all of these frozen blocks. `order` sets the width."""
+        """Queues all of these blocks. `order` sets the width.
 
-    def recall(self, ticket: int, /) -> None: ...
+        Their freeze may still be under way, if the index was zeroed before it began.
+        """
+
+    def recall(self, ticket: int, /) -> None:
+        """Drops what is unsent, even if its freeze was cancelled. It is then `shipped` soon."""
+
     def shipped(self) -> list[int]:
-        """The tickets whose memory no stream will read again, each once."""
+        """The tickets whose memory no stream will read again, each once. After `stop`, all."""
 
     def counters(self) -> tuple[int, int]:
         """Streams, and bytes sent."""

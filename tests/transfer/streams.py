@@ -24,8 +24,8 @@ def counters(inlet):
     return Counters(*inlet.counters())
 
 
-def open_inlet(listener, key):
-    return _native.Inlet("127.0.0.1", str(listener.getsockname()[1]), key)
+def open_inlet(listener, key, shipments=False):
+    return _native.Inlet("127.0.0.1", str(listener.getsockname()[1]), key, shipments)
 
 
 def accept(listener):
@@ -34,22 +34,29 @@ def accept(listener):
     return sock
 
 
-class Source:
-    """Serves these bytes."""
+def frozen(content):
+    """Its size, an index and a slot, as an outlet takes them."""
+    count = blocks.block_count(len(content))
+    index, slot = bytearray(count * blocks.INDEX_BYTES), bytearray(count * blocks.BLOCK_BYTES)
+    _native.Freeze(_native.Memory([content]), index, slot, [(0, count)]).run(1)
+    return len(content), index, slot
 
-    def __init__(self, content):
-        self._bytes, count = len(content), blocks.block_count(len(content))
-        self._index = bytearray(count * blocks.INDEX_BYTES)
-        self._slot = bytearray(count * blocks.BLOCK_BYTES)
-        _native.Freeze(_native.Memory([content]), self._index, self._slot, [(0, count)]).run(1)
+
+class Source:
+    """Serves these bytes. Without any, it is for shipments."""
+
+    def __init__(self, content=None):
+        self._snapshot = content and frozen(content)
         self._listener = socket.create_server(("127.0.0.1", 0), backlog=1024)
         self._thread = threading.Thread(target=self._serve)
         self._thread.start()
 
     def connect(self, streams):
         key = os.urandom(_native.KEY_BYTES)
-        outlet, inlet = _native.Outlet(key, streams), open_inlet(self._listener, key)
-        outlet.bind(STEP, self._bytes, self._index, self._slot)
+        outlet = _native.Outlet(key, streams)
+        inlet = open_inlet(self._listener, key, shipments=not self._snapshot)
+        if self._snapshot:
+            outlet.bind(STEP, *self._snapshot)
         inlet.dial(streams)
         return outlet, inlet
 
@@ -75,12 +82,12 @@ class Source:
 class Target:
     """A sink over zeroed buffers of these sizes, and its tables."""
 
-    def __init__(self, *sizes):
+    def __init__(self, *sizes, step=STEP):
         self.buffers = [bytearray(size) for size in sizes]
         self.sources = bytearray(blocks.block_count(sum(sizes)))
         self.hashes = bytearray(len(self.sources) * blocks.HASH_BYTES)
         memory = _native.Memory(self.buffers, writable=True)
-        self.sink = _native.Sink(memory, STEP, self.sources, self.hashes)
+        self.sink = _native.Sink(memory, step, self.sources, self.hashes)
 
     @property
     def content(self):

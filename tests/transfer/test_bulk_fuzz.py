@@ -15,6 +15,7 @@ import pytest
 import xxhash
 import zstandard
 
+from swarmfill._native import MAX_TICKETS
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from tests.transfer.streams import STEP, Target, accept, counters, open_inlet, wait_until
 
@@ -44,9 +45,10 @@ def deliver():
     OPENSSL.SSL_CTX_set_ciphersuites(context, b"TLS_AES_128_GCM_SHA256")
     OPENSSL.SSL_CTX_set_psk_server_callback(context, give_secret)
 
-    def deliver(data, sink):
-        inlet = open_inlet(listener, IDENTITY + SECRET)
-        inlet.attach(sink, 1)
+    def deliver(data, sinks, shipments):
+        inlet = open_inlet(listener, IDENTITY + SECRET, shipments)
+        for sink in sinks:
+            inlet.expect(sink) if shipments else inlet.attach(sink, 1)
         inlet.dial(1)
         with accept(listener) as sock:
             ssl = OPENSSL.SSL_new(context)
@@ -96,9 +98,9 @@ def near(dice, value, bits):
     return dice.choice(choices) % (1 << bits)
 
 
-def make_frame(dice, state_bytes):
+def make_frame(dice, step, state_bytes):
     """Half are right. The rest have one fault, and the hash that is likeliest to pass."""
-    step, block = STEP, dice.randrange(block_count(state_bytes) + 1)
+    block = dice.randrange(block_count(state_bytes) + 1)
     size = min(BLOCK_BYTES, state_bytes - block * BLOCK_BYTES)
     fault = dice.choice(["step", "block", "size", "length", "hash", "planes", "body", *[""] * 7])
     if size <= 0 or fault == "size":
@@ -129,37 +131,42 @@ def make_frame(dice, state_bytes):
 
 
 def judge(data, state_bytes):
-    """The blocks that must be stored, and whether a bad one must be counted."""
+    """Given each step's or ticket's size: the blocks that must be stored, and if one is bad."""
     stored = {}
     while len(data) >= HEADER.size:
         step, block, length, digest = HEADER.unpack_from(data)
         body, data = data[HEADER.size :][:length], data[HEADER.size + length :]
-        if step != STEP or len(body) < length <= BLOCK_BYTES:
+        if step not in state_bytes or len(body) < length <= BLOCK_BYTES:
             break
-        size = min(BLOCK_BYTES, state_bytes - block * BLOCK_BYTES)
+        size = min(BLOCK_BYTES, state_bytes[step] - block * BLOCK_BYTES)
         content = body if length == size else unpack(body) if length < size == BLOCK_BYTES else None
         if not content or xxhash.xxh3_128_digest(content) != digest:
             return stored, True
-        stored.setdefault(block, content)
+        stored.setdefault((step, block), content)
     return stored, False
 
 
+@pytest.mark.parametrize("shipments", [False, True])
 @pytest.mark.parametrize("seed", range(SEEDS))
-def test_only_whole_verified_blocks_reach_the_state(deliver, seed):
+def test_only_whole_verified_blocks_reach_the_state(deliver, seed, shipments):
     dice, good, bad = random.Random(seed), 0, 0
+    steps = [0, 1, MAX_TICKETS - 1] if shipments else [STEP]
     for turn in range(STREAMS // SEEDS):
         choices = [0, 1, BLOCK_BYTES - 1, BLOCK_BYTES, 2 * BLOCK_BYTES, dice.randrange(200_000)]
-        sizes = dice.choices(choices, k=dice.randint(1, 4))
-        target, state_bytes = Target(*sizes), sum(sizes)
-        data = b"".join(make_frame(dice, state_bytes) for _ in range(dice.randint(1, 4)))
+        targets = {s: Target(*dice.choices(choices, k=dice.randint(1, 4)), step=s) for s in steps}
+        state_bytes = {step: len(target.content) for step, target in targets.items()}
+        senders = dice.choices(steps, k=dice.randint(1, 4))
+        data = b"".join(make_frame(dice, step, state_bytes[step]) for step in senders)
         if dice.random() < 0.1:
             data = data[: dice.choice([dice.randrange(HEADER.size), dice.randrange(len(data))])]
-        counted = deliver(data, target.sink)
+        counted = deliver(data, [target.sink for target in targets.values()], shipments)
         stored, spoiled = judge(data, state_bytes)
-        expected = bytearray(state_bytes)
-        for block, content in stored.items():
-            expected[block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES] = content
-        assert {at for at, source in enumerate(target.sources) if source} == set(stored), turn
-        assert (target.content == expected, counted.bad_blocks) == (True, spoiled), turn
+        expected = {step: bytearray(size) for step, size in state_bytes.items()}
+        for (step, block), content in stored.items():
+            expected[step][block * BLOCK_BYTES : (block + 1) * BLOCK_BYTES] = content
+        marked = {(s, at) for s in steps for at, source in enumerate(targets[s].sources) if source}
+        assert marked == set(stored), turn
+        same = all(targets[step].content == expected[step] for step in steps)
+        assert (same, counted.bad_blocks) == (True, spoiled), turn
         good, bad = good + len(stored), bad + spoiled
     assert min(good, bad) > STREAMS // SEEDS // 4
