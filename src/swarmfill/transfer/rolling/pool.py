@@ -43,7 +43,12 @@ class Pool:
 
     def __init__(self, usual_bytes: int, most_bytes: int) -> None:
         self.usual_bytes, self.most_bytes = usual_bytes, most_bytes
+        self.limit_bytes: int | None = None
         self._taken: list[tuple[int, int]] = []
+
+    @property
+    def top_bytes(self) -> int:
+        return self._taken[-1][1] if self._taken else 0
 
     def take(self, size_bytes: int) -> int | None:
         """The offset of room for a piece, if there is any."""
@@ -53,6 +58,8 @@ class Pool:
                 break
             offset = stop
         if offset + need > (self.usual_bytes if need <= self.usual_bytes else self.most_bytes):
+            return None
+        if self.limit_bytes is not None and offset + need > self.limit_bytes:
             return None
         bisect.insort(self._taken, (offset, offset + need))
         return offset

@@ -59,7 +59,7 @@ class PartReader:
         self._hashes_interrupted = 0
         self._reads: set[_Read] = set()
         self._division: Division | None = None
-        self._pool: mmap.mmap | None = None
+        self.pool: mmap.mmap | None = None
         self._threads = [
             threading.Thread(target=self._work, args=[find], name="swarmfill-parts", daemon=True)
             for find in (self._next_copy, self._next_hash)
@@ -110,7 +110,7 @@ class PartReader:
             self._lock.notify_all()
         for thread in self._threads:
             thread.join()
-        self._pool = None
+        self.pool = None
 
     def _drop(self, serial: int) -> None:
         """Every order is answered once, and only then is its room in the pool given to another."""
@@ -196,9 +196,9 @@ class PartReader:
         usual, most = pool.sizes(division.nbytes, largest, self._budget_bytes)
         ready = bundles.worth_rolling(division.nbytes, self._budget_bytes) and not division.obstacle
         made = local.PoolMade(division.digest, usual, most, ready, division.obstacle)
-        self._pool, self._division = local.share(self._channel, made, most), division
+        self.pool, self._division = local.share(self._channel, made, most), division
         if ready:
-            local.prefault_later(memoryview(self._pool)[:usual])
+            local.prefault_later(memoryview(self.pool)[:usual])
         return division
 
     @contextlib.contextmanager
@@ -256,7 +256,7 @@ class PartReader:
             return local.Uncopied(order.serial)
         if item.root and self._roots([item.bundle], step, read) == {item.bundle: item.root}:
             return local.Copied(order.serial, step.number, same=True)
-        index, slot = pool.views(memoryview(self._pool or b""), order.offset, size)
+        index, slot = pool.views(memoryview(self.pool or b""), order.offset, size)
         memory = _native.Memory(division.window(buffers, item.bundle, item.start, item.stop))
         freeze = _native.Freeze(memory, index, slot, [(0, blocks.block_count(size))])
         most = _COPY_THREADS if read.yields else blocks.thread_count(size)

@@ -244,7 +244,8 @@ class PartServer:
 
     def _replace_pool(self, made: local.PoolMade, memory: mmap.mmap) -> None:
         self._made, self._memory = made, memoryview(memory)
-        self._pool = pool.Pool(made.usual_bytes, made.most_bytes)
+        old, self._pool = self._pool, pool.Pool(made.usual_bytes, made.most_bytes)
+        self._pool.limit_bytes = old.limit_bytes
         if made.ready:
             local.prefault_later(self._memory[: made.usual_bytes])
         for client in list(self.clients.values()):
@@ -270,6 +271,14 @@ class PartServer:
             client.link.send(wire.Roots(client.request.attempt, rooted.step, rooted.layout, roots))
 
     # The pool.
+
+    def confine(self, limit_bytes: int | None) -> bool:
+        """Leaves the rest of the budget to a slot, or with None takes it back. True once nothing
+        lies beyond the limit."""
+        if limit_bytes != self._pool.limit_bytes:
+            self._pool.limit_bytes = limit_bytes
+            self._settle()
+        return limit_bytes is None or self._pool.top_bytes <= limit_bytes
 
     def _finish(self, job: _Job) -> None:
         del job.client.jobs[job.item.ticket]
