@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 NATIVE := $(wildcard native/*/*.c native/*/*.h)
 
-.PHONY: demo demo-torch test lint sanitize bench clean
+.PHONY: demo demo-torch test lint sanitize bench wheel clean
 
 demo: .venv/.installed
 	$(BIN)/swarmfill demo
@@ -24,6 +24,14 @@ sanitize: .venv/.installed
 
 bench: .venv/.installed
 	$(BIN)/python -m benchmarks.compare --install
+
+# It carries a current OpenSSL, and installs without a compiler.
+wheel:
+	rm -rf build/wheel
+	$(PYTHON) -m venv build/wheel/tools
+	build/wheel/tools/bin/pip install -q auditwheel build patchelf
+	SWARMFILL_OPENSSL=$${SWARMFILL_OPENSSL:-conda-forge} build/wheel/tools/bin/python -m build -o build/wheel
+	PATH=$(CURDIR)/build/wheel/tools/bin:$$PATH auditwheel repair --strip -w dist build/wheel/*.whl
 
 clean:
 	rm -rf .venv build dist src/*.egg-info
