@@ -2,12 +2,13 @@
 
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from swarmfill.lab import scenario
 from swarmfill.lab.cast import Options
 from swarmfill.lab.director import play
-from swarmfill.lab.history import Committed, Corrupted, Ended, Offered
+from swarmfill.lab.history import Applied, Committed, Corrupted, Ended, Offered
 from swarmfill.lab.report import report_of
 
 FOLDER = Path(__file__).parents[2] / "scenarios" / "faults"
@@ -16,12 +17,16 @@ SMALLER = 25
 PATIENCE_MS = 90_000
 
 
-def load(name):
+def load(name, parts=False):
+    """With `parts` its pulls roll: a small state does so under a budget below its size."""
     full = scenario.load(FOLDER / f"{name}.json")
+    budget_bytes = full.snapshot_budget_bytes or (full.state_bytes // 2 if parts else None)
     return replace(
         full,
+        parts=parts,
+        snapshot_budget_bytes=budget_bytes and budget_bytes // SMALLER,
         state_bytes=full.state_bytes // SMALLER,
-        tensors=20,
+        tensors=min(full.tensors, 100 if parts else 20),
         update_bytes=full.update_bytes // SMALLER,
         duration_ms=PATIENCE_MS,
         links=tuple(map(_slower, full.links)),
@@ -73,9 +78,18 @@ class Played:
         digests = {self.workers[host].final_digest for host in self.survivors}
         assert len(digests) == 1
         assert None not in digests
+        if all(each.separable and not each.defect for each in self.run.histories):
+            assert "pulled whole" not in self.logs  # A reload has no report to say so in.
+            rolled = {each.parts for each in self.report.joins if each.outcome == "committed"}
+            assert rolled <= {played.tensors if played.parts else 1}
 
     def history(self, host):
         return [each for each in self.run.histories if each.host == host][-1]
+
+    def scopes(self, host):
+        """For each step that left some parts out, those that it advanced."""
+        masks = (each.scope for each in self.history(host).all(Applied) if each.scope is not None)
+        return [set(np.flatnonzero(np.unpackbits(np.frombuffer(x, np.uint8)))) for x in masks]
 
     def steps_between(self, start_ms, end_ms):
         return [each for each in self.report.steps if start_ms < each.at_ms < end_ms]

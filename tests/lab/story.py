@@ -64,7 +64,8 @@ class Story:
             for name in self.members:
                 model, update = self.models[name], dict(updates).get(name, usual)
                 odd = self.histories[name].defect == "apply"
-                held, probes = model.step, model.advance(update[::-1] if odd else update)
+                held, change = model.step, model.advance_common(update[::-1] if odd else update)
+                probes = model.change_all(change)
                 self.note(name, h.Applied, self.step, held, names, len(names), update, probes)
                 self.note(name, h.Committed, self.step, name in names, False, 0.0)
 
@@ -76,19 +77,33 @@ class Story:
 
     def pull(self, name="j0", donor="w0", share=1.0):
         self.copy(name, donor)
+        self.progress(name, donor, share)
+
+    def progress(self, name="j0", donor="w0", share=1.0):
         total = WORKLOAD.state_bytes
         sent = int(share * total)
         self.note(name, h.Progressed, self.step, sent, total, {donor: sent}, 0, sent, 0)
 
-    def copy(self, name, donor):
+    def copy(self, name, donor, parts=None):
         ours, theirs = self.models[name].state, self.models[donor].state
-        ours["step"] = theirs["step"]
-        for key, tensor in theirs["tensors"].items():
-            np.copyto(ours["tensors"][key], tensor)
+        if parts is None:
+            ours |= {key: value for key, value in theirs.items() if key != "tensors"}
+        for key in theirs["tensors"] if parts is None else parts:
+            np.copyto(ours["tensors"][key], theirs["tensors"][key])
 
-    def admit(self, name="j0"):
+    def roll(self, parts, name="j0"):
+        """Applies the next update to some parts. Returns what it does to them."""
+        model = self.models[name]
+        usual = self.histories["w0"].all(h.Applied)[model.step]
+        change, scope = model.advance_common(usual.update), model.division.scope(parts)
+        model.change_some(change, scope)
+        fields = usual.step, usual.held, usual.contributors, usual.weight, usual.update
+        self.note(name, h.Applied, *fields, None, 0.0, np.packbits(scope).tobytes())
+        return change
+
+    def admit(self, name="j0", account=None):
         self.members.append(name)
-        self.note(name, h.Joined, self.step, None)
+        self.note(name, h.Joined, self.step, account)
         self.hash(name, "join")
 
     def join(self, donor="w0", defect=None):
@@ -127,6 +142,8 @@ class Story:
         return Run(list(self.histories.values()), 0.0, end_s, stage)
 
     def _start(self, name, role, defect=None):
-        self.histories[name] = h.History(h.Started(name, WORKLOAD, defect, at_s=self.now_s))
+        self.histories[name] = h.History(
+            h.Started(name, WORKLOAD, defect, h.VERSION, at_s=self.now_s)
+        )
         self.models[name] = Model(WORKLOAD, blank=role == "join")
         self.note(name, h.Called, role)

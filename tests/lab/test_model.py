@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from swarmfill.errors import ConfigError
+from swarmfill.lab.change import Change
 from swarmfill.lab.checker.reference import recompute
 from swarmfill.lab.model import Model
 from swarmfill.lab.workload import Gradients, Workload, digest_of
@@ -20,6 +21,10 @@ def workload(**changes):
 
 def words(model):
     return np.concatenate([each.view(np.uint32) for each in model.state["tensors"].values()])
+
+
+def advance(model, update):
+    return model.change_all(model.advance_common(update))
 
 
 def updates(count):
@@ -58,7 +63,7 @@ def test_nothing_repeats_and_a_blank_state_shares_no_block():
 def test_a_sparse_step_changes_one_word_in_every_tensor_and_every_4_kb():
     model = Model(workload(), False)
     before = {name: each.copy() for name, each in model.state["tensors"].items()}
-    model.advance(updates(1)[0])
+    advance(model, updates(1)[0])
     for name, tensor in model.state["tensors"].items():
         assert np.flatnonzero(tensor != before[name]).tolist() == list(range(0, len(tensor), 1024))
 
@@ -66,7 +71,7 @@ def test_a_sparse_step_changes_one_word_in_every_tensor_and_every_4_kb():
 def test_a_dense_step_changes_every_word_and_keeps_the_magnitudes():
     model = Model(workload(dense=True), False)
     before = words(model)
-    model.advance(updates(1)[0])
+    advance(model, updates(1)[0])
     assert (words(model) != before).all()
     assert (words(model) >> 16 == before >> 16).all()
 
@@ -74,8 +79,15 @@ def test_a_dense_step_changes_every_word_and_keeps_the_magnitudes():
 def test_the_order_of_updates_matters():
     one, other = Model(workload(), False), Model(workload(), False)
     for update, reverse in zip(updates(3), updates(3)[::-1], strict=True):
-        one.advance(update), other.advance(reverse)
+        advance(one, update), advance(other, reverse)
     assert one.probe_digest() != other.probe_digest()
+
+
+def test_every_eighth_step_is_skipped_and_no_two_have_the_same_rate():
+    model = Model(workload(), False)
+    changes = [model.advance_common(updates(1)[0]) for _ in range(24)]
+    assert [step for step, each in enumerate(changes, 1) if each == Change()] == [5, 13, 21]
+    assert len(set(changes)) == 22
 
 
 def test_any_flipped_bit_changes_a_digest():
@@ -96,7 +108,7 @@ def test_recomputing_agrees_with_stepping(seed):
     model = Model(work, False)
     probes, rests = recompute(work, updates(6), {0, 2, 6})
     for step, update in enumerate([None, *updates(6)]):
-        assert (model.advance(update) if update else model.probe_digest()) == probes[step]
+        assert (advance(model, update) if update else model.probe_digest()) == probes[step]
         if step in (0, 2, 6):
             assert model.rest_digest(draw.randint(1, 3)) == rests[step]
 
@@ -127,7 +139,7 @@ def test_a_safetensors_file_of_any_types_is_the_state(tmp_path):
         assert model.state["tensors"][name].tobytes() == content
         assert list(model.state["tensors"][name].shape) == shape
     probes, rests = recompute(work, updates(1), {1})
-    assert (model.advance(updates(1)[0]), model.rest_digest(1)) == (probes[1], rests[1])
+    assert (advance(model, updates(1)[0]), model.rest_digest(1)) == (probes[1], rests[1])
 
 
 @pytest.mark.parametrize("kept", [0, 5, -1])
@@ -146,8 +158,8 @@ def test_a_partial_step_advances_its_scope_as_a_whole_step_does_and_nothing_else
     before, after, model = (Model(work, False) for _ in range(3))
     names = draw.sample(list(model.division.declared), [0, 1, 25, 49][seed // 2])
     scope = model.division.scope(names)
-    after.advance(updates(1)[0])
-    model.advance_some(updates(1)[0], scope)
+    advance(after, updates(1)[0])
+    model.change_some(model.advance_common(updates(1)[0]), scope)
     tensors = model.state["tensors"]
     for name, tensor in tensors.items():
         assert (
@@ -156,3 +168,17 @@ def test_a_partial_step_advances_its_scope_as_a_whole_step_does_and_nothing_else
         )
     assert model.step == 1
     assert model.division.share(scope) == sum(tensors[name].nbytes for name in names) / 9_500_000
+
+
+@pytest.mark.parametrize("dense", [False, True])
+def test_tensors_that_share_a_word_are_one_part(tmp_path, dense):
+    sizes = {"a": 3, "b": 5, "c": 0, "d": 6, "e": 9002, "f": 1}
+    tensors = {name: ("U8", [size], bytes(size)) for name, size in sizes.items()}
+    work = workload(state_file=write_safetensors(tmp_path / "m", tensors), dense=dense)
+    whole, model = Model(work, False), Model(work, False)
+    declared = model.division.declared
+    assert [len(paths) for paths in declared.values()] == [3, 2, 1]
+    for name in declared:
+        model.change_some(Change(3, 5), model.division.scope([name]))
+    assert model.probe_digest() == whole.change_all(Change(3, 5))
+    assert model.rest_digest(1) == whole.rest_digest(1)

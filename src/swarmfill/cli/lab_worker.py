@@ -32,6 +32,7 @@ TIME = click.FloatRange(0, 1e10)
 @click.option("--tensors", default=600, type=click.IntRange(1, 1_000_000))
 @click.option("--update-bytes", default=262144, type=BYTES)
 @click.option("--dense", is_flag=True, help="Each step changes every word.")
+@click.option("--parts/--no-parts", default=True, help="Declare each tensor as a part.")
 @click.option("--reduction", default="mean", type=click.Choice(["mean", "gather"]))
 @click.option("--step-ms", default=400, type=TIME)
 @click.option("--compute-ms", type=TIME, help="By default, half a step.")
@@ -72,7 +73,7 @@ def worker(history: BinaryIO, **given: Any) -> None:
         host=Credentials.load(config.credentials).name,
         compute_ms=given["step_ms"] / 2 if given["compute_ms"] is None else given["compute_ms"],
         workload=Workload(
-            **_pick(given, "seed tensors dense reduction"),
+            **_pick(given, "seed tensors dense parts reduction"),
             state_bytes=int(given["state_bytes"]),
             update_bytes=int(given["update_bytes"]),
         ),

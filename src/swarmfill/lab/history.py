@@ -17,6 +17,8 @@ from swarmfill.errors import ConfigError
 from swarmfill.lab.workload import Defect, Flaw, Workload
 
 MAX_LINE_BYTES = 1 << 20
+VERSION = 2
+"""Of the records, and of the synthetic steps that the checker recomputes from them."""
 _EPOCH_S = time.time() - time.monotonic()
 
 Role = Literal["found", "first", "join", "standby"]
@@ -41,6 +43,7 @@ class Started(_Record):
     host: str
     workload: Workload
     defect: Defect | None = None
+    version: int = 1
 
 
 class Called(_Record):
@@ -115,6 +118,15 @@ class Applied(_Record):
     probes: Digest | None
     """None if it advanced only some parts, and so could not read the others."""
     took_s: float = 0.0
+    scope: bytes | None = None
+    """If it advanced only some parts, a bit for each part. The first is the highest of a byte."""
+
+
+class Probed(_Record):
+    """The probes as a join or a reload left them. A later load may spoil a whole hash, not this."""
+
+    step: int
+    probes: Digest
 
 
 class Committed(_Record):
@@ -171,6 +183,7 @@ Record = (
     | Joined
     | Offered
     | Applied
+    | Probed
     | Committed
     | Hashed
     | Corrupted
@@ -199,7 +212,9 @@ class History:
 
     def __init__(self, started: Started) -> None:
         self.host, self.workload = started.host, started.workload
-        self.defect = started.defect
+        self.separable = started.defect != "inseparable"
+        self.defect = started.defect if self.separable else None
+        """What keeps it from training with the group. A false claim about its parts does not."""
         self.records: list[Record] = [started]
         self._by_kind: defaultdict[type, list[Record]] = defaultdict(list)
 
@@ -246,6 +261,8 @@ def read(path: str | os.PathLike[str]) -> list[History]:
                 if histories and not line.endswith(b"\n") and len(line) < MAX_LINE_BYTES:
                     break
                 record = decode(line)
+                if isinstance(record, Started) and record.version != VERSION:
+                    raise ValueError("another release wrote it, and only that one can check it")
                 if isinstance(record, Started):
                     histories.append(History(record))
                 elif histories:

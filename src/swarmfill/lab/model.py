@@ -1,79 +1,32 @@
 """The synthetic state: how a step changes it, and how it is hashed.
 
-A step maps the low 16 bits of a word, x, to `a x + b`, with odd `a` and `b` taken from the update.
-That changes every word it touches, keeps the values' distribution, and depends on the order of the
-steps. Such maps compose into one, so a checker reaches any step in a single pass.
-
 The *probes* are the words that a sparse step touches: the first of each tensor and one in every
 4 KB. They are hashed apart from the *rest*, which only a dense step changes.
 """
 
 from __future__ import annotations
 
-import functools
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 import xxhash
-from numpy.typing import NDArray
 
+from swarmfill.lab.change import Bytes, Change, Halves, halves_of
 from swarmfill.lab.division import Division, Scope
 from swarmfill.lab.origin import CHUNK_BYTES, origin_of
+from swarmfill.lab.schedule import Schedule
 from swarmfill.lab.workload import Workload, digest_of
 
 PROBE_EVERY_BYTES = 4096
 PROBES_AT_ONCE = 1 << 16
 BYTES_PER_THREAD = 64 << 20
 THREADED_PIECE_BYTES = 256 << 10
-ROW_HALVES = 8192
 BLANK_BYTE = 0xA5
 
-Bytes = NDArray[np.uint8]
-Halves = NDArray[np.uint16]
 _Result = TypeVar("_Result")
-
-
-class Change(NamedTuple):
-    """The map from x to `times x + plus`, modulo 2 ** 16."""
-
-    times: int = 1
-    plus: int = 0
-
-    @classmethod
-    def of(cls, update_digest: str) -> Change:
-        return cls(int(update_digest[:4], 16) | 1, int(update_digest[4:8], 16) | 1)
-
-    def then(self, later: Change) -> Change:
-        return Change(
-            self.times * later.times & 0xFFFF, self.plus * later.times + later.plus & 0xFFFF
-        )
-
-    def inverse(self) -> Change:
-        times = pow(self.times, -1, 1 << 16)
-        return Change(times, -times * self.plus & 0xFFFF)
-
-    def mapped(self, probes: Halves) -> Halves:
-        return probes * np.uint16(self.times) + np.uint16(self.plus)
-
-    def apply(self, chunk: Bytes) -> None:
-        """Changes every word. Mapping the high halves too, by 1 x + 0, lets numpy vectorize."""
-        halves, (times, plus) = _halves(chunk), _rows(self)
-        whole = len(halves) - len(halves) % ROW_HALVES
-        for part in halves[:whole].reshape(-1, ROW_HALVES), halves[whole:]:
-            if part.size:
-                part *= times[: part.shape[-1]]
-                part += plus[: part.shape[-1]]
-
-
-@functools.lru_cache(maxsize=64)
-def _rows(change: Change) -> tuple[Halves, Halves]:
-    return (
-        np.full(ROW_HALVES // 2, change.times | 1 << 16, "<u4").view("<u2"),
-        np.full(ROW_HALVES // 2, change.plus, "<u4").view("<u2"),
-    )
 
 
 class Shape:
@@ -94,7 +47,7 @@ class Shape:
         """Returns a chunk's probes and zeroes them, which leaves its part of the rest."""
         index = start // CHUNK_BYTES
         first, last = self._first_probes[index : index + 2]
-        halves, inside = _halves(chunk), self.probes[first:last] - start // 2
+        halves, inside = halves_of(chunk), self.probes[first:last] - start // 2
         taken: Halves = halves[inside]
         halves[inside] = 0
         return taken
@@ -116,7 +69,9 @@ class Model:
             each.name: self._bytes[each.start : each.end].view(each.dtype).reshape(each.shape)
             for each in shape.origin.places
         }
+        schedule = Schedule(0, 0) if blank else Schedule()
         self.state: dict[str, Any] = {"step": -1 if blank else 0, "tensors": tensors}
+        self.state |= schedule._asdict()
         fill = (lambda chunk, _: chunk.fill(BLANK_BYTE)) if blank else shape.origin.fill
         spread(lambda start: fill(self._chunk(start), start), shape.chunks, self.threads)
 
@@ -125,19 +80,21 @@ class Model:
         """The step that the state itself says it is at."""
         return int(self.state["step"])
 
-    def advance(self, update_digest: str) -> str:
-        """Takes one step, and returns the digest of the probes after it."""
-        change = Change.of(update_digest)
-        self.state["step"] += 1
+    def advance_common(self, update_digest: str) -> Change:
+        """Takes the common state one step on. Returns what that step does to the arrays."""
+        schedule = Schedule(*(self.state[name] for name in Schedule._fields))
+        self.state.update(schedule.next()._asdict(), step=self.step + 1)
+        return schedule.change(update_digest)
+
+    def change_all(self, change: Change) -> str:
+        """Returns the digest of the probes afterwards."""
         if not self.dense:
             return self._visit_probes(change)
         spread(lambda start: change.apply(self._chunk(start)), self._shape.chunks, self.threads)
         return self.probe_digest()
 
-    def advance_some(self, update_digest: str, scope: Scope) -> None:
-        """Takes one step in these parts, and neither reads nor writes the others."""
-        change = Change.of(update_digest)
-        self.state["step"] += 1
+    def change_some(self, change: Change, scope: Scope) -> None:
+        """Neither reads nor writes the parts outside the scope."""
         if self.dense:
             pieces = [
                 self._bytes[first : min(end, first + CHUNK_BYTES)]
@@ -149,7 +106,7 @@ class Model:
             threads = self.threads if nbytes > len(pieces) * THREADED_PIECE_BYTES else 1
             spread(lambda index: change.apply(pieces[index]), range(len(pieces)), threads)
             return
-        halves = _halves(self._bytes)
+        halves = halves_of(self._bytes)
 
         def visit(batch: slice) -> None:
             indices, owners = self._shape.probes[batch], self._owners[batch]
@@ -177,7 +134,7 @@ class Model:
         self._bytes[bit // 8 % len(self._bytes)] ^= 1 << bit % 8
 
     def _visit_probes(self, change: Change | None) -> str:
-        halves, probes = _halves(self._bytes), self._shape.probes
+        halves, probes = halves_of(self._bytes), self._shape.probes
 
         def visit(batch: slice) -> memoryview:
             indices = probes[batch]
@@ -209,7 +166,3 @@ def spread(work: Callable[[int], _Result], items: range, threads: int) -> list[_
     runs = [items[first : first + each] for first in range(0, len(items), each)]
     with ThreadPoolExecutor(threads) as pool:
         return [one for run in pool.map(lambda run: spread(work, run, 1), runs) for one in run]
-
-
-def _halves(data: Bytes) -> Halves:
-    return data[: len(data) // 4 * 4].view("<u2")

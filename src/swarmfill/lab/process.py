@@ -31,7 +31,7 @@ class Process:
         self, network: Network, job: Job, log_level: str, heard: Callable[[Process, Record], None]
     ) -> None:
         self.job = job
-        self.history = History(Started(job.host, job.workload, job.defect))
+        self.history = History(Started(job.host, job.workload, job.defect, history.VERSION))
         self.log: deque[bytes] = deque(maxlen=LOG_LINES)
         self.ready, self.gone = asyncio.Event(), asyncio.Event()
         """`gone` is set when the sidecar too has closed its files, and with them its port."""

@@ -61,7 +61,7 @@ class Join(_Event, frozen=True, tag="join"):
     neighbors: Names
     shards: Annotated[int, Meta(ge=1, le=1 << 40)] | None = None
     standby: bool = False
-    defect: Literal["apply", "length"] | None = None
+    defect: Literal["apply", "length", "inseparable"] | None = None
 
 
 class Promote(_Event, frozen=True, tag="promote"):

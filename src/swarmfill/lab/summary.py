@@ -91,6 +91,8 @@ def _joins(joins: list[JoinEntry]) -> Iterator[str]:
         yield f"{join.host:{width}} {join.outcome:10}" + "".join(f"{each:>11}" for each in cells)
         if join.outcome == "refused":
             yield f"  {join.reason}"
+        if join.fallback:
+            yield f"  It fell back to one part: {join.fallback}."
     times_ms = sorted(each.join_ms for each in joins if each.join_ms is not None)
     if len(joins) > 1 and times_ms:
         median, p95 = (times_ms[math.ceil(share * len(times_ms)) - 1] for share in (0.5, 0.95))

@@ -13,9 +13,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TypeVar
 
 import msgspec
+import numpy as np
 
 import swarmfill
 from swarmfill.lab import history, usage
+from swarmfill.lab.change import Change
+from swarmfill.lab.division import Scope
 from swarmfill.lab.history import Account, Hashed, Occasion, Record, Role, now_s
 from swarmfill.lab.model import Model
 from swarmfill.lab.workload import Defect, Flaw, Gradients, Workload, digest_of
@@ -62,7 +65,7 @@ class Trainer:
         self._meter = usage.Meter()
         # Asking for the names now makes a lazy package import them before the clock runs.
         self._api = swarmfill.found, swarmfill.join, swarmfill.standby
-        record(history.Started(job.host, job.workload, job.defect))
+        record(history.Started(job.host, job.workload, job.defect, history.VERSION))
 
     def run(
         self,
@@ -162,6 +165,8 @@ class Trainer:
             _sleep_until(start_s)
             if worker.ranked:  # Without a rank there is no data to compute on.
                 _sleep_until(start_s + job.compute_ms / 1000)
+            if occasion and self._probing:
+                self._record(history.Probed(self._model.step, self._probing.result()))
             self._collect_hash()
             commit = self._offer(worker)
             pause_s = worker.statistics().max_pause_s
@@ -188,8 +193,7 @@ class Trainer:
 
     def _apply(self, update: swarmfill.Update) -> None:
         began_s = now_s()
-        division = self._model.division
-        scope = division.scope(update.scope) if update.partial else None
+        division, scope = self._model.division, self._scope_of(update)
         time.sleep(self._job.apply_ms / 1000 * (1 if scope is None else division.share(scope)))
         is_mean = self._job.workload.reduction == "mean"
         digest = digest_of([update.mean.data] if is_mean else update.parts)
@@ -200,18 +204,29 @@ class Trainer:
         with self._changing:
             self._changing.wait_for(lambda: update.step <= self._last_step)
             held = self._model.step
-            odd = self._job.defect == "apply"
-            used, probes = digest_of([digest.encode()]) if odd else digest, None
+            change, probes, bits = self._model.advance_common(digest), None, None
+            if self._job.defect == "apply" or (
+                self._job.defect == "inseparable" and update.partial
+            ):
+                change, self._wrong = change.then(Change(1, 2)), True
             if scope is None:
-                probes = self._model.advance(used)
+                probes = self._model.change_all(change)
             else:
-                self._model.advance_some(used, scope)
-            self._wrong |= odd
+                self._model.change_some(change, scope)
+                bits = np.packbits(scope).tobytes()
             names = tuple(self._job.aliases.get(name, name) for name in update.contributors)
             took_s = round(now_s() - began_s, 6)
             self._record(
-                history.Applied(update.step, held, names, update.weight, digest, probes, took_s)
+                history.Applied(
+                    update.step, held, names, update.weight, digest, probes, took_s, bits
+                )
             )
+
+    def _scope_of(self, update: swarmfill.Update) -> Scope | None:
+        """None for a whole step, which is spared a look at each name."""
+        division = self._model.division
+        short = self._job.workload.parts and len(update.scope) < len(division.declared)
+        return division.scope(update.scope) if update.partial or short else None
 
     def _hash_if_due(self, occasion: Occasion | None) -> None:
         if occasion:

@@ -17,8 +17,9 @@ LARGEST_VALUE = 1024
 """Sums of up to 16,384 such whole numbers are exact in float32, in any order."""
 
 Flaw = Literal["nan", "length"]
-Defect = Literal["apply", "length"]
-"""What is wrong with a worker's program: its step, or the length of all its gradients."""
+Defect = Literal["apply", "length", "inseparable"]
+"""What is wrong with a worker's program: its step, the length of all its gradients, or only its
+claim that the parts can be advanced apart."""
 
 
 class Workload(msgspec.Struct, frozen=True, kw_only=True):

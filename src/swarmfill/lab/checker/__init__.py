@@ -26,6 +26,7 @@ JUDGES = (
     joins.reassigned,
     joins.undisturbed_donors,
     joins.quick_joins,
+    joins.no_fallbacks,
     joins.short_pauses,
     joins.no_failures,
     joins.whole_scenario,

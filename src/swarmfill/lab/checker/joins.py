@@ -103,7 +103,7 @@ def quick_joins(run: Run) -> Iterator[Finding]:
     took_s: list[tuple[float, str]] = []
     for attempt in run.attempts:
         history = attempt.history
-        if not history or history.defect or not history.first(Called):
+        if not history or history.defect or not history.separable or not history.first(Called):
             continue
         end_s = min(history.time_of(Joined), history.time_of(Following))
         until_s = min(run.end_s, run.last_alive_s(history))
@@ -123,6 +123,23 @@ def quick_joins(run: Run) -> Iterator[Finding]:
             f"and this one {worst_s:.1f} s"
         )
         yield Violation(Promise.QUICK, host, None, message)
+
+
+def no_fallbacks(run: Run) -> Iterator[Finding]:
+    """A state whose parts are separable is never pulled whole for want of rolling.
+
+    The last check would hide a pull that skews its parts, at the cost of a second pull.
+    """
+    for history in run.histories:
+        record = history.first(Following) or history.first(Joined)
+        if not (record and record.account and record.account.fallback):
+            continue
+        if history.time_of(Corrupted) <= record.at_s:
+            reason, measure = "the lab had corrupted it", "pulls that fell back to one part"
+            yield Unjudged(Promise.QUICK, reason, measure, 1, history.host)
+        elif history.separable and not history.defect:
+            message = f"it fell back to one part: {record.account.fallback}"
+            yield Violation(Promise.QUICK, history.host, None, message)
 
 
 def short_pauses(run: Run) -> Iterator[Finding]:

@@ -7,8 +7,10 @@ from collections.abc import Collection, Sequence
 import numpy as np
 import xxhash
 
-from swarmfill.lab.model import BYTES_PER_THREAD, Change, Halves, Shape, cores, spread
+from swarmfill.lab.change import Change, Halves
+from swarmfill.lab.model import BYTES_PER_THREAD, Shape, cores, spread
 from swarmfill.lab.origin import CHUNK_BYTES
+from swarmfill.lab.schedule import Schedule
 from swarmfill.lab.workload import Workload, digest_of
 
 THREAD_LIMIT = 16
@@ -21,9 +23,10 @@ def recompute(
 
     `updates` holds the digest of each update from the first on.
     """
-    changes = [Change()]
+    changes, schedule = [Change()], Schedule()
     for update in updates:
-        changes.append(changes[-1].then(Change.of(update)))
+        changes.append(changes[-1].then(schedule.change(update)))
+        schedule = schedule.next()
     known = sorted(step for step in whole if 0 <= step < len(changes))
     shape = Shape(workload)
     threads = min(THREAD_LIMIT, cores(), 4 * shape.nbytes // BYTES_PER_THREAD)

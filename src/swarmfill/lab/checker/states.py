@@ -9,7 +9,16 @@ from collections.abc import Callable, Iterator
 
 from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
 from swarmfill.lab.checker.reference import recompute
-from swarmfill.lab.history import Applied, Committed, Corrupted, Ended, Hashed, History, Joined
+from swarmfill.lab.history import (
+    Applied,
+    Committed,
+    Corrupted,
+    Ended,
+    Hashed,
+    History,
+    Joined,
+    Probed,
+)
 from swarmfill.lab.run import Run
 
 REPAIR_S = 30.0
@@ -34,8 +43,8 @@ def right_states(run: Run) -> Iterator[Finding]:
                 flips_s.append(record.at_s)
             elif isinstance(record, Committed):
                 proven = False
-            elif record.probes == probes[record.step] and (
-                isinstance(record, Applied) or record.rest == rests[record.step]
+            elif record.probes == probes.get(record.step, record.probes) and (
+                not isinstance(record, Hashed) or record.rest == rests[record.step]
             ):
                 if isinstance(record, Hashed):
                     proven, flips_s = True, [each for each in flips_s if each >= record.began_s]
@@ -85,13 +94,13 @@ def _unrepaired(
         yield Unjudged(Promise.ONE_HISTORY, reason, measure, len(later), history.host)
 
 
-def _evidence(history: History) -> Iterator[Applied | Hashed | Corrupted | Committed]:
+def _evidence(history: History) -> Iterator[Applied | Probed | Hashed | Corrupted | Committed]:
     """What bears on a member's state, in order. A learner's state is not yet vouched for."""
     joined_s, pending = history.time_of(Joined), list[Applied]()
     for record in history.records:
-        if isinstance(record, Corrupted | Hashed):
+        if isinstance(record, Corrupted | Probed | Hashed):
             yield record
-        elif isinstance(record, Applied) and record.at_s >= joined_s:
+        elif isinstance(record, Applied) and record.probes and record.at_s >= joined_s:
             pending.append(record)
         elif isinstance(record, Committed):
             # A commit that reloads may replay onto a state that it then rejects.
