@@ -23,13 +23,14 @@ from typing import Any
 
 from benchmarks import field, joins, trial
 from benchmarks.field import Contender
-from benchmarks.public_api import SCENARIOS, PublicApi
+from benchmarks.public_api import SCENARIOS, PublicApi, fits
 from benchmarks.results import JOINS, TRANSFERS, Cell, Results
 from swarmfill.errors import SwarmfillError
 from swarmfill.lab import scenario
 from swarmfill.lab.network import open_network
 
-COURSES = ["mixed", "far", "long", "straggler"]
+COURSES = ["mixed", "far", "long", "straggler", "eighth"]
+LARGE_BYTES = 1_000_000_000
 PARTS = ["joins", "planners", "peers", "shards", "sizes"]
 LIGHT_GBPS = 2  # On links this slow a trial needs about one core, so several run at once.
 CORES_PER_LIGHT_TRIAL = 4
@@ -128,11 +129,15 @@ def present(options: argparse.Namespace) -> list[Contender]:
 def measure(options: argparse.Namespace, results: Results) -> None:
     api, contenders = PublicApi(results, options.repeats, options.lock), present(options)
     for name in options.courses:
+        given = scenario.load(SCENARIOS / f"{name}.json")
+        large = given.state_bytes > LARGE_BYTES
+        if large and not fits(name, len(given.hosts) * given.state_bytes):
+            continue
         if "joins" in options.parts:
             api.course(name)
-        if contenders:
-            with trial.Course.open(scenario.load(SCENARIOS / f"{name}.json")) as course:
-                Race(course, options).run(contenders, results)
+        if entered := [each for each in contenders if each.large or not large]:
+            with trial.Course.open(given) as course:
+                Race(course, options).run(entered, results)
     if "shards" in options.parts:
         api.shard_counts()
     if "sizes" in options.parts:

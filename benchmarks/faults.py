@@ -123,6 +123,7 @@ def main() -> int:
     parser.add_argument("names", nargs="*", help="by default, every scenario in the folder")
     parser.add_argument("--seeds", metavar="FIRST:END", help="play these mixes instead")
     parser.add_argument("--state-bytes", type=int, help="in place of the scenarios' own")
+    parser.add_argument("--no-parts", action="store_true", help="make `apply` opaque")
     parser.add_argument("--keep", type=Path, help="leave scenarios, reports and logs here")
     given = parser.parse_args()
     if given.seeds:
@@ -134,6 +135,7 @@ def main() -> int:
     failed = False
     for scenario in scenarios:
         scenario = replace(scenario, state_bytes=given.state_bytes or scenario.state_bytes)
+        scenario = replace(scenario, parts=scenario.parts and not given.no_parts)
         if keep := given.keep and given.keep / scenario.name:
             keep.mkdir(parents=True, exist_ok=True)
             (keep / "scenario.json").write_bytes(s.dump(scenario))

@@ -26,6 +26,7 @@ class Contender:
     package: str | None = None  # what it imports from the peers' environment
     commands: tuple[str, ...] = ()
     one_donor: bool = False  # only the best donor is started, so it takes minutes if that one slows
+    large: bool = False  # it also runs on the courses of several GB
 
     def argv(self, peers: Path) -> list[str]:
         python = python_of(peers) if self.package else sys.executable
@@ -40,7 +41,9 @@ class Contender:
 
 
 _TORCHFT: list[dict[str, Any]] = [{"chunks": 0}, {"chunks": 16}, {"gloo": "in place"}]
-TORCHFT_JOIN = Contender("torchft, best donor", "torchft_join", _TORCHFT, "torchft", one_donor=True)
+TORCHFT_JOIN = Contender(
+    "torchft, best donor", "torchft_join", _TORCHFT, "torchft", one_donor=True, large=True
+)
 FIELD = [
     TORCHFT_JOIN,
     Contender("Swarmfill's transfer layer", "own", [{}]),
@@ -58,6 +61,7 @@ FIELD = [
         "aria2",
         [{"connections": count} for count in (1, 4, 16)],
         commands=("aria2c", "nginx"),
+        large=True,
     ),
     Contender(
         "libtorrent",

@@ -38,7 +38,7 @@ def bars(rows: dict[str, dict[str, Cell]], title: str) -> Figure:
         axes.spines[["top", "right"]].set_visible(False)
     panels[0].set_ylim(len(rows) - 0.4, -0.6)
     legend = "median, with a line to the worst run" + "; dotted: the physical bound" * bool(bounds)
-    figure.supxlabel(f"{title} of 300 MB, in seconds: {legend}", size=10)
+    figure.supxlabel(f"{title} of 300 MB (eighth: 3 GB), in seconds: {legend}", size=10)
     return figure
 
 

@@ -7,11 +7,12 @@ from pathlib import Path
 from benchmarks import joins
 from benchmarks.joins import Json
 from benchmarks.results import AUTOMATIC, BOUND, JOINS, SHARDS, SIZES, TRANSFERS, Cell, Results
+from swarmfill.lab import machine
 
 SCENARIOS = Path(__file__).parents[1] / "scenarios"
 SHARD_COUNTS = 1, 8, 64, 512, 4096, 32_768, 200_000, None
 STATE_SIZES = {"10 MB": 10_000_000, "300 MB": 300_000_000, "6 GB": 6_000_000_000}
-STATE_COPIES = 11  # three donors with two snapshots each, and the joiner with one
+STATE_COPIES = 5  # three donors, the joiner, and their pools
 
 
 class PublicApi:
@@ -30,6 +31,7 @@ class PublicApi:
     def shard_counts(self) -> None:
         for count in SHARD_COUNTS:
             scenario, row = _read("mixed"), f"{count:,}" if count else AUTOMATIC
+            scenario["parts"] = False  # Only a pull at one step is cut into shards.
             for event in scenario["events"]:
                 event["shards"] = count
             names = "transfer_ms", "join_ms"
@@ -41,9 +43,7 @@ class PublicApi:
                 row = label + ", dense" * dense
                 names = "bound_ms", "transfer_ms", "join_ms"
                 cells = {name: self._results.cell(SIZES, row, name) for name in names}
-                if (needed := STATE_COPIES * state_bytes) > _available_bytes():
-                    print(f"Skipping {row}: it needs {needed / 1e9:.0f} GB.", file=sys.stderr)
-                else:
+                if fits(row, STATE_COPIES * state_bytes):
                     self._measure(_three_donors(state_bytes, dense), cells)
 
     def _measure(self, scenario: Json, cells: dict[str, Cell]) -> None:
@@ -83,6 +83,9 @@ def _three_donors(state_bytes: int, dense: bool) -> Json:
     }
 
 
-def _available_bytes() -> int:
-    rows = map(str.split, Path("/proc/meminfo").read_text().splitlines())
-    return next(int(row[1]) * 1024 for row in rows if row[0] == "MemAvailable:")
+def fits(title: str, needed_bytes: int) -> bool:
+    """Says so if it does not."""
+    if needed_bytes > machine.free_memory_bytes():
+        print(f"Skipping {title}: it needs {needed_bytes / 1e9:.0f} GB.", file=sys.stderr)
+        return False
+    return True

@@ -12,7 +12,7 @@ from benchmarks.contenders.part import Part, play
 
 PORT = 8080
 NGINX = """
-daemon off; master_process off; pid nginx.pid; events {{ worker_connections 512; }}
+user root root; daemon off; master_process off; pid nginx.pid; events {{ worker_connections 512; }}
 http {{
     access_log off; sendfile on; sendfile_max_chunk 0; keepalive_requests 100000;
     client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .;

@@ -1,4 +1,6 @@
+import re
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -37,6 +39,24 @@ def test_a_few_donors_are_far_more_popular():
     asked = Counter(name for join in joins for name in join.neighbors).most_common()
     assert asked[1][1] >= 20
     assert asked[len(asked) // 2][1] <= 3
+
+
+@pytest.mark.parametrize("name", ["eighth", "crowd"])
+def test_the_documented_command_draws_the_standard_scenario(name):
+    root = Path(__file__).parents[2]
+    page = (root / "docs" / "scenarios.md").read_text().replace("\\\n", "")
+    command = re.search(f"swarmfill (lab generate --name {name} .*)", page)[1]
+    drawn = CliRunner().invoke(main, command).stdout_bytes
+    assert drawn == (root / "scenarios" / f"{name}.json").read_bytes()
+
+
+def test_staggered_joiners_that_leave_serve_no_later_wave():
+    recipe = Recipe(joins=6, burst=3, stagger_ms=300, wave_ms=5000, joiners_leave=True)
+    drawn = generate(1, recipe)
+    joins = events(drawn, model.Join)
+    assert [each.at_ms for each in joins] == [1500, 1800, 2100, 8000, 8300, 8600]
+    assert [each.at_ms for each in events(drawn, model.Leave)] == [6500, 13000]
+    assert all(drawn.host(name).member for each in joins for name in each.neighbors)
 
 
 def test_the_command_prints_or_writes_the_same_scenario(tmp_path):

@@ -11,16 +11,24 @@ from swarmfill.lab.scenario import dump
 
 _DEFAULT = drawing.Recipe()
 _COUNT, _CHANCE = click.IntRange(min=1), click.FloatRange(0, 1)
+_TIME, _SCALE = click.FloatRange(0, 1e6), click.FloatRange(1e-6, 1000)
 
 
 @click.command(context_settings={"show_default": True})
 @click.option("--seed", type=click.IntRange(0, 2**63 - 1), default=0, help="Fixes every draw.")
+@click.option("--name", help="The scenario's name.")
 @click.option("--members", type=_COUNT, default=_DEFAULT.members, help="Workers at the start.")
 @click.option("--joins", type=click.IntRange(min=0), default=_DEFAULT.joins, help="New workers.")
 @click.option("--state-bytes", type=_COUNT, default=_DEFAULT.state_bytes)
 @click.option("--update-bytes", type=_COUNT, default=_DEFAULT.update_bytes)
-@click.option("--step-ms", type=click.FloatRange(0, 1e6), default=_DEFAULT.step_ms)
+@click.option("--step-ms", type=_TIME, default=_DEFAULT.step_ms)
+@click.option("--apply-ms", type=_TIME, default=_DEFAULT.apply_ms, help="A sleep in `apply`.")
+@click.option("--budget-bytes", type=_COUNT, help="Each worker's most memory for serving.")
+@click.option("--parts/--no-parts", default=True, help="Declare each tensor as a part.")
 @click.option("--burst", type=_COUNT, default=_DEFAULT.burst, help="Joins that start together.")
+@click.option("--stagger-ms", type=_TIME, help="The time between the joins of a burst.")
+@click.option("--wave-ms", type=_TIME, help="The time for each join or burst, if not an estimate.")
+@click.option("--joiners-leave", is_flag=True, help="Each leaves when that time is over.")
 @click.option(
     "--churn",
     type=_CHANCE,
@@ -35,10 +43,17 @@ _COUNT, _CHANCE = click.IntRange(min=1), click.FloatRange(0, 1)
 )
 @click.option(
     "--rate-scale",
-    type=click.FloatRange(1e-6, 1000),
+    type=_SCALE,
     default=_DEFAULT.rate_scale,
     help="Multiplies every rate, to go with a smaller state.",
 )
+@click.option(
+    "--link-scale",
+    type=_SCALE,
+    default=_DEFAULT.link_scale,
+    help="Multiplies only the rates between a joiner and its neighbors.",
+)
+@click.option("--joiner-gbps", type=_SCALE, default=_DEFAULT.joiner_gbps, help="A joiner's NIC.")
 @click.option("--dense", is_flag=True, help="Change every word of the state at each step.")
 @click.option(
     "-o",

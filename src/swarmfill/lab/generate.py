@@ -22,6 +22,7 @@ _LEAST_MEMBERS = 6  # Nobody is removed from a smaller group, so that it keeps i
 class Recipe:
     """What to draw. The defaults fit one machine of 32 cores and 32 GB."""
 
+    name: str | None = None
     members: int = 12
     joins: int = 10
     state_bytes: int = 300_000_000
@@ -32,12 +33,21 @@ class Recipe:
     faults: float = 0.0  # the chance, for each join or burst, that a fault hits one of its donors
     rate_scale: float = 1.0  # multiplies every rate, to go with a smaller state
     dense: bool = False
+    parts: bool = True
+    apply_ms: float = 0.0
+    budget_bytes: int | None = None
+    link_scale: float = 1.0  # multiplies only the rates between a joiner and its neighbors
+    joiner_gbps: float = 100.0
+    stagger_ms: float | None = None  # between the joins of a burst
+    wave_ms: float | None = None  # the time for each join or burst, in place of an estimate
+    joiners_leave: bool = False  # when that time is over, so that a large state fits in memory
 
 
 def generate(seed: int, recipe: Recipe) -> Scenario:
     """The same seed and recipe always give the same scenario."""
-    if min(recipe.members, recipe.burst) < 1 or recipe.joins < 0 or not recipe.rate_scale > 0:
-        raise ConfigError("Members, burst and rate scale must be positive, and joins not negative.")
+    rates = recipe.rate_scale, recipe.link_scale, recipe.joiner_gbps
+    if min(recipe.members, recipe.burst) < 1 or recipe.joins < 0 or not all(x > 0 for x in rates):
+        raise ConfigError("Members, burst and rates must be positive, and joins not negative.")
     if recipe.members + recipe.joins > model.MAX_HOSTS:
         raise ConfigError(f"A scenario has at most {model.MAX_HOSTS} members and joiners.")
     drawn = _Draw(seed, recipe).scenario()
@@ -68,7 +78,7 @@ class _Draw:
             names = [f"j{n}" for n in range(first, min(first + recipe.burst, recipe.joins))]
             now_ms += self._wave(names, now_ms)
         return Scenario(
-            name=f"generated-{self._seed}",
+            name=recipe.name or f"generated-{self._seed}",
             seed=self._seed,
             state_bytes=recipe.state_bytes,
             tensors=max(1, min(600, recipe.state_bytes // 4096)),
@@ -76,6 +86,9 @@ class _Draw:
             step_ms=recipe.step_ms,
             duration_ms=now_ms + _SETTLE_MS,
             dense=recipe.dense,
+            parts=recipe.parts,
+            apply_ms=recipe.apply_ms,
+            snapshot_budget_bytes=recipe.budget_bytes,
             hosts=tuple(self._hosts.values()),
             regions=tuple(self._regions.values()),
             links=tuple(self._links),
@@ -84,12 +97,14 @@ class _Draw:
 
     def _wave(self, names: list[str], at_ms: float) -> float:
         """Adds joins that start together, and what happens meanwhile. Returns the time for it."""
-        joins = [
-            self._join(name, at_ms + n * _BURST_MS // len(names)) for n, name in enumerate(names)
-        ]
+        recipe = self._recipe
+        span_ms = _BURST_MS if recipe.stagger_ms is None else recipe.stagger_ms * len(names)
+        joins = [self._join(x, at_ms + n * span_ms // len(names)) for n, x in enumerate(names)]
         least_gbps = min(sum(x.gbps for x in self._links if x.a == name) for name in names)
-        transfer_ms = len(names) * self._recipe.state_bytes / (least_gbps * BYTES_PER_GBPS_MS)
-        took_ms = round(2 * transfer_ms) + max(_SETTLE_MS, 3 * self._recipe.step_ms)
+        gbps = min(least_gbps / len(names), self._hosts[names[0]].nic_gbps)
+        transfer_ms = recipe.state_bytes / (gbps * BYTES_PER_GBPS_MS)
+        took_ms = round(2 * transfer_ms) + max(_SETTLE_MS, 3 * recipe.step_ms)
+        took_ms = recipe.wave_ms or took_ms + (recipe.stagger_ms or 0) * (len(names) - 1)
         self._events += joins
         if self._random.random() < self._recipe.faults:
             self._fault(self._random.choice(joins))
@@ -99,19 +114,22 @@ class _Draw:
                 leaver = self._live.pop(self._random.randrange(len(self._live)))
                 leave_ms = at_ms + count * _BURST_MS + self._random.randint(-200, 800)
                 self._events.append(model.Leave((leaver,), at_ms=leave_ms))
+        if recipe.joiners_leave:
+            self._events.append(model.Leave(tuple(names), at_ms=at_ms + took_ms))
+            return took_ms + _SETTLE_MS
         for name in names:
             self._live.insert(self._random.randint(0, len(self._live)), name)
         return took_ms
 
     def _join(self, name: str, at_ms: float) -> model.Join:
         region = self._random.choice(REGIONS)
-        self._hosts[name] = Host(name, region, 100 * self._recipe.rate_scale)
+        self._hosts[name] = Host(name, region, self._recipe.joiner_gbps * self._recipe.rate_scale)
         # Without replacement, by Zipf's law: the donor of rank n is n ** 1.5 times less wanted.
         keys = {x: self._random.expovariate(1) * n**1.5 for n, x in enumerate(self._live, 1)}
         neighbors = sorted(keys, key=keys.__getitem__)[: self._random.randint(*_NEIGHBORS)]
         for neighbor in neighbors:
             rtt_ms = self._regions[model.pair(region, self._hosts[neighbor].region)].rtt_ms
-            self._links.append(Link(name, neighbor, self._gbps(_GBPS), rtt_ms))
+            self._links.append(Link(name, neighbor, self._donor_gbps(), rtt_ms))
         return model.Join(name, tuple(neighbors), at_ms=at_ms)
 
     def _fault(self, join: model.Join) -> None:
@@ -119,7 +137,7 @@ class _Draw:
         when = When(join.host, round(self._random.uniform(0.05, 0.95), 2))
         for_ms = self._random.randint(200, 3000)
         others = tuple(name for name in self._hosts if name != donor)
-        slow_gbps = self._gbps(_GBPS) / 20
+        slow_gbps = self._donor_gbps() / 20
         choices: list[list[Event]] = [
             [model.SetLink(join.host, donor, gbps=slow_gbps, when=when)],
             [model.SetLink(join.host, donor, loss=0.02, when=when)],
@@ -148,7 +166,10 @@ class _Draw:
     def _between(self, limits: tuple[float, float]) -> float:
         return round(self._random.uniform(*limits), 1)
 
-    def _gbps(self, limits: tuple[float, float]) -> float:
+    def _donor_gbps(self) -> float:
+        return self._gbps(_GBPS, self._recipe.link_scale)
+
+    def _gbps(self, limits: tuple[float, float], scale: float = 1.0) -> float:
         """Log-uniform, so that slow links are as common as fast ones."""
         gbps = math.exp(self._random.uniform(*map(math.log, limits)))
-        return float(f"{gbps * self._recipe.rate_scale:.3g}")
+        return float(f"{gbps * scale * self._recipe.rate_scale:.3g}")

@@ -14,7 +14,7 @@ from typing import Any, TypeVar
 import numpy as np
 import xxhash
 
-from swarmfill.lab.change import Bytes, Change, Halves, halves_of
+from swarmfill.lab.change import ROW_HALVES, Bytes, Change, Halves, halves_of
 from swarmfill.lab.division import Division, Scope
 from swarmfill.lab.origin import CHUNK_BYTES, origin_of
 from swarmfill.lab.schedule import Schedule
@@ -96,15 +96,7 @@ class Model:
     def change_some(self, change: Change, scope: Scope) -> None:
         """Neither reads nor writes the parts outside the scope."""
         if self.dense:
-            pieces = [
-                self._bytes[first : min(end, first + CHUNK_BYTES)]
-                for start, end in self.division.spans(scope)
-                for first in range(start, end, CHUNK_BYTES)
-            ]
-            nbytes = self.division.share(scope) * len(self._bytes)
-            # On small pieces, threads would only contend for the interpreter.
-            threads = self.threads if nbytes > len(pieces) * THREADED_PIECE_BYTES else 1
-            spread(lambda index: change.apply(pieces[index]), range(len(pieces)), threads)
+            self._change_spans(change, self.division.spans(scope))
             return
         halves = halves_of(self._bytes)
 
@@ -132,6 +124,18 @@ class Model:
 
     def flip(self, bit: int) -> None:
         self._bytes[bit // 8 % len(self._bytes)] ^= 1 << bit % 8
+
+    def _change_spans(self, change: Change, spans: list[tuple[int, int]]) -> None:
+        """Threads get only long runs of whole rows, or they would contend for the interpreter."""
+        pieces: list[Bytes] = []
+        for start, end in spans:
+            cut = end - (end - start) % (2 * ROW_HALVES)
+            cut = cut if end - start >= THREADED_PIECE_BYTES else start
+            firsts = range(start, cut, CHUNK_BYTES)
+            pieces += (self._bytes[first : min(cut, first + CHUNK_BYTES)] for first in firsts)
+            change.apply(self._bytes[cut:end])
+        threads = min(self.threads, len(pieces))
+        spread(lambda index: change.apply(pieces[index]), range(len(pieces)), threads)
 
     def _visit_probes(self, change: Change | None) -> str:
         halves, probes = halves_of(self._bytes), self._shape.probes

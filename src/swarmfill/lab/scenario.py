@@ -201,8 +201,18 @@ def parse(data: bytes) -> Scenario:
 
 
 def dump(scenario: Scenario) -> bytes:
-    """The scenario as a file that `load` reads."""
-    return msgspec.json.format(msgspec.json.encode(scenario), indent=1) + b"\n"
+    """The scenario as a file that `load` reads, with a line for each host, link and event."""
+
+    def line(value: object) -> bytes:
+        return msgspec.json.format(msgspec.json.encode(value), indent=0)
+
+    def field(name: str, value: object) -> bytes:
+        if value and isinstance(value, list | tuple):
+            return b"  %s: [\n    %s\n  ]" % (line(name), b",\n    ".join(map(line, value)))
+        return b"  %s: %s" % (line(name), line(value))
+
+    fields = itertools.starmap(field, msgspec.to_builtins(scenario).items())
+    return b"{\n%s\n}\n" % b",\n".join(fields)
 
 
 def _number(text: str) -> float:
