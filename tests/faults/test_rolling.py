@@ -16,10 +16,11 @@ from tests.faults.playing import load
 
 MEMBERS = {"w0", "w1", "w2", "w3", "w4"}
 NO_LAST_CHECK = """
-from swarmfill.transfer.rolling.check import Check, Faults
+from types import SimpleNamespace
+from swarmfill.transfer.rolling.check import Check
 
 assert Check.judge
-Check.judge = lambda self, ours: Faults(set(), set(), set())
+Check.judge = lambda self, ours: SimpleNamespace(wrong=set())
 """
 
 
