@@ -96,7 +96,7 @@ typedef struct {
     pthread_mutex_t lock;
     pthread_cond_t changed, work; /* Stopping wakes both. */
     Hand *hands; /* Newest first. */
-    int threads;
+    atomic_int threads; /* Changed under the lock, and read without it. */
     atomic_bool stopping;
     unsigned generation;
 } Crew;

@@ -124,7 +124,7 @@ static PyObject *inlet_expect(Inlet *self, PyObject *args) {
 }
 
 static PyObject *inlet_counters(Inlet *self, PyObject *unused) {
-    return Py_BuildValue("iiiiKKKK", self->crew.threads, (int)self->streams, (int)self->breaks,
+    return Py_BuildValue("iiiiKKKK", (int)self->crew.threads, (int)self->streams, (int)self->breaks,
                          (int)self->bad_blocks, (uint64_t)self->read_bytes, (uint64_t)self->wire_bytes,
                          (uint64_t)self->stored_bytes, (uint64_t)self->wasted_bytes);
 }

@@ -128,7 +128,7 @@ static PyObject *outlet_order(Outlet *self, PyObject *args) {
 }
 
 static PyObject *outlet_counters(Outlet *self, PyObject *unused) {
-    return Py_BuildValue("iK", self->crew.threads, (uint64_t)self->sent_bytes);
+    return Py_BuildValue("iK", (int)self->crew.threads, (uint64_t)self->sent_bytes);
 }
 
 static PyObject *outlet_path(Outlet *self, PyObject *unused) {
