@@ -120,7 +120,7 @@ class Group:
         founder = self.members[0][0]
         self.wait_for(lambda: step in trainer.digests and step in founder.digests)
         assert trainer.digests[step] == founder.digests[step]
-        assert len(set(list(founder.digests.values()))) > len(founder.digests) / 2
+        assert len(set(founder.digests.copy().values())) > len(founder.digests) / 2
 
 
 @pytest.fixture
