@@ -33,8 +33,6 @@ MAX_STRIKES = 3
 MAX_JOIN_PULLS = 4
 _GAIN_STEPS = 80
 """A replay that takes 95% of a step gains one in 20, and rounds see that only roughly."""
-_SPARE_STEPS = 64
-"""A backlog can grow by so many without `apply`'s fault, as when late updates come at once."""
 _WITNESSES = 3
 _NAME_AGAIN_STEPS = 100
 _TWIN_DROPS, _TWIN_S = 8, 10.0
@@ -288,14 +286,14 @@ class Life:
     def _replay(self) -> Flow[None]:
         """Applies what has arrived, in rounds, for as long as the backlog shrinks at all."""
         began, first_step = (yield effects.Clock()), self.step
-        least, least_at = math.inf, self.step
+        least, least_at, last, growths = math.inf, self.step, math.inf, 0
         while True:
             self._news += yield effects.Receive(0)
             backlog = sum(isinstance(news, events.Stepped) for news in self._news)
             if backlog < least:
                 least, least_at = backlog, self.step
-            losing = backlog > 2 * least + _SPARE_STEPS
-            if losing or (backlog > 1 and self.step - least_at > _GAIN_STEPS):
+            growths, last = growths + 1 if backlog > last else 0, backlog
+            if growths >= 3 or (backlog > 1 and self.step - least_at > _GAIN_STEPS):
                 each_s = ((yield effects.Clock()) - began) / (self.step - first_step)
                 reason = (
                     f"replay does not gain on the group: an update takes {each_s * 1e3:.0f} ms to "
