@@ -68,7 +68,7 @@ class Check:
 @dataclass(frozen=True)
 class Checked:
     applied: bool
-    """The state has been through `apply`, which is proven with it."""
+    """Every part has been through `apply`, which is proven with it."""
 
 
 @dataclass(frozen=True)

@@ -264,8 +264,10 @@ class Life:
                 self._require_going((yield effects.Fetch()))
             else:
                 yield from self._apply(cast(events.Stepped, self._news.popleft()), scope)
+        # The last part may have come at this very step, so only a later audit proves `apply`.
+        self._loaded, self._rolled = effects.Loaded(self.run or b"", self.step, None), True
         if checked.applied:
-            self._strikes, self._proven, self._rolled = 0, True, True
+            self._strikes, self._proven = 0, True
         yield from self._trust()
 
     def _require_going(self, answer: T) -> T:

@@ -14,13 +14,11 @@ from swarmfill.transfer.puller import OnPinned
 from swarmfill.transfer.rolling.bundles import worth_rolling
 from swarmfill.transfer.rolling.fetcher import Restart, Unrollable
 from swarmfill.transfer.rolling.roller import Roller
+from swarmfill.transfer.rolling.setbacks import Setbacks
 from swarmfill.worker import effects
 from swarmfill.worker.account import JoinAccount
 
 log = logging.getLogger(__name__)
-
-_RESTARTS = 2
-"""After so many in a row, as when the layout changes at every step, it stops rolling."""
 
 
 class Rolling:
@@ -29,11 +27,13 @@ class Rolling:
         self._config, self._account = config, account
         self.parts = 1
         """How many the last pull rolled."""
-        self.fallback: str = getattr(state, "unparted", "")
+        self._setbacks = Setbacks(getattr(state, "unparted", ""))
         self._roller: Roller | None = None
-        self._shunned: frozenset[str] = frozenset()
-        self._restarts = 0
         self._reported: Progress | None = None
+
+    @property
+    def fallback(self) -> str:
+        return self._setbacks.fallback
 
     def begin(
         self,
@@ -45,7 +45,9 @@ class Rolling:
     ) -> effects.Loaded | None:
         """None if the whole state has to be pulled at one step."""
         state, config, self.parts = self._state, self._config, 1
-        while state and (parts := parts_of(state)) and not self.fallback:
+        while state and (parts := parts_of(state)):
+            if (shunned := self._setbacks.begin()) is None:
+                break
             own_bytes = state.capture().describe().nbytes
             if not worth_rolling(own_bytes, config.snapshot_budget_bytes):
                 break
@@ -56,7 +58,7 @@ class Rolling:
                 state,
                 parts,
                 discovery=config.discovery,
-                shunned=self._shunned,
+                shunned=shunned,
             )
             try:
                 run, step = self._roller.begin(pull.run, pull.min_step, own_bytes, reuse, on_pinned)
@@ -75,8 +77,8 @@ class Rolling:
                 return roller.advance()
             self._report(roller, roller.progress(isinstance(effect, effects.Fetch)), on_progress)
             if isinstance(effect, effects.Check) and self._landed and roller.check():
-                self._account.pulled, self._restarts = roller.result(), 0
-                self._shunned, applied = frozenset(), roller.rolled
+                self._account.pulled, applied = roller.result(), roller.rolled
+                self._setbacks.passed()
                 self.end()
                 return effects.Checked(applied)
         except Restart as restart:
@@ -113,9 +115,7 @@ class Rolling:
 
     def _spoiled(self, restart: Restart) -> effects.Spoiled:
         self.end()
-        self._shunned |= restart.corrupt
-        self._restarts += 1
-        if isinstance(restart, Unrollable) or self._restarts > _RESTARTS:
-            self.fallback = str(restart)
-            log.warning("The state is pulled whole from now on, and not in parts: %s.", restart)
+        self._setbacks.failed(str(restart), restart.corrupt, isinstance(restart, Unrollable))
+        if self.fallback:
+            log.warning("The state is pulled whole, and not in parts: %s.", restart)
         return effects.Spoiled(str(restart))

@@ -16,7 +16,7 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.feed import stop_later
 from swarmfill.transfer.filler import MAX_BAD_BLOCKS
 from swarmfill.transfer.outlook import Outlook as Pace
-from swarmfill.transfer.pinning import FIRST_ANSWER_S, LAST_VOTE_S, VOTE_WAIT_S
+from swarmfill.transfer.pinning import FIRST_ANSWER_S, VOTE_WAIT_S
 from swarmfill.transfer.puller import LINGER_S, PATIENCE_S
 from swarmfill.transfer.report import Progress, Pulled, sources_of
 from swarmfill.transfer.rolling.bundles import COMMON, Division
@@ -29,8 +29,6 @@ from swarmfill.transfer.rolling.roster import Member, Roster
 _TICK_S = 0.003
 _WAIT_S = 0.005
 _MORE_DONORS_S = 2.0
-_HASHED_BYTES_PER_S = 2e9
-"""A witness that is slower than this is replaced, if there is another."""
 
 
 class Restart(Exception):
@@ -74,6 +72,7 @@ class Fetcher:
         self._assigned: object = None
         self._other_layouts: set[str] = set()
         self._watching: dict[Member, set[int]] = {}
+        self._open: list[Member] = []
 
     # What the caller's thread runs.
 
@@ -136,13 +135,11 @@ class Fetcher:
         self._watch()
         while (outlook := self._check.outlook()) is Outlook.WAITING:
             await self._pause()
-            now, sizes = time.monotonic(), self.ledger.sizes
-            awaited = {name: self._check.watched[name] for name in self._check.awaited()}
-            work = max((sum(sizes[b] for b in of) for of in awaited.values()), default=0)
-            if now - asked_at > VOTE_WAIT_S + work / _HASHED_BYTES_PER_S:
-                self.roster.slow.update(awaited)
+            now, (slow_s, last_s) = time.monotonic(), self._check.patience_s()
+            if now - asked_at > slow_s:
+                self.roster.slow.update(self._check.awaited())
                 asked_at = now
-            if now - began > LAST_VOTE_S + 10 * work / _HASHED_BYTES_PER_S:
+            if now - began > last_s:
                 what = f"too few members vouched for step {self.ledger.step}"
                 raise JoinRefused(self.roster.explain(what), state_changed=True)
         return outlook
@@ -215,6 +212,7 @@ class Fetcher:
         now, roster, ledger = time.monotonic(), self.roster, self.ledger
         roster.poll()
         if landing := self._landing:
+            self._drop_lost(landing)
             offers = self._offers(now)
             if landing.poll():
                 self._moved_at = now
@@ -226,6 +224,14 @@ class Fetcher:
             if not ledger.free:
                 self._watch()
         self._require_hope(now)
+
+    def _drop_lost(self, landing: Landing) -> None:
+        """Even while nothing is planned, or a donor that came back would seem to owe them still."""
+        for member in self._open:
+            if member.failure:
+                self._planner.forget(member.name)
+                self._send(Plan([], self.ledger.lose(member.name), {}), landing)
+        self._open = self.roster.open
 
     def _offers(self, now: float) -> dict[str, Offer]:
         offers, readings = {}, {}
@@ -271,7 +277,7 @@ class Fetcher:
     def _watch(self) -> None:
         """Tells the witnesses what to hash at every step from now on."""
         roster, members = self.roster, self.roster.open
-        jurors = [each.name for each in roster.jurors]
+        jurors = roster.jurors
         basis = (members, jurors, roster.jury_size, dict(self.ledger.sources))
         if basis == self._assigned or not self._landing:
             return

@@ -65,8 +65,8 @@ class Ledger:
 
     @property
     def rolled(self) -> bool:
-        """An update has been applied to some part that is still held."""
-        return any(step < self.step for bundle, step in self.held.items() if bundle != COMMON)
+        """Every bundle has been through `apply`, which may be wrong for just one of them."""
+        return self.landed and max(self.held.values()) < self.step
 
     def order(self, bundle: int, shares: Mapping[str, int], exact: int | None = None) -> list[Job]:
         """Pieces from several donors must all be of one `exact` step."""

@@ -77,6 +77,10 @@ class Planner:
         """A donor had left an exact step, so the next pieces are ordered further ahead."""
         self._lead = min(2 * self._lead + 1, 64)
 
+    def forget(self, donor: str) -> None:
+        """If it is opened again, its streams count from zero."""
+        self._donors.pop(donor, None)
+
     def plan(self, now: float, offers: Mapping[str, Offer]) -> Plan:
         plan, ledger = Plan([], [], {}), self._ledger
         self._read(now, offers, plan)

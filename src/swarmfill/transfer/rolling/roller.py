@@ -16,10 +16,8 @@ from swarmfill.transfer.background import Background
 from swarmfill.transfer.puller import OnPinned
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
-from swarmfill.transfer.rolling.check import Faults, Outlook
+from swarmfill.transfer.rolling.check import Faults, Outlook, Remedy
 from swarmfill.transfer.rolling.fetcher import Fetcher, Restart, Unrollable
-
-_REFETCHES = 2
 
 
 class Roller:
@@ -50,7 +48,6 @@ class Roller:
         self._division: Division
         self._load: PartLoad
         self._settled: set[int] = set()
-        self._refetches: dict[int, int] = {}
         self._checked_step: int | None = None
 
     def __enter__(self) -> Self:
@@ -136,7 +133,7 @@ class Roller:
 
     @property
     def rolled(self) -> bool:
-        """`apply` has advanced some part, so the check was a check of `apply` too."""
+        """`apply` has advanced every part, so the check was a check of `apply` too."""
         return self._fetcher.ledger.rolled
 
     def result(self) -> Pulled:
@@ -156,16 +153,9 @@ class Roller:
             )
 
     def _mend(self, faults: Faults, description: Description) -> None:
-        """One bundle that went wrong here may be a flipped bit. More are `apply`'s doing."""
-        if COMMON in faults.wrong and COMMON not in faults.own:
+        if faults.remedy is Remedy.RESTART:
             raise Restart("its common state was outvoted", frozenset(faults.corrupt))
-        for bundle in faults.wrong:
-            self._refetches[bundle] = self._refetches.get(bundle, 0) + 1
-        if (
-            COMMON in faults.own
-            or len(faults.own) > 1
-            or max(self._refetches.values()) > _REFETCHES
-        ):
+        if faults.remedy is Remedy.PULL_WHOLE:
             names = self._division.bundles[min(faults.own or faults.wrong)].parts
             what = "the common state" if COMMON in faults.own else f"part {names[0]!r}"
             raise Unrollable(f"`apply` on some of the parts gave other bytes for {what}")

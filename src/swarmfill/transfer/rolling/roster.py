@@ -14,6 +14,7 @@ from swarmfill.transfer.feed import Feed, stream_share
 from swarmfill.transfer.peer import Peer
 from swarmfill.transfer.pinning import NEIGHBOR_WAIT_S
 from swarmfill.transfer.puller import DISCOVERED_DONORS
+from swarmfill.transfer.rolling import check
 
 _WITNESSES = 3
 _MAX_KNOWN = 64
@@ -132,16 +133,16 @@ class Roster:
         return [each for each in self.open if each.feed and each.name not in self.shunned]
 
     @property
-    def jurors(self) -> list[Member]:
-        """The slow and the corrupt count only while there are too few others."""
-        jurors = [each for each in self.open if each.opened and each.opened.credit.juror]
-        good = [each for each in jurors if each.name not in self.slow | self.shunned]
-        return good if len(good) > 1 else jurors
+    def jurors(self) -> list[str]:
+        return check.panel(self._credits, self.slow | self.shunned)
 
     @property
     def jury_size(self) -> int:
-        size = max((each.opened.credit.jurors for each in self.open if each.opened), default=2)
-        return size - sum(each.reloading for each in self.members.values())
+        return check.jury_size(self._credits, sum(m.reloading for m in self.members.values()))
+
+    @property
+    def _credits(self) -> dict[str, wire.Credit]:
+        return {each.name: each.opened.credit for each in self.open if each.opened}
 
     @property
     def unserved_s(self) -> float:
@@ -172,7 +173,7 @@ class Roster:
         if self._discovery or self.wants_donors or not donors:
             short = DISCOVERED_DONORS - donors + self.wants_donors * len(spare)
             self._dial_some(spare, short, True, now)
-        witnesses = sum(each.name not in self.slow | self.shunned for each in self.jurors)
+        witnesses = len({*self.jurors} - self.slow - self.shunned)
         self._dial_some(
             spare, min(_WITNESSES, self.jury_size) - witnesses - len(hopeful), False, now
         )
