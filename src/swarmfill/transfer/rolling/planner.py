@@ -69,13 +69,21 @@ class Planner:
         self._began = self._stepped_at = self._cut_at = now
         self._top_step = 0
         self._lead = 0
+        self._wait_s, self._gave_up = NEXT_STEP_WAIT_S, False
         self.finish_s = math.inf
         self.uncovered = 0
         """The size of a bundle that all the donors' pools together cannot hold."""
 
     def missed(self) -> None:
-        """A donor had left an exact step, so the next pieces are ordered further ahead."""
-        self._lead = min(2 * self._lead + 1, 64)
+        """A donor had left an exact step, so the next pieces are ordered further ahead.
+
+        Or waited for longer, if the next step came just after it was given up. Steps of that
+        length would otherwise be missed every time.
+        """
+        if self._gave_up:
+            self._wait_s, self._lead = 2 * self._wait_s, 0
+        else:
+            self._lead = min(2 * self._lead + 1, 64)
 
     def forget(self, donor: str) -> None:
         """If it is opened again, its streams count from zero."""
@@ -119,7 +127,7 @@ class Planner:
         broken = {
             n for n, d in self._donors.items() if offers[n].reading.breaks > d.offer.reading.breaks
         }
-        stuck = now - max(self._stepped_at, self._cut_at) > NEXT_STEP_WAIT_S
+        stuck = now - max(self._stepped_at, self._cut_at) > self._wait_s
         for job in list(ledger.jobs.values()):
             lost = job.left_bytes or job.step is None
             lost = lost and (job.donor not in offers or job.donor in broken)
@@ -224,7 +232,8 @@ class Planner:
 
     def _exact_step(self, now: float, names: list[str]) -> int:
         top = max(self._ledger.reached.get(name, 0) for name in names)
-        if now - self._stepped_at > NEXT_STEP_WAIT_S:
+        self._gave_up = now - self._stepped_at > self._wait_s
+        if self._gave_up:
             return top
         ahead = (name for name in names if self._ledger.reached.get(name, 0) == top)
         steady = all(self._donors[name].offer.steady for name in ahead)
