@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import bisect
 import math
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -68,6 +69,8 @@ class Planner:
         self._donors: dict[str, _Donor] = {}
         self._began = self._stepped_at = self._cut_at = now
         self._top_step = 0
+        self._late: Counter[int] = Counter()
+        """How often each bundle was recalled for that. Its next order may well be no better."""
         self._lead = 0
         self._wait_s, self._gave_up = NEXT_STEP_WAIT_S, False
         self.finish_s = math.inf
@@ -172,8 +175,10 @@ class Planner:
                     sooner_s = min(
                         sooner_s, self.finish_s + size / sum(d.rate for d in others) + HOLD_S
                     )
-                if due_s < 1.25 * max(sooner_s, self.finish_s) + 0.02:
+                tolerance = 1.25 * 2 ** self._late[job.item.bundle]
+                if due_s < tolerance * max(sooner_s, self.finish_s) + 0.02:
                     continue
+                self._late[job.item.bundle] += 1
                 late, rest_s = [job], rtt_s + 0.05
             donor.rests_until = now + rest_s
             for bundle in {job.item.bundle for job in late}:
