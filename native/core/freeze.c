@@ -7,7 +7,8 @@ typedef struct {
     PyObject_HEAD
     Memory *memory;
     Py_buffer index, slot;
-    size_t blocks;
+    size_t blocks, count; /* All, and those to hash. */
+    int whole;
     uint32_t *places; /* Where each block is to go, as in the index. */
     uint32_t *order;  /* The blocks to copy, as a donor will send them, and then the rest. */
     atomic_size_t next;
@@ -19,7 +20,7 @@ static bool do_batch(Freeze *self) {
     _Atomic uint32_t *frozen = index_places(self->index.buf, self->blocks);
     uint8_t scratch[BLOCK_BYTES];
     size_t start = atomic_fetch_add(&self->next, BATCH_BLOCKS);
-    for (size_t at = start; at < LESSER(start + BATCH_BLOCKS, self->blocks); at++) {
+    for (size_t at = start; at < LESSER(start + BATCH_BLOCKS, self->count); at++) {
         size_t block = self->order[at];
         size_t size = block_size(self->memory->bytes, block), place = self->places[block];
         const uint8_t *data = memory_read(self->memory, block, scratch);
@@ -28,7 +29,7 @@ static bool do_batch(Freeze *self) {
         hash_block(data, size, (uint8_t *)self->index.buf + block * HASH_BYTES);
         if (place) atomic_store_explicit(&frozen[block], place, memory_order_release);
     }
-    return start < self->blocks;
+    return start < self->count;
 }
 
 static void *work(void *self) {
@@ -45,7 +46,7 @@ static PyObject *freeze_hurry(Freeze *self, PyObject *args) {
 
 /* From another thread. `run` then returns soon, and says that it was cut short. */
 static PyObject *freeze_cancel(Freeze *self, PyObject *unused) {
-    if (atomic_exchange(&self->next, self->blocks) < self->blocks) self->cancelled = true;
+    if (atomic_exchange(&self->next, self->count) < self->count) self->cancelled = true;
     Py_RETURN_NONE;
 }
 
@@ -77,6 +78,7 @@ static bool assign_places(Freeze *self, PyObject *sequence) {
     for (size_t block = 0, at = place; block < self->blocks; block++)
         if (!self->places[block]) self->order[at++] = block;
     free(runs);
+    self->count = self->whole ? self->blocks : place;
     if (place * BLOCK_BYTES > (size_t)self->slot.len || index_bytes(self->blocks) > (size_t)self->index.len)
         PyErr_SetString(PyExc_ValueError, "the slot or the index is too small");
     return !PyErr_Occurred();
@@ -86,7 +88,8 @@ static PyObject *freeze_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     Freeze *self = (Freeze *)type->tp_alloc(type, 0);
     PyObject *memory, *runs;
     if (!self) return NULL;
-    if (PyArg_ParseTuple(args, "O!w*w*O", &MemoryType, &memory, &self->index, &self->slot, &runs)) {
+    self->whole = true;
+    if (PyArg_ParseTuple(args, "O!w*w*O|p", &MemoryType, &memory, &self->index, &self->slot, &runs, &self->whole)) {
         self->memory = (Memory *)Py_NewRef(memory);
         self->blocks = block_count(self->memory->bytes);
         self->places = calloc(self->blocks + 1, sizeof *self->places);

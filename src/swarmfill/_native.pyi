@@ -48,7 +48,7 @@ class Memory:
 
 @final
 class Freeze:
-    """Hashes every block into `index`, and copies those of `runs` into `slot`."""
+    """Hashes the blocks of `runs`, or if `whole` all, into `index`. Copies `runs` into `slot`."""
 
     def __init__(
         self,
@@ -56,6 +56,7 @@ class Freeze:
         index: WriteableBuffer,
         slot: WriteableBuffer,
         runs: Sequence[tuple[int, int]],
+        whole: bool = True,
         /,
     ) -> None: ...
     def run(self, threads: int, /) -> bool:

@@ -55,6 +55,13 @@ class Terms(msgspec.Struct, frozen=True):
     """Where other joiners can get the blocks that this one has."""
     salvage: bool = False
     """A standby may answer too, and once the group has stopped one copy is enough."""
+    since: Annotated[int, Meta(ge=0)] = 0
+    """When the pull began, in ms of the wall clock. Donors serve the oldest first."""
+    retry: bool = False
+    places: Place = 0
+    """How many donors it counts on, once one has made an offer."""
+    ring: Addresses = ()
+    """The donors of the stripes, in order. Without a step, this donor is to choose one."""
 
 
 class Credit(msgspec.Struct, frozen=True, array_like=True):
@@ -201,6 +208,22 @@ class Roots(Message, frozen=True):
     roots: dict[Bundle, Token]
 
 
+class Offered(Message, frozen=True):
+    """It will choose no step until it is told the ring. Sent again whenever `ready` changes."""
+
+    attempt: int
+    ready: bool
+    """It is this joiner's turn, and the slot's memory is mapped."""
+    places: Place
+    """As in the pin that it answers."""
+    step: Step
+    state_bytes: Bytes
+    usual_bytes: Bytes
+    most_bytes: Bytes
+    credit: Credit
+    members: Addresses
+
+
 class Pinned(Message, frozen=True):
     """The step is held: the blocks of `held` are frozen, or will be before the state changes."""
 
@@ -212,6 +235,8 @@ class Pinned(Message, frozen=True):
     credit: Credit
     members: Addresses = ()
     """Some members that are not the joiner's neighbors. The first were told of the step."""
+    ring: Addresses = ()
+    """The donors of the step's stripes, if it holds one."""
 
 
 class Root(Message, frozen=True):
@@ -267,7 +292,7 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
 Rolling = Order | Watch | Outline
 Request = Pin | Want | Describe | ListHashes | Open | Rolling | Release | Ping
 Rolled = Opened | Reached | Outlined | Taken | Roots
-Answer = Pinned | Root | Described | Hashes | Fellows | Rolled | Refused | Ping
+Answer = Offered | Pinned | Root | Described | Hashes | Fellows | Rolled | Refused | Ping
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 ANSWERS: msgspec.msgpack.Decoder[Answer] = msgspec.msgpack.Decoder(Answer)
 HINTS = msgspec.msgpack.Decoder(Hint)
