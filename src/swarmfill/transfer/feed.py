@@ -36,7 +36,7 @@ class Counters(NamedTuple):
 
 def stream_count(rtt_s: float, state_bytes: int | None) -> int:
     """A far donor needs many for slow start, and a near one as many as the cipher takes."""
-    by_cores = min(NEAR_STREAMS, blocks.cores() // 2)
+    by_cores = min(NEAR_STREAMS, blocks.cores())
     count = min(MAX_STREAMS, max(by_cores, first_width(rtt_s, gentle=False)))
     return count if state_bytes is None else max(1, min(count, state_bytes // _STREAM_BYTES))
 
