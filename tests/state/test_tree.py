@@ -191,3 +191,15 @@ def test_a_tree_that_contains_itself_is_refused():
     with pytest.raises(UnsupportedValue, match="contains itself"):
         tree.capture().describe()
     assert gc.isenabled()
+
+
+@pytest.mark.parametrize("text", ["plain", "\x92\xa3str\xa1w", b"\x92\x92\xa3str\xa1w"])
+def test_a_value_may_look_like_what_follows_it(text):
+    def make(note):
+        return {"note": note, "w": 0, "v": [1, note, np.ones(1)], "seen": {"by": [note]}}
+
+    ours = make(None)
+    seen = ours["seen"]
+    copy(Tree(make(text)), Tree(ours))
+    assert repr(ours) == repr(make(text))
+    assert ours["seen"] is seen

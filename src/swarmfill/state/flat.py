@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import operator
 from collections.abc import Iterable, Mapping, Sequence
@@ -10,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from swarmfill.errors import LayoutMismatch, UnsupportedValue
+from swarmfill.errors import LayoutMismatch
 from swarmfill.state import arrays, codec, collector
 from swarmfill.state.arrays import Array
 from swarmfill.state.buffers import with_copies
@@ -32,13 +31,12 @@ class Flat:
         self._outline: Outline
         self.arrays: dict[str, Array]
         self.memory: Memory
-        if last and last._outline.current():
-            with contextlib.suppress(UnsupportedValue):  # An array may have taken a value's place.
-                self.values = last._outline.values()
-                self._outline, self.arrays, self.memory = last._outline, last.arrays, last.memory
-                return
+        if last and last._outline.refresh():
+            self._outline, self.arrays, self.memory = last._outline, last.arrays, last.memory
+            self.values = self._outline.values
+            return
         self._outline = outline = Outline(root)
-        self.values = outline.values()
+        self.values = outline.values
         if last and outline.has_arrays_of(last._outline):
             self.arrays, self.memory = last.arrays, last.memory
             return
@@ -50,9 +48,15 @@ class Flat:
     @collector.paused()
     def take_values(self, values: bytes, loaded: Mapping[str, Array]) -> None:
         """Makes the tree that of `values`, with `loaded` for its arrays."""
-        if values == self.values and loaded is self.arrays:
+        rebuild = functools.partial(_rebuild, loaded)
+        changes = None
+        if loaded is self.arrays and self._outline.refresh():
+            changes = self._outline.compare(values, rebuild)
+        for container, key, value in changes or ():
+            container[key] = _merge(container[key], value)
+        if changes is not None:
             return
-        theirs = codec.decode(values, functools.partial(_rebuild, loaded))
+        theirs = codec.decode(values, rebuild)
         if _merge(self._root, theirs) is not self._root:
             raise LayoutMismatch("state", type(self._root).__name__, type(theirs).__name__)
 

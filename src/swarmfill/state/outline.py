@@ -12,7 +12,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from swarmfill.errors import UnsupportedValue
+from swarmfill.errors import ProtocolError, UnsupportedValue
 from swarmfill.state import arrays, codec
 from swarmfill.state.arrays import Array
 
@@ -55,9 +55,21 @@ class Outline:
         self._lengths = list(map(len, self._containers))
         self._keys, self._items = list(self._live_keys()), list(self._live_items())
         self._forms = list(map(_FORM, self.arrays.values()))
-        self._values = b""
+        self.values = b""
+        """As `codec.encode` gives them."""
+        self._fill_gaps()
 
-    def current(self) -> bool:
+    def refresh(self) -> bool:
+        """Brings `values` up to date. False if more than plain values has changed."""
+        if not self._current():
+            return False
+        try:
+            self._fill_gaps()
+        except UnsupportedValue:  # An array may have taken a value's place.
+            return False
+        return True
+
+    def _current(self) -> bool:
         """Whether the same arrays are in the same places, and have the same forms."""
         return (
             list(map(len, self._containers)) == self._lengths
@@ -73,20 +85,45 @@ class Outline:
             and _all(map(operator.eq, self._forms, other._forms))
         )
 
-    def values(self) -> bytes:
-        """As `codec.encode` gives them. Raises `UnsupportedValue` also for an array in a gap."""
+    def _fill_gaps(self) -> None:
         for gap in self._gaps:
             value = gap.container[gap.key]
             if value is not gap.value or type(value) not in _IMMUTABLE:
                 encoded = codec.encode(value, _reduce_scalar, gap.path, gap.depth)
                 if encoded != gap.encoded:
-                    self._values = b""
+                    self.values = b""
                 gap.value, gap.encoded = value, encoded
-        if not self._values:
+        if not self.values:
             pieces = [b""] * (2 * len(self._between) - 1)
             pieces[::2], pieces[1::2] = self._between, [gap.encoded for gap in self._gaps]
-            self._values = b"".join(pieces)
-        return self._values
+            self.values = b"".join(pieces)
+
+    def compare(self, values: bytes, rebuild: codec.Rebuild) -> list[tuple[Any, Any, Any]] | None:
+        """The containers, keys and new values with which the tree would give these `values`.
+
+        None if they differ in more than the gaps, or if it cannot tell where a gap ends.
+        """
+        first, *others = self._between
+        if not values.startswith(first):
+            return None
+        changes, start = [], len(first)
+        for gap, after in zip(self._gaps, others, strict=True):
+            # No encoding begins with another, so the end is right if what precedes it decodes.
+            end = values.find(after, start + 1) if gap is not self._gaps[-1] else -1
+            end = len(values) - len(after) if end < 0 else end
+            if end <= start or not values.startswith(after, end):
+                return None
+            if values[start:end] != gap.encoded:
+                if type(gap.container) is tuple:
+                    return None
+                try:
+                    changes.append(
+                        (gap.container, gap.key, codec.decode(values[start:end], rebuild))
+                    )
+                except ProtocolError:
+                    return None
+            start = end + len(after)
+        return changes if start == len(values) else None
 
     def _walk(self, container: Any, path: str, depth: int) -> Any:
         """Its tagged form, or `_GAP` if it is not the root and has no array."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 from collections.abc import Sequence
 
 import numpy as np
@@ -11,6 +12,8 @@ from swarmfill.errors import ConfigError, ProtocolError
 from swarmfill.group.events import Reduction
 from swarmfill.torch.vector import BLOCK_VALUES, Vector
 from swarmfill.worker.results import Update
+
+_SAFE_SCALE = 1e36
 
 
 class Dense:
@@ -94,14 +97,20 @@ class Quantized(Dense):
             vector.header += header * share
         blocks = vector.values.view(-1, BLOCK_VALUES)
         table = self._values_of_byte.to(blocks.device)
-        for rows in _pieces(blocks):
+        some = None if only is None or self._may_overflow(parts, shares) else vector.blocks_of(only)
+        for rows in _pieces(blocks, some):
             total = blocks[rows].zero_()
             for part, share in zip(parts, shares.tolist(), strict=True):
                 scales, packed = (each[rows].to(blocks.device) for each in _tensors(part))
                 values = table.index_select(0, packed.view(-1).int()).view_as(total)
                 total.add_(values.mul_(scales.float().mul_(share)))
         vector.padding.zero_()
-        return vector.finite()
+        return some is not None or vector.finite()
+
+    def _may_overflow(self, parts: np.ndarray, shares: np.ndarray) -> bool:
+        """Otherwise the scales alone show that every value is finite."""
+        largest = (_tensors(part)[0].abs().max().item() for part in parts if part["scales"].size)
+        return not sum(map(operator.mul, largest, np.abs(shares).tolist())) < _SAFE_SCALE
 
     def settle(self, applied: bool | None) -> None:
         if applied is None:
@@ -128,7 +137,8 @@ def _tensors(part: np.void) -> tuple[torch.Tensor, torch.Tensor]:
     return torch.from_numpy(part["scales"]).view(torch.bfloat16), torch.from_numpy(part["codes"])
 
 
-def _pieces(blocks: torch.Tensor) -> list[slice]:
+def _pieces(blocks: torch.Tensor, runs: Sequence[range] | None = None) -> list[slice]:
     """Few enough blocks at a time to stay in a CPU's cache, or to bound a GPU's temporaries."""
     count = 1 << (13 if blocks.is_cpu else 19)
-    return [slice(start, start + count) for start in range(0, len(blocks), count)]
+    runs = [range(len(blocks))] if runs is None else runs
+    return [slice(start, min(start + count, run.stop)) for run in runs for start in run[::count]]

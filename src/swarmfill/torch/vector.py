@@ -100,6 +100,17 @@ class Vector:
     def finite(self) -> bool:
         return not len(self.values) or bool(torch.stack(self.values.aminmax()).isfinite().all())
 
+    def blocks_of(self, only: Sequence[int]) -> list[range]:
+        """The runs of blocks in which these parameters' values lie."""
+        runs: list[range] = []
+        for at in only:
+            start, stop = (edge - self._edges[0] for edge in self._edges[at : at + 2])
+            first = start // BLOCK_VALUES
+            if runs and first <= runs[-1].stop:
+                first = runs.pop().start
+            runs.append(range(first, -(-stop // BLOCK_VALUES)))
+        return runs
+
     def scale(self, factor: float, only: Sequence[int] | None = None) -> None:
         for values in [self.values] if only is None else [self.views[at] for at in only]:
             values.mul_(factor)
