@@ -17,9 +17,9 @@ from swarmfill.group.reduction import Round
 from swarmfill.group.stalls import Stalls
 from swarmfill.group.sums import Sum
 from swarmfill.group.trainer import TrainerWatch
-from swarmfill.lab.simulator.checker import Violation
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.network import Weather
+from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.leases import LeaseTable
 from swarmfill.transfer.pinning import Pinning
 from swarmfill.worker.life import Life

@@ -2,6 +2,7 @@ import os
 import subprocess
 import sys
 
+import pytest
 from click.testing import CliRunner
 
 from swarmfill.cli import main
@@ -18,9 +19,10 @@ def test_a_member_that_is_evicted_while_it_repairs_itself_is_admitted_again():
     assert result.exit_code == 0, result.output
 
 
-def test_a_seed_replays_exactly_whatever_the_hash_seed():
+@pytest.mark.parametrize("seed", ["247", "248"], ids=["whole", "in parts"])
+def test_a_seed_replays_exactly_whatever_the_hash_seed(seed):
     def trace(hash_seed):
-        command = [sys.executable, "-m", "swarmfill", "lab", "simulate", "--seed", "247", "--trace"]
+        command = [sys.executable, "-m", "swarmfill", "lab", "simulate", "--seed", seed, "--trace"]
         environment = os.environ | {"PYTHONHASHSEED": hash_seed}
         return subprocess.run(command, env=environment, capture_output=True, check=True).stdout
 

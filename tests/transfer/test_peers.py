@@ -33,6 +33,15 @@ SAMPLES = [
     wire.Root(1, 5, b"r" * 16, b"d" * 16),
     wire.Refused(1, "no", 6),
     wire.Hint(b"join", 5, True, (1, 4)),
+    wire.Open(1, b"join", b"run", 5, KEY, True),
+    wire.Outline(1),
+    wire.Order(1, b"l" * 16, (wire.Item(7, 2, 0, 100, 5, True, b"r" * 16),), (3, 4), 4, False),
+    wire.Watch(1, b"l" * 16, (0, 2)),
+    wire.Opened(1, b"run", wire.Credit(True, 3), ("a:1",), 100, 200),
+    wire.Reached(1, 5, True),
+    wire.Outlined(1, 5, b"l" * 16, 100),
+    wire.Taken(1, 7, 5, False),
+    wire.Roots(1, 5, b"l" * 16, {0: b"r" * 16, 2: b"s" * 16}),
 ]
 
 
@@ -47,7 +56,7 @@ def mutate(dice, data):
 def test_mutated_messages_and_descriptions_decode_or_raise_protocol_error():
     dice, refused = random.Random(1), 0
     description = msgspec.msgpack.encode(Tree(make_state(size=400)).capture().describe())
-    for _ in range(5000):
+    for _ in range(12_500):
         data = mutate(dice, msgspec.msgpack.encode(dice.choice(SAMPLES)))
         for decoder in (wire.REQUESTS, wire.ANSWERS, wire.HINTS):
             with contextlib.suppress(ProtocolError):
@@ -60,7 +69,7 @@ def test_mutated_messages_and_descriptions_decode_or_raise_protocol_error():
             wire.unpack_description(dice.choice([inner, outer]))
         except ProtocolError:
             refused += 1
-    assert refused > 2500
+    assert refused > 6250
 
 
 def test_a_description_is_not_inflated_past_its_limit(monkeypatch):

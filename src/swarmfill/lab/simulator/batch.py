@@ -7,8 +7,8 @@ import signal
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from swarmfill.lab.simulator.checker import Violation
 from swarmfill.lab.simulator.story import play
+from swarmfill.lab.simulator.violation import Violation
 
 
 class Outcome(NamedTuple):

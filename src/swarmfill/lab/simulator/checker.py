@@ -10,18 +10,18 @@ from swarmfill.group import events
 from swarmfill.group.records import View
 from swarmfill.group.recovery import Survivor
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.part_checker import PartChecker
+from swarmfill.lab.simulator.violation import Violation
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.sidecar import Sidecar
     from swarmfill.lab.simulator.worker import Worker
     from swarmfill.lab.simulator.world import World
 
+__all__ = ["Checker", "Violation"]
+
 _JOIN_S = 2.0
 _SECOND_OPINIONS = 2
-
-
-class Violation(Exception):
-    """A broken promise."""
 
 
 @dataclass
@@ -36,6 +36,7 @@ class Checker:
     def __init__(self, world: World) -> None:
         self._world = world
         self.runs: dict[bytes, _Run] = {}
+        self.parts = PartChecker()
         self.latest: View | None = None
         self.step_times: list[float] = []
         self.calm = True
@@ -43,6 +44,8 @@ class Checker:
         self.recoveries = 0
         self.unwitnessed = False
         """A state was corrupt while too few members were left to outvote it."""
+        self.flipped = False
+        """Some worker's state has been wrong."""
         self._seen: dict[Sidecar, tuple[bytes, int]] = {}
         self._gradients: dict[tuple[str, int], list[tuple[float, bytes]]] = {}
         self._tainted: set[tuple[str, int, bytes]] = set()
@@ -77,6 +80,11 @@ class Checker:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         self._check_state(worker, run, step, "3: finished a pull")
 
+    def fell_back(self, worker: Worker, reason: str) -> None:
+        """Only a wrong `apply` or a wrong bit is a reason to stop rolling."""
+        if self._world.job.separable and not self.flipped:
+            raise Violation(f"{worker.name} pulls a sound state whole: {reason}")
+
     def joined(self, worker: Worker) -> None:
         """Promise 5: on healthy links a join is quick, and needs no second attempt."""
         job = self._world.job
@@ -84,10 +92,10 @@ class Checker:
             limit_s = (
                 _JOIN_S + job.transfer_s + 3 * job.freeze_s
             )  # Overlapping joins' freezes queue.
-            if not worker.standby and (worker.join_s or 0.0) > limit_s:
+            if not worker.standby and job.separable and (worker.join_s or 0.0) > limit_s:
                 raise Violation(f"promise 5: {worker.name} took {worker.join_s:.2f} s to join")
 
-    def applied(self, worker: Worker, stepped: events.Stepped) -> None:
+    def applied(self, worker: Worker, stepped: events.Stepped, scope: set[int] | None) -> None:
         """Promises 6 and 2: one update for each step, on a state that nothing else has changed."""
         run = self.runs[worker.life.run or b""]
         if run.updates.get(stepped.step) is None:
@@ -96,7 +104,10 @@ class Checker:
             self._check_sources(stepped)
         if run.updates[stepped.step] != (stepped.contributors, stepped.payload):
             raise Violation(f"promise 6: {worker.name} applied another update {stepped.step}")
-        self._check_state(worker, worker.life.run, stepped.step - 1, "2: went on training")
+        if scope is None:
+            self._check_state(worker, worker.life.run, stepped.step - 1, "2: went on training")
+        else:
+            self.parts.applied(worker, stepped.step, scope)
 
     def left(self, sidecar: Sidecar) -> None:
         """A leaver takes no decided update with it, unless its group cannot be reached."""
@@ -150,7 +161,8 @@ class Checker:
         if len(self.runs) > self.recoveries:
             raise Violation(f"promise 6: {sidecar.host.name} started a second run")
         known = [run.states[view.step] for run in self.runs.values() if view.step in run.states]
-        self.runs[view.run] = _Run(states={view.step: known[-1] if known else model.FIRST_STATE})
+        first = known[-1] if known else self._world.job.first_state
+        self.runs[view.run] = _Run(states={view.step: first})
         self.latest = view
 
     def _check_record(self, view: View, payload: bytes | None = None) -> None:
@@ -168,7 +180,7 @@ class Checker:
         self._world.trace("group", _change(before, view))
         self.note_corruption()
         if view.step > before.step:
-            run.states[view.step] = model.applied(run.states[before.step], payload)
+            run.states[view.step] = model.applied(self._world.job, run.states[before.step], payload)
             self.step_times.append(self._world.timeline.now)
         if view.members is not before.members:
             for name, member in view.members.items():

@@ -56,18 +56,21 @@ class Donor:
     def publish(self, step: int, state: Blocks) -> None:
         self._published = state
         self.table.publish(step)
+        self._sidecar.part_donor.publish(step, state)
         waiting, self._waiting = self._waiting, []
         for snapshot in waiting:
             self._take(snapshot)
         self._settle()
 
     def enter(self, phase: leases.Phase) -> None:
+        self._sidecar.part_donor.expect(changing=phase is leases.Phase.CHANGING)
         if self._published:
             self.table.phase = phase
             self._published = None if phase is leases.Phase.CHANGING else self._published
 
     def withdraw(self) -> None:
         self._published = None
+        self._sidecar.part_donor.withdraw()
         self.table.withdraw("it has withdrawn its state")
         self._settle()
 

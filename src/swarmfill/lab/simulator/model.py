@@ -3,15 +3,21 @@
 from __future__ import annotations
 
 import struct
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
 
 import xxhash
 
 from swarmfill.group.events import Contribute, Flaw, Reduction
+from swarmfill.transfer.rolling import pool
+from swarmfill.transfer.rolling.bundles import COMMON
 
 Blocks = tuple[int, ...]
-FIRST_STATE: Blocks = (1, 2, 3, 4)
+"""With parts, the common state and then one block for each part."""
+_PLAIN_BLOCKS = 4
+_COMMON_BYTES = 1000
+_USUAL_POOL_BYTES = 32 << 20
 GRADIENT = struct.Struct("=4f")
 
 
@@ -39,10 +45,39 @@ class Job:
     transfer_s: float = 0.2
     log_steps: int = 400
     """How many updates fit the retained log."""
+    part_bytes: tuple[int, ...] = ()
+    """What each part weighs on the links. With none, the state is pulled whole."""
+    separable: bool = True
+
+    @property
+    def first_state(self) -> Blocks:
+        return tuple(range(1, 1 + (len(self.bundle_bytes) if self.part_bytes else _PLAIN_BLOCKS)))
+
+    @property
+    def bundle_bytes(self) -> tuple[int, ...]:
+        return _COMMON_BYTES, *self.part_bytes
+
+    @property
+    def pool_bytes(self) -> tuple[int, int]:
+        return _USUAL_POOL_BYTES, max(_USUAL_POOL_BYTES, pool.stretch_bytes(max(self.part_bytes)))
 
 
-def applied(state: Blocks, update: bytes) -> Blocks:
-    return tuple(xxhash.xxh3_64_intdigest(update, block) for block in state)
+def applied(job: Job, state: Blocks, update: bytes, scope: Collection[int] | None = None) -> Blocks:
+    """A part's next value depends on the common state, as it would on a rate."""
+    if job.part_bytes:
+        update += root_of(state[:1] if job.separable else state)
+    return tuple(
+        xxhash.xxh3_64_intdigest(update, block)
+        if scope is None or place in (COMMON, *scope)
+        else block
+        for place, block in enumerate(state)
+    )
+
+
+def overwritten(state: Blocks, place: int, value: int, start: float, stop: float) -> Blocks:
+    """With the bits of one block that lie between two shares of its length taken from `value`."""
+    mask = (1 << int(64 * stop)) - (1 << int(64 * start))
+    return (*state[:place], state[place] & ~mask | value & mask, *state[place + 1 :])
 
 
 def root_of(state: Blocks) -> bytes:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, cast
 
 from swarmfill.errors import JoinRefused
 from swarmfill.lab.simulator.donor import Answer, Session
-from swarmfill.lab.simulator.model import FIRST_STATE, Blocks, root_of
+from swarmfill.lab.simulator.model import Blocks, root_of
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer import wire
 from swarmfill.transfer.pinning import Dial, Pinning
@@ -50,12 +50,12 @@ class Puller:
         lane: Lane,
         terms: wire.Terms,
         witnesses: int | None,
-        on_pinned: Callable[[wire.Pinned, list[str]], None],
+        on_pinned: Callable[[bytes, int, list[str]], None],
         on_done: Callable[[Result | JoinRefused], None],
     ) -> None:
         self._world, self._name, self._lane, self._terms = world, name, lane, terms
         self._witnesses, self._on_pinned, self._on_done = witnesses, on_pinned, on_done
-        self._retries = 0
+        self._retries, self._block_count = 0, len(world.job.first_state)
         self._give_up_at = world.timeline.now + PATIENCE_S
         self._pinning: Pinning | None = None
         self._peers: dict[str, _Peer] = {}
@@ -123,16 +123,15 @@ class Puller:
         live = {at: each for at, each in pinning.candidates.items() if not each.failure}
         if not self._announced:
             self._announced = True
-            self._on_pinned(
-                chosen, sorted(live, key=lambda a: (not live[a].pinned, self._rtt_s(a)))
-            )
+            sources = sorted(live, key=lambda a: (not live[a].pinned, self._rtt_s(a)))
+            self._on_pinned(chosen.run, chosen.step, sources)
         if verdict := pinning.verdict:
             self._blocks = {
                 number: block
                 for number, block in self._blocks.items()
                 if root_of((block,)) == verdict.root[8 * number : 8 * number + 8]
             }
-            if len(self._blocks) == len(FIRST_STATE):
+            if len(self._blocks) == self._block_count:
                 self._finish(pinning, [verdict.root])
                 return
         holders = [
@@ -141,7 +140,7 @@ class Puller:
             if each.pinned and each.pinned.held and not pinning.dissents(address)
         ]
         self._requested = {n: at for n, at in self._requested.items() if at in holders}
-        for number in range(len(FIRST_STATE)):
+        for number in range(self._block_count):
             if number in self._blocks or number in self._requested:
                 continue
             if not holders:

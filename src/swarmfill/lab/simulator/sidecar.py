@@ -13,6 +13,7 @@ from swarmfill.group.records import Member
 from swarmfill.lab.simulator.donor import Donor
 from swarmfill.lab.simulator.model import GRADIENT, Host
 from swarmfill.lab.simulator.network import Link
+from swarmfill.lab.simulator.part_donor import PartDonor
 from swarmfill.lab.simulator.timeline import Lane
 
 if TYPE_CHECKING:
@@ -30,7 +31,7 @@ class Sidecar:
         self.clock_offset_s = world.chance.uniform(0, 1e4)
         me = Member(host.name, world.chance.getrandbits(56), host.name, host.region)
         self.node = Node(me, log_bytes=world.job.log_steps * GRADIENT.size)
-        self.donor = Donor(world, self)
+        self.donor, self.part_donor = Donor(world, self), PartDonor(world, self)
         self.deciding_s = 0.0
         """Real time, for benchmarks. Nothing simulated depends on it."""
         self._poll_due = False

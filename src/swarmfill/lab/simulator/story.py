@@ -7,9 +7,9 @@ import itertools
 import random
 from collections.abc import Callable
 
-from swarmfill.lab.simulator.checker import Violation
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.network import Weather
+from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
 
@@ -28,6 +28,8 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         transfer_s=chance.choice((0.05, 0.2, 1.5)),
         log_steps=chance.choice((10, 400)) if kind == "storm" else 400,
     )
+    if seed % 2 == 0:
+        job = _with_parts(job, chance)
     world = World(seed, job, tracer)
     world.trace(kind, job)
     story = _Story(world, chance, uneven=kind != "loss")
@@ -36,6 +38,14 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
     {"calm": story.calm, "loss": story.loss, "storm": story.storm}[kind]()
     world.settle()
     return world
+
+
+def _with_parts(job: Job, chance: random.Random) -> Job:
+    """Some are so large that they come in pieces, and most pulls are overtaken by steps."""
+    count = chance.choice((1, 3, 6, 6, 12))
+    sizes = tuple(chance.choice((1, 4, 8, 8, 14, 14, 40)) << 20 for _ in range(count))
+    transfer_s, separable = chance.choice((job.transfer_s, 1.5)), chance.random() > 0.1
+    return dataclasses.replace(job, part_bytes=sizes, transfer_s=transfer_s, separable=separable)
 
 
 class _Story:
@@ -154,7 +164,9 @@ class _Story:
         world, worker = self._world, self._victim()
         if worker.state and not any(each.corrupt for each in world.workers.values()):
             world.fault(worker.name, "has a bit flipped")
-            worker.flip_bit()
+            worker.flip_bit(
+                self._chance.randrange(len(worker.state)) if world.job.part_bytes else 0
+            )
             world.checker.note_corruption()
 
     def _pause(self) -> None:

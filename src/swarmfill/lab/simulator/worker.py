@@ -10,10 +10,14 @@ from swarmfill.errors import JoinRefused, NotReproducible, WorkerClosed
 from swarmfill.group import events
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.puller import Puller, Result
+from swarmfill.lab.simulator.roller import TICK_S, Roller, Task
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer import wire
 from swarmfill.transfer.leases import Phase
+from swarmfill.transfer.rolling.bundles import COMMON
+from swarmfill.transfer.rolling.check import Faults, Remedy
+from swarmfill.transfer.rolling.setbacks import Setbacks
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
 
@@ -48,7 +52,7 @@ class Worker:
         self.lane = Lane(world.timeline)
         self.sidecar = Sidecar(world, host, self._noticed)
         self.life = Life()
-        self.state: model.Blocks = model.FIRST_STATE if founding_size else ()
+        self.state: model.Blocks = world.job.first_state if founding_size else ()
         self.began_at = world.timeline.now
         self.join_s: float | None = None
         self.retries = 0
@@ -61,6 +65,8 @@ class Worker:
         """Counts the effects, so that a late timeout wakes nothing."""
         self._receiving = self._pulling = False
         self._puller: Puller | None = None
+        self._roller: Roller | None = None
+        self.setbacks = Setbacks()
         self._flow = self._program(founding_size)
         self.lane.later(0.0, self._resume, 0, None)
 
@@ -90,15 +96,18 @@ class Worker:
         """The trainer ends, and its sidecar leaves the group."""
         if not self.lane.dead:
             self.lane.dead = True
+            self._end_roll()
             self.sidecar.lane.later(_PIPE_S, self.sidecar.submit, events.Leave())
             self.sidecar.lane.later(_PIPE_S, self.sidecar.donor.withdraw)
 
     def kill(self) -> None:
         self.lane.dead = True
+        self._end_roll()
         self.sidecar.exit()
 
-    def flip_bit(self) -> None:
-        self.state, self.corrupt = (self.state[0] ^ 1, *self.state[1:]), True
+    def flip_bit(self, place: int = 0) -> None:
+        self.state = (*self.state[:place], self.state[place] ^ 1, *self.state[place + 1 :])
+        self.corrupt = self._world.checker.flipped = True
 
     def _program(self, founding_size: int) -> Generator[Any, Any, None]:
         life, job, timeline = self.life, self._world.job, self._world.timeline
@@ -146,12 +155,9 @@ class Worker:
                     return self._take_news()
                 self._receiving = True
                 return self._block(timeout_s, [])
-            case effects.Apply(stepped=stepped):
+            case effects.Apply(stepped=stepped, scope=scope):
                 donor.enter(Phase.CHANGING)
-                self._world.checker.applied(self, stepped)
-                self.state = model.applied(self.state, stepped.payload)
-                if self.defect == "apply":
-                    self.flip_bit()
+                self._apply(stepped, None if scope is None else {*map(int, scope)})
                 return self._block(max(0.0, donor.frozen_until - now) + _APPLY_S, None)
             case effects.Publish(step=step):
                 donor.publish(step, self.state)
@@ -163,13 +169,48 @@ class Worker:
                 return self._world.job.hash_s
             case effects.Pull(run=run, sources=sources, min_step=min_step):
                 self._world.trace(self.name, "pulls")
+                self._end_roll()
+                if self._world.job.part_bytes and (shunned := self.setbacks.begin()) is not None:
+                    neighbors = self._sources(run, sources)
+                    self._roller = Roller(self._world, self, neighbors, effect, shunned)
+                    return self._work(self._roller.begin(reuse=bool(self.state)))
                 self._pulling = True
                 return self._pull(run, sources, min_step, None)
+            case effects.Fetch() if self._roller:
+                return self._work(self._roller.pause())
+            case effects.Scope() if self._roller:
+                return self._roller.advance()
+            case effects.Check() if self._roller:
+                return self._work(self._check(self._roller))
             case effects.Witness(min_step=min_step, count=count):
                 return self._pull(self.life.run, (), min_step, count)
             case effects.Clock():
                 return now
         return None
+
+    def _apply(self, stepped: events.Stepped, scope: set[int] | None) -> None:
+        """A wrong `apply` is wrong for the common state or for just one part."""
+        job = self._world.job
+        self._world.checker.applied(self, stepped, scope)
+        self.state = model.applied(job, self.state, stepped.payload, scope)
+        place = self.serial % len(job.bundle_bytes)
+        if self.defect == "apply" and (scope is None or place in (COMMON, *scope)):
+            self.flip_bit(place)
+
+    def _work(self, task: Task[object]) -> object:
+        try:
+            next(task)
+        except StopIteration as end:
+            return end.value
+        except JoinRefused as refusal:
+            self._end_roll()
+            return refusal
+        self.lane.later(TICK_S, self._go_on, task)
+        return _BLOCKED
+
+    def _go_on(self, task: Task[object]) -> None:
+        if (result := self._work(task)) is not _BLOCKED:
+            self._resume(self._wait, result)
 
     def _block(self, seconds: float | None, result: object) -> object:
         if seconds is not None:
@@ -210,16 +251,39 @@ class Worker:
 
     # Pulling.
 
+    def _sources(self, run: bytes | None, sources: tuple[str, ...]) -> tuple[str, ...]:
+        if run is None:
+            return self._neighbors
+        known = dict.fromkeys([*sources, *self.sidecar.node.addresses()])
+        known.pop(self.name, None)
+        nearest = sorted(known, key=lambda each: each not in self._neighbors)
+        return tuple(nearest[:_REPAIR_DONORS]) or self._neighbors
+
+    def _check(self, roller: Roller) -> Task[effects.Checked | effects.Spoiled | None]:
+        checker, outcome = self._world.checker, (yield from roller.check())
+        if outcome:
+            self._end_roll()
+        if isinstance(outcome, Faults):
+            reason, whole = f"{sorted(outcome.wrong)} differ", outcome.remedy is Remedy.PULL_WHOLE
+            self.setbacks.failed(reason, frozenset(outcome.corrupt), lasting=whole)
+            if self.setbacks.fallback:
+                checker.fell_back(self, reason)
+            return effects.Spoiled(reason)
+        if outcome:
+            self.setbacks.passed()
+            checker.parts.checked(self)
+            checker.loaded(self, self.life.run or b"", self.life.step)
+        return outcome
+
+    def _end_roll(self) -> None:
+        if self._roller:
+            self._roller.close()
+            self._roller = None
+
     def _pull(
         self, run: bytes | None, sources: tuple[str, ...], min_step: int, witnesses: int | None
     ) -> object:
-        neighbors = self._neighbors
-        if run is not None:
-            known = dict.fromkeys([*sources, *self.sidecar.node.addresses()])
-            known.pop(self.name, None)
-            nearest = sorted(known, key=lambda each: each not in self._neighbors)
-            neighbors = tuple(nearest[:_REPAIR_DONORS]) or neighbors
-        terms = wire.Terms(f"{self.serial}".encode(), run, min_step, neighbors)
+        terms = wire.Terms(f"{self.serial}".encode(), run, min_step, self._sources(run, sources))
         wait = self._wait
 
         def done(result: Result | JoinRefused) -> None:
@@ -234,11 +298,11 @@ class Worker:
                 self._resume(wait, effects.Loaded(result.run, result.step, result.roots[0]))
 
         self._puller = Puller(
-            self._world, self.name, self.lane, terms, witnesses, self._pinned, done
+            self._world, self.name, self.lane, terms, witnesses, self.pinned, done
         )
         return _BLOCKED
 
-    def _pinned(self, pinned: wire.Pinned, sources: list[str]) -> None:
+    def pinned(self, run: bytes, step: int, sources: list[str]) -> None:
         self.sidecar.donor.withdraw()
         self._news = [news for news in self._news if isinstance(news, effects.Promoted)]
-        self._tell(events.Follow(pinned.run, pinned.step, tuple(sources), _BACKLOG_BYTES))
+        self._tell(events.Follow(run, step, tuple(sources), _BACKLOG_BYTES))

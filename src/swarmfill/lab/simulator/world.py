@@ -9,10 +9,11 @@ from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import NotReproducible, SwarmfillError
 from swarmfill.group import recovery
-from swarmfill.lab.simulator.checker import Checker, Violation
+from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.network import Network
 from swarmfill.lab.simulator.timeline import Timeline
+from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.worker import Worker
 
 _NEIGHBORS = 4
@@ -99,7 +100,7 @@ class World:
     def failed(self, worker: Worker, error: SwarmfillError) -> None:
         """Its supervisor starts it again."""
         self.trace(worker.name, f"fails: {error}")
-        if self.checker.calm:
+        if self.checker.calm and (not self.checker.latest or self.checker.latest.members):
             raise Violation(f"{worker.name} failed in a healthy run: {error}")
         if isinstance(error, NotReproducible) and not (worker.defect or self.checker.unwitnessed):
             raise Violation(f"{worker.name} is sound, and was stopped: {error}")

@@ -1,0 +1,5 @@
+"""What the checkers raise."""
+
+
+class Violation(Exception):
+    """A broken promise."""

@@ -1,0 +1,195 @@
+"""Each rule of the rolling pull has a story that holds with it, and fails without it."""
+
+import pytest
+
+from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.violation import Violation
+from swarmfill.transfer.rolling.bundles import COMMON
+from swarmfill.transfer.rolling.check import Check, Faults, Remedy
+from swarmfill.transfer.rolling.ledger import Ledger
+from swarmfill.transfer.rolling.setbacks import Setbacks
+from tests.simulator.staging import group, run_briskly_until, take_steps, view
+
+PARTS = tuple(size << 20 for size in (14, 2, 8, 8, 4, 12, 8, 6, 10, 3))
+
+
+def rolling_group(regions="aab", part_bytes=PARTS, **job):
+    """Audits are rare in it, so none finds a wrong bit first."""
+    world = group(regions, part_bytes=part_bytes, transfer_s=2.5, hash_s=1.0, **job)
+    take_steps(world, 3)
+    return world
+
+
+def get_in(world, joiner):
+    run_briskly_until(world, lambda: joiner.name in view(world).members)
+    assert not joiner.corrupt
+    world.settle()
+
+
+def steps_overtake_a_join(standby=False, **job):
+    world = rolling_group(**job)
+    joiner = world.join(Host("w3"), standby=standby)
+    world.settle()
+    assert joiner.life.pulls == 1 and world.checker.parts.partial_updates > 2
+
+
+def parts_come_in_pieces():
+    steps_overtake_a_join(part_bytes=(40 << 20,) * 4 + PARTS, step_s=0.0)
+
+
+def corrupt_group(place):
+    world = rolling_group("abb")
+    world.fault("w0", "has a bit flipped")
+    world.workers["w0"].flip_bit(place)
+    take_steps(world, 1)
+    return world
+
+
+def only_donor_has_a_corrupt_part():
+    world = corrupt_group(3)
+    joiner = world.join(Host("w3"), ["w0"])
+    get_in(world, joiner)
+    assert joiner.life.pulls == 1 and not joiner.setbacks.fallback, "it lost the other parts"
+
+
+def nearest_donor_has_a_corrupt_common_state():
+    world = corrupt_group(COMMON)
+    joiner = world.join(Host("w3"), ["w0", "w1", "w2"])
+    get_in(world, joiner)
+    assert joiner.life.pulls == 2 and not joiner.setbacks.fallback, "it went back to that donor"
+
+
+def bit_flips_in_a_part_that_has_landed():
+    world = rolling_group()
+    world.fault("w3", "will have a bit flipped")
+    joiner = world.join(Host("w3"))
+    run_briskly_until(world, lambda: joiner.state and len(joiner._roller._ledger.held) > 1)
+    joiner.flip_bit(max(joiner._roller._ledger.held))
+    get_in(world, joiner)
+    assert joiner.life.pulls == 1
+
+
+def separability_is_a_false_claim():
+    world = rolling_group(separable=False)
+    joiner = world.join(Host("w3"))
+    get_in(world, joiner)
+    assert joiner.setbacks.fallback
+
+
+def skip_the_newest(ledger, advance=Ledger.advance):
+    scope = advance(ledger)
+    return scope and [each for each in scope if ledger.held[each] < ledger.step - 1]
+
+
+def advance_all_that_is_held(ledger, advance=Ledger.advance):
+    return advance(ledger) and list(ledger.held)
+
+
+def use_the_next_rate(job, state, update, scope=None, applied=model.applied):
+    right = applied(job, state, update, scope)
+    if scope is None:
+        return right
+    return (right[COMMON], *applied(job, (right[COMMON], *state[1:]), update, scope)[1:])
+
+
+def any_step_will_do(ledger, bundle, shares, exact=None, order=Ledger.order):
+    return order(ledger, bundle, shares)
+
+
+def find_nothing(*_):
+    return Faults(set(), set(), set(), Remedy.REFETCH)
+
+
+def judge_only_the_common_state(check, ours, judge=Check.judge):
+    heard = check._roots[check._ledger.step].values()
+    return judge(
+        check, {**{b: r for roots in heard for b, r in roots.items()}, COMMON: ours[COMMON]}
+    )
+
+
+def shun_nobody(setbacks, reason, corrupt, lasting, failed=Setbacks.failed):
+    failed(setbacks, reason, frozenset(), lasting)
+
+
+RULES = {
+    "no part misses an update": (
+        steps_overtake_a_join,
+        (Ledger, "advance", skip_the_newest),
+        "misses update",
+    ),
+    "no part gets an update twice": (
+        steps_overtake_a_join,
+        (Ledger, "advance", advance_all_that_is_held),
+        r"update \d+ again",
+    ),
+    "a part gets its own step's common state": (
+        steps_overtake_a_join,
+        (model, "applied", use_the_next_rate),
+        "pulls a sound state whole",
+    ),
+    "wait for the parts in flight": (
+        steps_overtake_a_join,
+        (Ledger, "_earliest", lambda *_: 1 << 62),
+        "was on its way",
+    ),
+    "a standby waits for them too": (
+        lambda: steps_overtake_a_join(standby=True),
+        (Ledger, "_earliest", lambda *_: 1 << 62),
+        "was on its way",
+    ),
+    "pieces are of one step": (
+        parts_come_in_pieces,
+        (Ledger, "order", any_step_will_do),
+        "holds pieces",
+    ),
+    "a donor is not its own witness": (
+        only_donor_has_a_corrupt_part,
+        (Check, "_suffices", lambda _, jurors, bundle: bool(jurors)),
+        "promise 3",
+    ),
+    "every part is checked": (
+        only_donor_has_a_corrupt_part,
+        (Check, "judge", judge_only_the_common_state),
+        "promise 3",
+    ),
+    "a corrupt describer is shunned": (
+        nearest_donor_has_a_corrupt_common_state,
+        (Setbacks, "failed", shun_nobody),
+        "went back to that donor",
+    ),
+    "separability is checked": (
+        separability_is_a_false_claim,
+        (Check, "judge", find_nothing),
+        "promise 3",
+    ),
+    "what is not separable is pulled whole": (
+        separability_is_a_false_claim,
+        (Setbacks, "failed", lambda *_, **__: None),
+        "failed in a healthy run",
+    ),
+    "the last check": (
+        bit_flips_in_a_part_that_has_landed,
+        (Check, "judge", find_nothing),
+        "promise 3",
+    ),
+}
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_the_story_holds_with_its_rule_and_fails_without(rule, monkeypatch):
+    story, mutation, complaint = RULES[rule]
+    story()
+    monkeypatch.setattr(*mutation)
+    with pytest.raises((Violation, AssertionError), match=complaint):
+        story()
+
+
+def test_a_member_with_a_flipped_part_is_repaired_by_rolling():
+    world = group("aaa", part_bytes=PARTS, transfer_s=2.5)
+    take_steps(world, 3)
+    rolls = world.checker.parts.rolls
+    world.fault("w1", "has a bit flipped")
+    world.workers["w1"].flip_bit(2)
+    world.settle()
+    assert world.checker.parts.rolls == rolls + 1 and world.checker.parts.partial_updates
