@@ -77,6 +77,16 @@ def separability_is_a_false_claim():
     assert joiner.setbacks.fallback
 
 
+def apply_is_wrong_for_one_part():
+    world = rolling_group("aa")
+    world.fault("the joiners", "have a wrong apply")
+    joiners = [world.join(Host(f"w{n}", defect="apply"), ["w0", "w1"]) for n in range(2, 12)]
+    for _ in range(100):
+        world.timeline.run(0.1)
+        seated = view(world).members.keys() - view(world).unproven
+        assert not seated & {each.name for each in joiners}, "a misbuilt worker is a juror"
+
+
 def skip_the_newest(ledger, advance=Ledger.advance):
     scope = advance(ledger)
     return scope and [each for each in scope if ledger.held[each] < ledger.step - 1]
@@ -167,6 +177,11 @@ RULES = {
         separability_is_a_false_claim,
         (Setbacks, "failed", lambda *_, **__: None),
         "failed in a healthy run",
+    ),
+    "only every part proves apply": (
+        apply_is_wrong_for_one_part,
+        (Ledger, "rolled", property(lambda ledger: min(ledger.held.values()) < ledger.step)),
+        "is a juror",
     ),
     "the last check": (
         bit_flips_in_a_part_that_has_landed,

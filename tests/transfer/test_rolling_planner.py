@@ -136,7 +136,7 @@ def test_the_best_donor_goes_mute_slows_or_dies(seed, factor):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("step_s", [5.0, 1000.0])
+@pytest.mark.parametrize("step_s", [0.03, 0.4, 0.65, 5.0, 1000.0])
 def test_parts_larger_than_any_pool_come_in_pieces(seed, step_s):
     _, sizes, donors = draw(seed, least_donors=4)
     outcome = play([2 * POOL_BYTES] * 2 + sizes[::2], donors, step_s=step_s)
