@@ -69,7 +69,8 @@ def test_a_flipped_bit_is_not_inherited_and_is_repaired(rolled):
 
 def test_a_corrupt_part_is_fetched_again_and_the_rest_kept():
     """The only neighbor is corrupt, and no step comes whose audit could find that out first."""
-    run = play(load("donor-has-corrupt-part", parts=True), Options(until=joiners_are_in))
+    stepless = replace(load("donor-has-corrupt-part", parts=True), step_ms=240_000)
+    run = play(stepless, Options(until=joiners_are_in))
     report = report_of(run)
     (join,) = report.joins
     assert (report.violations, join.outcome, join.retries) == ([], "committed", 0)
