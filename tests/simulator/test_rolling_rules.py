@@ -103,8 +103,8 @@ def use_the_next_rate(job, state, update, scope=None, applied=model.applied):
     return (right[COMMON], *applied(job, (right[COMMON], *state[1:]), update, scope)[1:])
 
 
-def any_step_will_do(ledger, bundle, shares, exact=None, order=Ledger.order):
-    return order(ledger, bundle, shares)
+def any_later_step_will_do(ledger, job, step):
+    return step >= job.item.step
 
 
 def find_nothing(*_):
@@ -150,7 +150,7 @@ RULES = {
     ),
     "pieces are of one step": (
         parts_come_in_pieces,
-        (Ledger, "order", any_step_will_do),
+        (Ledger, "fits", any_later_step_will_do),
         "holds pieces",
     ),
     "a donor is not its own witness": (

@@ -11,7 +11,7 @@ from swarmfill.transfer.rolling.setbacks import Setbacks
 
 
 def land(ledger, bundle, *donors):
-    for job in ledger.order(bundle, dict.fromkeys(donors, 1), ledger.step if donors[1:] else None):
+    for job in ledger.order(bundle, dict.fromkeys(donors, 5), ledger.step if donors[1:] else None):
         job.step, job.left_bytes = ledger.step, 0
     assert ledger.settle(bundle)
 
@@ -56,8 +56,8 @@ def test_every_bundle_gets_each_later_update_once_whatever_the_donors_do(seed):
             exact = max(donors.values()) if names[1:] else None
             ledger.order(dice.choice([*ledger.free]), dict.fromkeys(names, 6 // len(names)), exact)
         elif deed == 2 and job and job.step is None:  # It may be of any step, ordered or not.
-            if ledger.fits(job, step := donors[job.donor] - (dice.random() < 0.1)):
-                job.step = copied[job] = step
+            if ledger.take(job, step := donors[job.donor] - (dice.random() < 0.1), False):
+                copied[job] = step
             else:
                 ledger.recall(job.item.bundle)
         elif deed == 3 and job:  # The bytes may come before the word of their step.
@@ -94,6 +94,13 @@ def test_one_corrupt_member_gets_no_wrong_bundle_through_and_is_the_one_blamed(s
     assert faults.wrong >= wrong and not faults.own
     if len(jurors) > 2:
         assert (faults.wrong, faults.corrupt) == (wrong, {bad} if wrong else set())
+
+
+@pytest.mark.parametrize("same", [False, True])
+def test_one_byte_stands_for_a_bundle_only_if_the_rest_is_the_same(same):
+    ledger = Ledger([1, 10], 5, "a")
+    (job,) = ledger.order(1, {"a": 1})
+    assert ledger.take(job, 5, same) == same
 
 
 def test_a_donor_vouches_for_itself_only_if_it_is_the_whole_jury():

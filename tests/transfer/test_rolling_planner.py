@@ -76,9 +76,7 @@ def play(sizes, donors, change=lambda now: None, step_s=0.4):
                 job.left_bytes -= size
                 if step is None or job.item.ticket not in ledger.jobs:
                     continue
-                if ledger.fits(job, step):
-                    job.step = step
-                else:
+                if not ledger.take(job, step, False):
                     planner.missed()
                     send(donors, now, [], ledger.recall(job.item.bundle))
             ledger.reached[name], phase = divmod(max(0.0, now - donor.rtt_s / 2 - TICK_S), step_s)

@@ -131,11 +131,9 @@ class PartDonor:
 
     def _copy(self, client: Client, item: wire.Item, step: int, state: Blocks) -> None:
         copy, size = Copy(state[item.bundle], step), item.stop - item.start
-        if item.step > step:
+        if item.step > step:  # One that has missed its exact step is for the joiner to refuse.
             return
-        if self._missed(item, step):
-            self._send(client, wire.Taken(0, item.ticket, None, False))
-        elif item.root == root_of((copy.value,)):
+        if item.root == root_of((copy.value,)):
             self._send(client, wire.Taken(0, item.ticket, step, True), copy)
         elif (offset := client.room.take(size)) is not None:
             client.shipments.append(Shipment(item.ticket, copy, offset, size))
@@ -143,10 +141,6 @@ class PartDonor:
         else:
             return
         del client.items[item.ticket]
-
-    @staticmethod
-    def _missed(item: wire.Item, step: int) -> bool:
-        return item.exact and item.step < step
 
     def _introduce(self, client: Client, position: tuple[int, bool]) -> None:
         credit = status.credit(self._sidecar.node, client.name)

@@ -202,13 +202,11 @@ class Roller:
             case wire.Roots():
                 self._check.heard(link.name, answer.step, answer.roots)
             case wire.Taken() if job := ledger.jobs.get(answer.ticket):
-                if answer.step is None or not ledger.fits(job, answer.step):
+                if not ledger.take(job, answer.step, answer.same):
                     if job.item.exact:
                         self._planner.missed()
                     self._order([], ledger.recall(job.item.bundle))
-                    return
-                job.step = answer.step
-                if copy:
+                elif copy:
                     job.left_bytes, self._copies[job] = 0, copy
 
     # The bundles.

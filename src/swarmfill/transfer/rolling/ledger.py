@@ -106,6 +106,17 @@ class Ledger:
         least = max(job.item.step, self.step, self.reached.get(job.donor, 0))
         return step == job.item.step if job.item.exact else step >= least
 
+    def take(self, job: Job, step: int | None, same: bool) -> bool:
+        """Notes a donor's copy. False if its bundle has to be recalled.
+
+        Less than a whole bundle, of no exact step, is ordered only to ask whether it is the `same`.
+        """
+        asked = job.size < self.sizes[job.item.bundle] and not job.item.exact
+        if step is None or (asked and not same) or not self.fits(job, step):
+            return False
+        job.step = step
+        return True
+
     def settle(self, bundle: int) -> list[Job]:
         """Takes the bundle as held if all its pieces have come, and then returns them."""
         jobs = self._pieces.get(bundle, [])
