@@ -48,8 +48,8 @@ class Rolling:
         while state and (parts := parts_of(state)):
             if (shunned := self._setbacks.begin()) is None:
                 break
-            own_bytes = state.capture().describe().nbytes
-            if not worth_rolling(own_bytes, config.snapshot_budget_bytes):
+            own_bytes = state.capture().describe().nbytes * getattr(state, "growth", 1)
+            if config.shards or not worth_rolling(own_bytes, config.snapshot_budget_bytes):
                 break
             self._reported = None
             self._roller = Roller(

@@ -16,7 +16,7 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.feed import stop_later
 from swarmfill.transfer.filler import MAX_BAD_BLOCKS
 from swarmfill.transfer.outlook import Outlook as Pace
-from swarmfill.transfer.pinning import FIRST_ANSWER_S, VOTE_WAIT_S
+from swarmfill.transfer.pinning import FIRST_ANSWER_S, NEIGHBOR_WAIT_S, VOTE_WAIT_S
 from swarmfill.transfer.puller import LINGER_S, PATIENCE_S
 from swarmfill.transfer.report import Progress, Pulled, sources_of
 from swarmfill.transfer.rolling.bundles import COMMON, Division
@@ -70,6 +70,8 @@ class Fetcher:
         self._pinned_s = 0.0
         self._received_bytes = 0
         self._assigned: object = None
+        self._obstacle = ""
+        """Why some member cannot roll. Others may."""
         self._other_layouts: set[str] = set()
         self._watching: dict[Member, set[int]] = {}
         self._open: list[Member] = []
@@ -304,6 +306,9 @@ class Fetcher:
         if changed and self.ledger.landed:
             return
         if not roster.donors:
+            silent = roster.unserved_s > NEIGHBOR_WAIT_S
+            if self._obstacle and (silent or all(m.failure for m in roster.members.values())):
+                raise Unrollable(self._obstacle)
             what = roster.explain("no member can serve")
             if roster.unserved_s > PATIENCE_S:
                 raise JoinRefused(what, changed)
@@ -336,7 +341,7 @@ class Fetcher:
             case wire.Reached(step=step):
                 ledger.reached[member.name] = step
             case wire.Refused(unrollable=True):
-                self._failure = Unrollable(answer.reason)
+                self._obstacle = answer.reason
             case wire.Refused(other_layout=True) if self._outline:
                 self._other_layout(member)
             case wire.Outlined() if not self._outline:
@@ -374,8 +379,12 @@ class Fetcher:
             )
 
     def _taken(self, job: Job, taken: wire.Taken, landing: Landing) -> None:
-        if taken.step is not None and self.ledger.fits(job, taken.step):
+        only_asked = job.size < self.ledger.sizes[job.item.bundle] and not job.item.exact
+        wanted = taken.same or not only_asked
+        if taken.step is not None and wanted and self.ledger.fits(job, taken.step):
             job.step = taken.step
+            if job.item.exact:
+                self._planner.hit()
             if taken.same:
                 landing.keep(job)
         else:

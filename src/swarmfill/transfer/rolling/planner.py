@@ -8,6 +8,7 @@ into pieces of one exact step, and one that another donor could deliver much soo
 from __future__ import annotations
 
 import bisect
+import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping
@@ -22,12 +23,16 @@ from swarmfill.transfer.supply import Reading, Supply
 COVER_S = 0.12
 """Orders cover this much more than the round trips, since a donor copies nothing in `apply`."""
 HOLD_S = 0.4
-HOLD_SHARE = 0.4
+HOLD_SHARE = 0.7
 """A bundle holds the joiner's step back, so it takes at most `HOLD_S` or this share of the rest."""
+POOL_SHARE = 0.8
+"""Of a donor's pool, for one piece. The rest keeps its link busy while that one is copied."""
 MUTE_S = 0.6
 NEXT_STEP_WAIT_S = 0.6
 """How long pieces wait for a step that seemed imminent, before they take the present one."""
 _MEASURE_S = 0.6
+_SMOOTH_S = 0.2
+_COMPARED_AT_ONCE = 256
 
 
 class Offer(NamedTuple):
@@ -58,6 +63,15 @@ class _Donor:
     rate: float = 1.0
     rests_until: float = 0.0
 
+    def window(self) -> tuple[float, int]:
+        """How many bytes to keep on order, and on how many streams."""
+        blocks, width = self.supply.window(gentle=False)
+        if self.supply.young:
+            return blocks * BLOCK_BYTES, width
+        rtt_s = self.offer.reading.rtt_s
+        cover_s = rtt_s + COVER_S / 4 if self.supply.meter.ramping else rtt_s / 2 + COVER_S
+        return self.rate * (rtt_s + cover_s) + width * BLOCK_BYTES, width
+
     def finish_s(self, more_bytes: int) -> float:
         busy_s = self.delay_s + self.owed_bytes / self.rate
         return max(busy_s, self.offer.reading.rtt_s) + more_bytes / self.rate
@@ -67,10 +81,12 @@ class Planner:
     def __init__(self, ledger: Ledger, now: float) -> None:
         self._ledger = ledger
         self._donors: dict[str, _Donor] = {}
-        self._began = self._stepped_at = self._cut_at = now
+        self._began = self._read_at = self._stepped_at = self._cut_at = now
         self._top_step = 0
         self._late: Counter[int] = Counter()
         """How often each bundle was recalled for that. Its next order may well be no better."""
+        self._measured = False
+        """Until the far donors are up to speed, the end seems much further than it is."""
         self._lead = 0
         self._wait_s, self._gave_up = NEXT_STEP_WAIT_S, False
         self.finish_s = math.inf
@@ -88,6 +104,10 @@ class Planner:
         else:
             self._lead = min(2 * self._lead + 1, 64)
 
+    def hit(self) -> None:
+        """A donor had an exact step, so the lead may be longer than it need be."""
+        self._lead -= self._lead > 1
+
     def forget(self, donor: str) -> None:
         """If it is opened again, its streams count from zero."""
         self._donors.pop(donor, None)
@@ -97,15 +117,15 @@ class Planner:
         self._read(now, offers, plan)
         if not self._donors or ledger.landed:
             return plan
-        self._forecast()
+        self._forecast(now)
         self._recall_late(now, plan)
-        free = sorted((ledger.sizes[bundle], bundle) for bundle in ledger.free)
         able = {name: each for name, each in self._donors.items() if each.rests_until <= now}
+        self._compare(now, able, plan)
+        free = sorted((ledger.sizes[b], b) for b in ledger.free if b not in ledger.own_roots)
         self._cut_largest(now, free, able, plan)
         for name, donor in sorted(able.items(), key=lambda each: -each[1].rate):
             supply = donor.supply
-            window, width = supply.window(gentle=False)
-            target = window * BLOCK_BYTES + (0 if supply.young else COVER_S * donor.rate)
+            target, width = donor.window()
             while free and (owed := sum(job.left_bytes for job in donor.jobs)) < target:
                 if (at := self._pick(donor, free, able, target - owed)) is None:
                     break
@@ -120,6 +140,7 @@ class Planner:
 
     def _read(self, now: float, offers: Mapping[str, Offer], plan: Plan) -> None:
         ledger, known = self._ledger, self._donors
+        passed_s, self._read_at = now - self._read_at, now
         if (top := max(ledger.reached.values(), default=0)) > self._top_step:
             self._top_step, self._stepped_at = top, now
         self._donors = {
@@ -144,7 +165,11 @@ class Planner:
             reading = offer.reading
             donor.supply.meter.observe(now, reading.received_bytes, reading.rtt_s, bool(donor.jobs))
             donor.delay_s, cost_s = donor.supply.forecast(now)
-            donor.rate = BLOCK_BYTES / cost_s
+            # A bundle cannot be moved once it has begun, so a passing swing must not count.
+            weight = 1.0 if donor.supply.meter.ramping else min(1.0, passed_s / _SMOOTH_S)
+            donor.rate += weight * (BLOCK_BYTES / cost_s - donor.rate)
+            if not donor.supply.young:
+                donor.delay_s = min(donor.delay_s, max(0.0, donor.delay_s - 2 * COVER_S))
 
     def _count(self, name: str, donor: _Donor) -> None:
         own = [job for job in self._ledger.jobs.values() if job.donor == name and job.left_bytes]
@@ -153,11 +178,15 @@ class Planner:
         donor.owed_bytes = sum(job.left_bytes for job in own)
         donor.supply.queued = block_count(sum(job.left_bytes for job in donor.jobs))
 
-    def _forecast(self) -> None:
+    def _forecast(self, now: float) -> None:
         ledger, donors = self._ledger, self._donors.values()
         missing = sum(ledger.sizes[b] for b in ledger.free) + sum(d.owed_bytes for d in donors)
         lines = [Line(max(0.0, each.delay_s), BLOCK_BYTES / each.rate) for each in donors]
         self.finish_s = water_fill(lines, max(1, block_count(missing)))[1]
+        known = [each for each in donors if not each.supply.meter.ramping]
+        self._measured |= now - self._began > _MEASURE_S and (
+            2 * len(known) > len(donors) or now - self._began > 2 * _MEASURE_S
+        )
 
     def _recall_late(self, now: float, plan: Plan) -> None:
         for donor in self._donors.values():
@@ -167,35 +196,58 @@ class Planner:
             rtt_s, silent_s = donor.offer.reading.rtt_s, donor.supply.meter.silent_s
             if silent_s > MUTE_S + 4 * rtt_s + min(d.supply.meter.silent_s for d in others):
                 late, rest_s = donor.jobs, silent_s
+            elif self._is_late(donor, others):
+                self._late[donor.jobs[-1].item.bundle] += 1
+                late, rest_s = donor.jobs[-1:], rtt_s + 0.05
             else:
-                job, due_s = donor.jobs[-1], donor.finish_s(0)
-                size = self._ledger.sizes[job.item.bundle]
-                sooner_s = min(each.finish_s(size) for each in others)
-                if job.item.exact:
-                    sooner_s = min(
-                        sooner_s, self.finish_s + size / sum(d.rate for d in others) + HOLD_S
-                    )
-                tolerance = 1.25 * 2 ** self._late[job.item.bundle]
-                if due_s < tolerance * max(sooner_s, self.finish_s) + 0.02:
-                    continue
-                self._late[job.item.bundle] += 1
-                late, rest_s = [job], rtt_s + 0.05
+                continue
             donor.rests_until = now + rest_s
             for bundle in {job.item.bundle for job in late}:
                 plan.recalled.extend(self._ledger.recall(bundle))
             for each in self._donors.items():
                 self._count(*each)
 
+    def _is_late(self, donor: _Donor, others: list[_Donor]) -> bool:
+        """Whether its last job should go to others, who would have to begin it again.
+
+        Rates swing by half for a round trip or two, so what has begun is given far longer.
+        """
+        job, meter = donor.jobs[-1], donor.supply.meter
+        size, due_s = self._ledger.sizes[job.item.bundle], donor.finish_s(0)
+        roomy = [each.finish_s(size) for each in others if size <= each.offer.usual_bytes]
+        if size <= sum(each.offer.usual_bytes for each in others) and job.item.exact:
+            roomy.append(self.finish_s + size / sum(each.rate for each in others) + HOLD_S)
+        ahead_s = (donor.owed_bytes - job.left_bytes) / max(donor.rate, meter.rate)
+        in_flight = ahead_s < 1.5 * donor.offer.reading.rtt_s + 0.02
+        begun = job.left_bytes < job.size or job.item.exact or in_flight
+        if not roomy or (begun and meter.ramping and not meter.silent_s > MUTE_S / 2):
+            return False
+        tolerance = (2.0 if begun else 1.25) * 2.0 ** self._late[job.item.bundle]
+        return due_s > tolerance * max(min(roomy), self.finish_s) + (0.1 if begun else 0.02)
+
+    def _compare(self, now: float, able: Mapping[str, _Donor], plan: Plan) -> None:
+        """Asks whether a donor has what the joiner has, by ordering one byte with its root."""
+        ledger = self._ledger
+        for name, donor in able.items():
+            count = max(0, _COMPARED_AT_ONCE - len(donor.jobs))
+            bundles = list(itertools.islice(ledger.own_roots, count))
+            self._give(now, [job for each in bundles for job in ledger.order(each, {name: 1})], plan)
+
     def _limit(self, donor: _Donor) -> float:
         """The most that it should be given at once."""
-        hold_s = max(HOLD_S, HOLD_SHARE * self.finish_s)
-        return min(donor.offer.usual_bytes / 2, donor.rate * hold_s)
+        hold_s = max(HOLD_S, HOLD_SHARE * self.finish_s) if self._measured else HOLD_S
+        return min(POOL_SHARE * donor.offer.usual_bytes, donor.rate * hold_s)
 
     def _pick(
         self, donor: _Donor, free: list[tuple[int, int]], able: Mapping[str, _Donor], short: float
     ) -> int | None:
-        spare_bytes = (self.finish_s - donor.finish_s(0)) * donor.rate
-        limit = min(self._limit(donor), spare_bytes, short if donor.supply.young else math.inf)
+        limit = min(self._limit(donor), (self.finish_s - donor.finish_s(0)) * donor.rate)
+        if donor.supply.meter.ramping:  # Its rate may be a tenth of what it seems.
+            limit = min(limit, short if donor.supply.young else 2 * short)
+        elif limit > short + HOLD_S * donor.rate / 2:
+            # Whatever takes longer is better left to a donor that is much faster.
+            fastest = max(each.rate for each in able.values())
+            limit = limit if 1.5 * donor.rate > fastest else short + HOLD_S * donor.rate / 2
         if at := bisect.bisect_right(free, (limit, math.inf)):
             return at - 1
         size = free[0][0]
@@ -209,31 +261,32 @@ class Planner:
         self, now: float, free: list[tuple[int, int]], able: Mapping[str, _Donor], plan: Plan
     ) -> None:
         """Once the rates are known, or nothing else is left to measure them with."""
-        self.uncovered = 0
-        if (
-            not free
-            or not able
-            or any(job.item.exact and job.step is None for job in self._ledger.jobs.values())
-        ):
+        self.uncovered, ledger = 0, self._ledger
+        if not free or not able:
             return
         size, bundle = free[-1]
+        usual_bytes = max(each.offer.usual_bytes for each in able.values())
         limits = {name: self._limit(donor) for name, donor in able.items()}
-        ramping = any(each.supply.meter.ramping for each in able.values())
-        small = free[0][0] <= max(each.offer.usual_bytes for each in able.values())
-        if size <= max(limits.values()) or (ramping and small and now - self._began < _MEASURE_S):
+        early = not self._measured and free[0][0] <= max(limits.values())
+        if size <= max(limits.values()) or (early and size <= POOL_SHARE * usual_bytes):
             return
-        for room in (
-            limits,
-            {name: min(donor.offer.usual_bytes, 1e3 * donor.rate) for name, donor in able.items()},
-            {name: float(donor.offer.most_bytes) for name, donor in able.items()},
-        ):
+        if early and all(each.supply.meter.ramping for each in able.values()):
+            return
+        for job in ledger.jobs.values():  # Other cut bundles hold their room until they are sent.
+            if job.item.exact and job.donor in limits:
+                limits[job.donor] -= job.size
+        rooms = [limits]
+        if not any(job.item.exact for job in ledger.jobs.values()):
+            rooms.append({name: float(each.offer.usual_bytes) for name, each in able.items()})
+            rooms.append({name: float(each.offer.most_bytes) for name, each in able.items()})
+        for room in rooms:
             if shares := _shares(size, room, {name: each.rate for name, each in able.items()}):
                 free.pop()
                 self._cut_at = now
                 exact = self._exact_step(now, [*shares]) if len(shares) > 1 else None
-                self._give(now, self._ledger.order(bundle, shares, exact), plan)
+                self._give(now, ledger.order(bundle, shares, exact), plan)
                 return
-        self.uncovered = size
+        self.uncovered = size * (size > sum(d.offer.most_bytes for d in self._donors.values()))
 
     def _exact_step(self, now: float, names: list[str]) -> int:
         top = max(self._ledger.reached.get(name, 0) for name in names)
@@ -246,14 +299,13 @@ class Planner:
 
     def _give(self, now: float, jobs: list[Job], plan: Plan) -> None:
         plan.ordered.extend(jobs)
-        for job in jobs:
-            donor = self._donors[job.donor]
-            donor.supply.expect(now)
-            self._count(job.donor, donor)
+        for name in {job.donor for job in jobs}:
+            self._donors[name].supply.expect(now)
+            self._count(name, self._donors[name])
 
 
 def _shares(size: int, room: Mapping[str, float], rates: Mapping[str, float]) -> dict[str, int]:
-    """Among the fastest donors that have the room, in proportion to it. Empty if all have not."""
+    """By rate, among the fastest donors and as far as their room goes. Empty if that is short."""
     chosen, total = dict[str, int](), 0
     for name in sorted(room, key=lambda name: -rates[name]):
         if total < size and room[name] >= 1:
@@ -262,7 +314,9 @@ def _shares(size: int, room: Mapping[str, float], rates: Mapping[str, float]) ->
     if total < size:
         return {}
     shares, left = {}, size
-    for name, own in chosen.items():
-        shares[name] = min(left, -(-size * own // total))
+    for name in sorted(chosen, key=lambda name: chosen[name] / rates[name]):
+        own = chosen.pop(name)
+        fair = math.ceil(left * rates[name] / (rates[name] + sum(map(rates.__getitem__, chosen))))
+        shares[name] = min(own, left, max(fair, left - sum(chosen.values())))
         left -= shares[name]
     return {name: share for name, share in shares.items() if share}
