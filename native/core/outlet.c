@@ -44,6 +44,17 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *outlet_allow(Outlet *self, PyObject *args) {
+    unsigned long long bytes;
+    if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "K", &bytes)) return NULL;
+    pthread_mutex_lock(&self->crew.lock);
+    bool more = bytes > self->allowed_bytes;
+    self->allowed_bytes = bytes;
+    pthread_mutex_unlock(&self->crew.lock);
+    if (more) pthread_cond_broadcast(&self->crew.work);
+    Py_RETURN_NONE;
+}
+
 static PyObject *outlet_recall(Outlet *self, PyObject *args) {
     unsigned long long ticket;
     if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "K", &ticket)) return NULL;
@@ -156,6 +167,7 @@ static PyObject *outlet_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     Outlet *self = (Outlet *)type->tp_alloc(type, 0);
     if (!self) return NULL;
     crew_init(&self->crew);
+    self->allowed_bytes = UINT64_MAX;
     if (PyArg_ParseTuple(args, "O&i", key_converter, &self->key, &self->seats)) lobby_register(self);
     else Py_CLEAR(self);
     return (PyObject *)self;
@@ -174,5 +186,6 @@ static void outlet_dealloc(Outlet *self) {
 static PyMethodDef methods[] = {METHOD(outlet, bind, METH_VARARGS), METHOD(outlet, order, METH_VARARGS),
                                 METHOD(outlet, counters, METH_NOARGS), METHOD(outlet, path, METH_NOARGS),
                                 METHOD(outlet, ship, METH_VARARGS), METHOD(outlet, recall, METH_VARARGS),
+                                METHOD(outlet, allow, METH_VARARGS),
                                 METHOD(outlet, shipped, METH_NOARGS), METHOD(outlet, stop, METH_NOARGS), {NULL}};
 TYPE(Outlet, outlet, .tp_methods = methods);

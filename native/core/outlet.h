@@ -40,6 +40,7 @@ typedef struct Outlet {
     int active;        /* How many do. */
     atomic_bool packing;
     _Atomic uint64_t sent_bytes;
+    _Atomic uint64_t allowed_bytes, taken_bytes; /* Of shipments, in all. The joiner sets the first. */
 } Outlet;
 
 /* lobby.c: where streams wait until they have proved a key. */

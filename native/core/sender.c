@@ -50,12 +50,21 @@ typedef struct {
     Shipment *shipment;
 } Turn;
 
+/* The queued blocks that may go now. */
+static size_t sendable(Outlet *self) {
+    uint64_t allowed = self->allowed_bytes, taken = self->taken_bytes;
+    return allowed > taken ? LESSER(self->queued, (allowed - taken - 1) / BLOCK_BYTES + 1) : 0;
+}
+
 static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
-    if (self->crew.stopping) return false;
+    if (self->crew.stopping || !sendable(self)) return false;
     /* The last blocks are spread over all the streams. */
-    most = GREATER(LESSER(most, self->queued / GREATER(self->width, 1)), 1);
+    most = GREATER(LESSER(most, sendable(self) / GREATER(self->width, 1)), 1);
     for (Shipment *each = self->shipments; each; each = each->later) {
-        while (turn->count < most && each->next < each->source.blocks) turn->blocks[turn->count++] = each->next++;
+        while (turn->count < most && each->next < each->source.blocks) {
+            self->taken_bytes += block_size(each->source.bytes, each->next);
+            turn->blocks[turn->count++] = each->next++;
+        }
         if (!turn->count) continue;
         turn->shipment = each;
         each->senders++;
@@ -80,14 +89,14 @@ static bool next_turn(Outlet *self, int fd, size_t most, bool *active, Turn *tur
     while (!self->crew.stopping) {
         self->active -= *active;
         self->active += *active = self->active < self->width;
-        if (*active && self->queued && self->queued < (size_t)self->width) {
+        if (*active && sendable(self) && sendable(self) < (size_t)self->width) {
             pthread_mutex_unlock(&self->crew.lock); /* There is not a block for every stream. */
             double wait_s = handicap_s(fd);
             if (wait_s > 0) sleep_s(wait_s);
             pthread_mutex_lock(&self->crew.lock);
         }
         if (*active && (found = pop_turn(self, most, turn))) break;
-        if (!*active && self->queued) pthread_cond_signal(&self->crew.work); /* Pass our turn on. */
+        if (!*active && sendable(self)) pthread_cond_signal(&self->crew.work); /* Pass our turn on. */
         pthread_cond_wait(*active ? &self->crew.work : &self->crew.changed, &self->crew.lock);
     }
     pthread_mutex_unlock(&self->crew.lock);
@@ -124,6 +133,8 @@ static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, bool pack)
     for (size_t at = 0, place; open && at < turn->count; at++)
         if ((place = await_place(self, source, turn->shipment, turn->blocks[at])))
             open = write_block(self, stream, source, turn->blocks[at], place, pack);
+        else if (turn->shipment)
+            self->taken_bytes -= block_size(source->bytes, turn->blocks[at]);
     if (turn->shipment) turn->shipment->senders--; /* Before the flush, which a dead link holds up. */
     return open && stream_flush(stream);
 }

@@ -122,6 +122,9 @@ class Outlet:
         Their freeze may still be under way, if the index was zeroed before it began.
         """
 
+    def allow(self, total_bytes: int, /) -> None:
+        """Sends no more than this of all its shipments together. At first there is no limit."""
+
     def recall(self, ticket: int, /) -> None:
         """Drops what is unsent, even if its freeze was cancelled. It is then `shipped` soon."""
 

@@ -15,6 +15,7 @@ from swarmfill.state.layout import Description
 MAX_NEIGHBORS = 200
 MAX_RUNS = 4096
 MAX_DESCRIPTION_BYTES = 1 << 30
+UNLIMITED_BYTES = (1 << 47) - 1
 PING_S = 0.5
 SILENCE_S = 5.0
 """A peer that has sent nothing for this long, pings included, is gone."""
@@ -154,6 +155,8 @@ class Order(Message, frozen=True):
     recall: Annotated[tuple[Ticket, ...], Meta(max_length=1 << 13)]
     width: Width
     pack: bool
+    allowed_bytes: Bytes = UNLIMITED_BYTES
+    """How much it may have sent in all. Many streams would overflow a far link's queue."""
 
 
 class Watch(Message, frozen=True):

@@ -272,9 +272,8 @@ class Fetcher:
             recall = tuple(job.item.ticket for job in plan.recalled if job.donor == name)
             pack = self._pace.should_pack(feed.number, member.width)
             items = tuple(job.item for job in ordered)
-            member.peer.send(
-                wire.Order(member.attempt, landing.layout, items, recall, member.width, pack)
-            )
+            flow = member.width, pack, self._planner.allowed_bytes(name)
+            member.peer.send(wire.Order(member.attempt, landing.layout, items, recall, *flow))
 
     def _watch(self) -> None:
         """Tells the witnesses what to hash at every step from now on."""

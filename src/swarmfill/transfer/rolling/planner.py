@@ -19,8 +19,9 @@ from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from swarmfill.transfer.rolling.ledger import Job, Ledger
 from swarmfill.transfer.schedule import Line, water_fill
 from swarmfill.transfer.supply import Reading, Supply
+from swarmfill.transfer.wire import UNLIMITED_BYTES
 
-COVER_S = 0.12
+COVER_S = 0.1
 """Orders cover this much more than the round trips, since a donor copies nothing in `apply`."""
 HOLD_S = 0.4
 HOLD_SHARE = 0.7
@@ -32,6 +33,7 @@ NEXT_STEP_WAIT_S = 0.6
 """How long pieces wait for a step that seemed imminent, before they take the present one."""
 _MEASURE_S = 0.6
 _SMOOTH_S = 0.2
+_FAR_S = 0.015
 _COMPARED_AT_ONCE = 256
 
 
@@ -62,15 +64,25 @@ class _Donor:
     delay_s: float = 0.0
     rate: float = 1.0
     rests_until: float = 0.0
+    allowed_bytes: int = 0
+    due_at: float = math.inf
+    """The earliest time for which the end of its present jobs was ever forecast."""
 
     def window(self) -> tuple[float, int]:
-        """How many bytes to keep on order, and on how many streams."""
+        """How many bytes may be in flight, and on how many streams."""
         blocks, width = self.supply.window(gentle=False)
-        if self.supply.young:
-            return blocks * BLOCK_BYTES, width
-        rtt_s = self.offer.reading.rtt_s
-        cover_s = rtt_s + COVER_S / 4 if self.supply.meter.ramping else rtt_s / 2 + COVER_S
-        return self.rate * (rtt_s + cover_s) + width * BLOCK_BYTES, width
+        return blocks * BLOCK_BYTES, width
+
+    def allow(self, window: float) -> bool:
+        """Whether it should be told that it may send more. A near donor is left to TCP."""
+        reading = self.offer.reading
+        allowed = reading.received_bytes + window * (1 + reading.breaks)
+        if reading.rtt_s < _FAR_S:
+            allowed = UNLIMITED_BYTES
+        if allowed < self.allowed_bytes + window / 8:
+            return False
+        self.allowed_bytes = min(int(allowed), UNLIMITED_BYTES)
+        return True
 
     def finish_s(self, more_bytes: int) -> float:
         busy_s = self.delay_s + self.owed_bytes / self.rate
@@ -108,6 +120,9 @@ class Planner:
         """A donor had an exact step, so the lead may be longer than it need be."""
         self._lead -= self._lead > 1
 
+    def allowed_bytes(self, donor: str) -> int:
+        return self._donors[donor].allowed_bytes if donor in self._donors else 0
+
     def forget(self, donor: str) -> None:
         """If it is opened again, its streams count from zero."""
         self._donors.pop(donor, None)
@@ -125,13 +140,14 @@ class Planner:
         self._cut_largest(now, free, able, plan)
         for name, donor in sorted(able.items(), key=lambda each: -each[1].rate):
             supply = donor.supply
-            target, width = donor.window()
+            window, width = donor.window()
+            target = window + (0 if supply.meter.ramping else COVER_S * donor.rate)
             while free and (owed := sum(job.left_bytes for job in donor.jobs)) < target:
                 if (at := self._pick(donor, free, able, target - owed)) is None:
                     break
                 size, bundle = free.pop(at)
                 self._give(now, ledger.order(bundle, {name: size}), plan)
-            if supply.queued and width != supply.width:
+            if supply.queued and (donor.allow(window) or width != supply.width):
                 supply.width = plan.widths[name] = width
         plan.widths.update(
             {job.donor: self._donors[job.donor].supply.width or 1 for job in plan.ordered}
@@ -196,6 +212,9 @@ class Planner:
             rtt_s, silent_s = donor.offer.reading.rtt_s, donor.supply.meter.silent_s
             if silent_s > MUTE_S + 4 * rtt_s + min(d.supply.meter.silent_s for d in others):
                 late, rest_s = donor.jobs, silent_s
+            elif stuck := self._stuck(now, donor, others):
+                self._late.update(job.item.bundle for job in stuck)
+                late, rest_s = stuck, rtt_s + MUTE_S
             elif self._is_late(donor, others):
                 self._late[donor.jobs[-1].item.bundle] += 1
                 late, rest_s = donor.jobs[-1:], rtt_s + 0.05
@@ -207,6 +226,19 @@ class Planner:
             for each in self._donors.items():
                 self._count(*each)
 
+    def _stuck(self, now: float, donor: _Donor, others: list[_Donor]) -> list[Job]:
+        """The last blocks are often behind a lost packet, which no rate foretells. A job is given
+        up once it is overdue by as long as another donor would take over all of it."""
+        if not donor.supply.young:
+            donor.due_at = min(donor.due_at, now + 1.25 * donor.finish_s(0))
+        overdue_s, stuck = now - donor.due_at, list[Job]()
+        for job in donor.jobs if overdue_s > 0 and not self._ledger.free else ():
+            size = self._ledger.sizes[job.item.bundle]
+            anew = (d.finish_s(size) for d in others if size <= d.offer.usual_bytes and not d.jobs)
+            if min(anew, default=math.inf) * 2.0 ** self._late[job.item.bundle] < overdue_s:
+                stuck.append(job)
+        return stuck
+
     def _is_late(self, donor: _Donor, others: list[_Donor]) -> bool:
         """Whether its last job should go to others, who would have to begin it again.
 
@@ -217,8 +249,7 @@ class Planner:
         roomy = [each.finish_s(size) for each in others if size <= each.offer.usual_bytes]
         if size <= sum(each.offer.usual_bytes for each in others) and job.item.exact:
             roomy.append(self.finish_s + size / sum(each.rate for each in others) + HOLD_S)
-        ahead_s = (donor.owed_bytes - job.left_bytes) / max(donor.rate, meter.rate)
-        in_flight = ahead_s < 1.5 * donor.offer.reading.rtt_s + 0.02
+        in_flight = donor.owed_bytes - job.left_bytes < donor.window()[0]
         begun = job.left_bytes < job.size or job.item.exact or in_flight
         if not roomy or (begun and meter.ramping and not meter.silent_s > MUTE_S / 2):
             return False
@@ -231,7 +262,9 @@ class Planner:
         for name, donor in able.items():
             count = max(0, _COMPARED_AT_ONCE - len(donor.jobs))
             bundles = list(itertools.islice(ledger.own_roots, count))
-            self._give(now, [job for each in bundles for job in ledger.order(each, {name: 1})], plan)
+            self._give(
+                now, [job for each in bundles for job in ledger.order(each, {name: 1})], plan
+            )
 
     def _limit(self, donor: _Donor) -> float:
         """The most that it should be given at once."""
@@ -301,6 +334,7 @@ class Planner:
         plan.ordered.extend(jobs)
         for name in {job.donor for job in jobs}:
             self._donors[name].supply.expect(now)
+            self._donors[name].due_at = math.inf
             self._count(name, self._donors[name])
 
 

@@ -190,6 +190,7 @@ class PartServer:
                 raise ProtocolError("it orders what cannot be sent")
             client.jobs[item.ticket] = job
             self._waiting.append(job)
+        outlet.allow(order.allowed_bytes)
         outlet.order((), (), order.width, order.pack and self.may_pack)
 
     def _recall(self, client: Client, ticket: int) -> None:
