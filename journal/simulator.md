@@ -43,3 +43,33 @@ and the random runs bound only the longest gap. It cannot see slow start or memo
 Each rule has a directed story, not a search over seeds, so that the test says why the rule exists and stays
 quick. "One value for each ballot" took three tries. With the rule gone, the voters still ignore a second
 offer at a ballot that they hold, so two records are decided only if each offer reaches a different voter.
+
+## The rolling pull
+
+Every even seed has parts. The production ledger, planner, check and setbacks run in it, over a modelled donor
+that has the production pool. Whom the joiner dials is modelled too: everybody that it hears of. Driving the real
+roster and fetcher would have covered that, but they block and own sockets. Their decisions about the check were
+moved into pure code instead, and tests on real sockets cover the rest.
+
+Comparing final states is not enough. The last check mends a part that missed an update, by fetching it again, so
+a ledger that skews versions would pass, only slower. The checker therefore follows the step that each part truly
+is at, which travels beside the bytes and which no worker reads. For the same reason the tests on real sockets
+fail if the check finds anything, and a fall back to a whole pull fails a run in which no bit was ever wrong.
+
+A wrong `apply` used to spoil the first integer. It now spoils one part, and only when that part is in scope,
+since that is the flaw which a rolling join can overlook.
+
+| found by | bug |
+| --- | --- |
+| reading, and 1 of 50 seeds | An update on any part counted as proof of `apply`. A worker that was wrong for one part became a juror, and repaired itself for ever. |
+| reading | A corrupt donor's own root passed when the count of jurors was out of date, although a second juror disagreed. |
+| reading | A donor that repaired itself before the check no longer agreed with its own bad bytes, so `apply` was blamed for them. |
+| 1 of 2,500 seeds | With steps a little over 0.6 s, the next step was given up just before it came, and the present one was then missed. A healthy join took 25 s. |
+| 1 of 12 modelled sets of links | A part in pieces was recalled as late, and cut in the same way again, for ever. |
+| 17 of 120 pulls through a proxy | A lone donor put blocks into a stream that the joiner had already seen break. Nobody ordered them again. |
+
+The last is beyond the simulator, whose streams lose nothing. It cannot see a layout that grows, or joiners
+that share a donor's pool, either.
+
+Two rules' first stories depended on the planner's tuning, and stopped failing when that changed. They now force
+the race: the joiner's updates are held back, and no donor has room for a whole part.

@@ -1,5 +1,7 @@
 """Each rule of the rolling pull has a story that holds with it, and fails without it."""
 
+from dataclasses import replace
+
 import pytest
 
 from swarmfill.lab.simulator import model
@@ -34,8 +36,25 @@ def steps_overtake_a_join(standby=False, **job):
     assert joiner.life.pulls == 1 and world.checker.parts.partial_updates > 2
 
 
-def parts_come_in_pieces():
-    steps_overtake_a_join(part_bytes=(40 << 20,) * 4 + PARTS, step_s=0.0)
+def parts_overtake_the_updates():
+    world = rolling_group()
+    world.fault("w3", "will hear of updates late")
+    joiner = world.join(Host("w3"))
+    run_briskly_until(world, lambda: joiner.state)
+    joiner.sidecar.lane.stop(2.0)
+    get_in(world, joiner)
+
+
+def orders_for_pieces_reach_one_donor_late():
+    hosts = [Host(name, compute_s=0.05) for name in ("w0", "w1")]
+    world = rolling_group(hosts, part_bytes=(40 << 20,) * 8, step_s=0.0)
+    world.job = replace(world.job, budget_bytes=32 << 20)  # No donor has room for a whole part.
+    joiners = [world.join(Host(f"w{n}", compute_s=0.05), ["w0", "w1"]) for n in (2, 3, 4)]
+    for turn in range(20):
+        world.cut([joiners[turn % 3].name], ["w1"])
+        world.timeline.run(0.15)
+        world.heal()
+    world.settle()
 
 
 def corrupt_group(place):
@@ -129,7 +148,7 @@ RULES = {
         "misses update",
     ),
     "no part gets an update twice": (
-        steps_overtake_a_join,
+        parts_overtake_the_updates,
         (Ledger, "advance", advance_all_that_is_held),
         r"update \d+ again",
     ),
@@ -149,7 +168,7 @@ RULES = {
         "was on its way",
     ),
     "pieces are of one step": (
-        parts_come_in_pieces,
+        orders_for_pieces_reach_one_donor_late,
         (Ledger, "fits", any_later_step_will_do),
         "holds pieces",
     ),

@@ -17,7 +17,6 @@ Blocks = tuple[int, ...]
 """With parts, the common state and then one block for each part."""
 _PLAIN_BLOCKS = 4
 _COMMON_BYTES = 1000
-_USUAL_POOL_BYTES = 32 << 20
 GRADIENT = struct.Struct("=4f")
 
 
@@ -48,6 +47,7 @@ class Job:
     part_bytes: tuple[int, ...] = ()
     """What each part weighs on the links. With none, the state is pulled whole."""
     separable: bool = True
+    budget_bytes: int | None = None
 
     @property
     def first_state(self) -> Blocks:
@@ -59,7 +59,7 @@ class Job:
 
     @property
     def pool_bytes(self) -> tuple[int, int]:
-        return _USUAL_POOL_BYTES, max(_USUAL_POOL_BYTES, pool.stretch_bytes(max(self.part_bytes)))
+        return pool.sizes(sum(self.bundle_bytes), max(self.bundle_bytes), self.budget_bytes)
 
 
 def applied(job: Job, state: Blocks, update: bytes, scope: Collection[int] | None = None) -> Blocks:

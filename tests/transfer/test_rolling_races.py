@@ -1,0 +1,93 @@
+"""Real rolling pulls from donors that step fast and fail."""
+
+import functools
+import random
+import threading
+import time
+
+import numpy as np
+import pytest
+
+from swarmfill.state.parts import Parts
+from swarmfill.state.tree import Tree
+from swarmfill.transfer import Keeper, standalone
+from swarmfill.transfer.rolling.check import Check
+from swarmfill.transfer.rolling.roller import Roller
+from tests.transfer.rig import blank, same
+
+SIZES = (700_000, *[100_000, 40_000, 200_000, 7] * 8)
+PARTS = {str(n): f"arrays.{n}" for n in range(len(SIZES))}
+
+
+def state_at(step):
+    arrays = [np.arange(size, dtype=np.uint32) + n + step for n, size in enumerate(SIZES)]
+    return {"step": step, "arrays": arrays}
+
+
+def apply(state, scope=PARTS):
+    state["step"] += 1
+    for name in scope:
+        state["arrays"][int(name)] += 1
+
+
+@pytest.fixture
+def rig(rig, monkeypatch):
+    """The check must find nothing, since it would mend what a race had spoiled."""
+
+    def judge(check, ours, judge=Check.judge):
+        faults = judge(check, ours)
+        assert faults and not faults.wrong
+        return faults
+
+    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(Check, "judge", judge)
+    return rig
+
+
+def roll(rig, addresses, newest_step, each_turn=lambda roller: None):
+    tree = Tree(ours := blank(state_at(0)), parts=PARTS)
+    with Roller(rig.credentials("j0"), addresses, tree, tree.parts) as roller:
+        roller.begin(None, 0, 4 * sum(SIZES), False, lambda *_: None)
+        while not roller.check():
+            each_turn(roller)
+            if ours["step"] < newest_step() and (scope := roller.advance()) is not None:
+                apply(ours, scope)
+            else:
+                roller.progress(wait=True)
+    assert same(ours, state_at(ours["step"]))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_steps_and_withdrawals_at_any_moment_spoil_no_byte(rig, seed):
+    dice, stop = random.Random(seed), threading.Event()
+    members = rig.start(*[state_at(0)] * 4, budget_bytes=2 << 20)
+
+    def train():
+        while not stop.wait(dice.uniform(0.01, 0.05)):
+            for member in members:
+                if dice.random() < 0.03:
+                    member.server.withdraw()
+                with member.server.changing():
+                    apply(member.state)
+                member.server.publish(member.state["step"], member.state)
+
+    (trainer := threading.Thread(target=train)).start()
+    try:
+        roll(rig, [each.address for each in members], lambda: members[0].state["step"])
+    finally:
+        stop.set()
+        trainer.join()
+
+
+def test_a_lone_donor_that_comes_back_while_the_pull_is_held_is_ordered_from_again(rig):
+    (member,), turns = rig.start(state_at(0), budget_bytes=4 << 20), []
+
+    def withdraw_once(roller):
+        if not turns:
+            turns.append(roller)
+            with roller.held():
+                member.server.withdraw()
+                member.server.publish(0, member.state)
+                time.sleep(0.5)
+
+    roll(rig, [member.address], lambda: 0, withdraw_once)
