@@ -21,6 +21,11 @@ from tests.torch.support import Net, adamw, bits, loss_of, replicated, send, upd
 from tests.torch.test_state import Box
 
 
+class CopyingBox(Box):
+    def load_state_dict(self, content):
+        self.content = {key: tensor.clone() for key, tensor in content.items()}
+
+
 def replica(seed, kind="AdamW", dtype=torch.float32, **options):
     model = Net(seed).to(dtype)
     if kind == "fused":  # It needs the gradient and the state to have the parameter's strides.
@@ -122,7 +127,7 @@ def test_partial_steps_give_the_bits_of_whole_ones(kind, clip_norm):
         lambda: {"sampler": Sampler(1000)},
         lambda: {"kind": "copying", "dtype": torch.bfloat16},
         lambda: {"kind": "portable", "dtype": torch.bfloat16, "probe": False},
-        lambda: {"extra": {"box": Box(turned=torch.rand(3, 4).T)}},
+        lambda: {"extra": {"box": CopyingBox(turned=torch.rand(3, 4).T)}},
     ],
     ids=["quantized", "scaler", "sampler", "cast", "unprobed", "extra"],
 )
@@ -160,6 +165,8 @@ def test_the_average_follows_its_parameter_and_leaves_out_skipped_steps():
         replica(0, ema_decay=1)
     with pytest.raises(ConfigError, match="ema_decay"):
         replica(0)[1].ema()
+    with pytest.raises(ConfigError, match="model's own"):
+        Replica(model, optim.SGD([torch.zeros(1)]), ema_decay=0.9)
 
 
 def test_after_load_runs_once_and_sees_one_step():

@@ -16,6 +16,8 @@ class Average:
     def __init__(self, params: Mapping[str, torch.Tensor], decay: float) -> None:
         if not 0 <= decay < 1:
             raise ConfigError(f"ema_decay must be at least 0 and under 1, not {decay}")
+        if not params:
+            raise ConfigError("ema_decay needs an optimizer that holds the model's own parameters")
         self.decay, self._params, self._steps = float(decay), params, 0
         self.tensors = {
             name: param.detach().to(torch.float32, copy=True).contiguous()
