@@ -1,6 +1,6 @@
 # The data path
 
-Figures are from 32 virtual cores (AMD EPYC) with OpenSSL 3.0.
+Figures are from 32 virtual cores (AMD EPYC), with OpenSSL 3.0 except under "Copies, timers and page faults".
 
 ## Native streams, against `ssl` in several processes
 
@@ -16,10 +16,45 @@ The `ssl` module takes the GIL for each 16 KB record, so the choice was C or pro
 The rival was spared its processes' start, and it needs a staging buffer the size of the state, since
 another process cannot write the user's arrays. That alone rules it out at 24 GB on 32 GiB. Native stays.
 
-The target of 0.27 s is missed, and so is 1.5 s for 24 GB: that took 2.7 to 2.9 s with other work on
-the machine. A profile shows about 1.9 core-seconds for each GB, 40% of it in AES-GCM.
+That version spent about 1.9 core-seconds for each GB, 40% of it in AES-GCM: see [the cipher](cipher.md).
 
 One thread for each stream keeps the loops blocking and short. We did not build an epoll pool.
+
+## Copies, timers and page faults
+
+We expected a fast cipher to be most of the way from 6 to 12 GB/s on 8 cores. With OpenSSL 3.6 alone
+(633c819) a GB still cost 1.3 core-seconds, of which the cipher was a tenth and the kernel half.
+These rows are the streams alone, without the freeze: 2 GB on 8 cores of a Zen 5, medians of five
+alternated runs. The machine was shared, so compare within a row.
+
+| change | before, GB/s | after | kept |
+| --- | ---: | ---: | --- |
+| as many streams as cores, not half | 7.3 | 9.0 | yes |
+| four blocks for each `send`, not one, without pacing | 10.3 | 12.2 | yes, up to eight |
+| the same under BBR | 9.7 | 9.2 | |
+| Reno in place of BBR | 9.2 | 11.9 | while near and fast |
+| a send buffer of 512 KB, under Reno | 12.2 | 13.7 | while near and fast, 768 KB |
+| prefetching the next record | 13.2 | 13.2 | no |
+| a receive buffer of four blocks, not two | 12.2 | 12.2 | no |
+
+- **Read-ahead.** OpenSSL's moves the rest of its buffer to the front for each record, so a large
+  buffer made things worse. `transport.c` buffers in its place. OpenSSL still copies each record once
+  at each end. Only a record layer of our own could avoid that, and we write none.
+- **BBR** paces with a timer for each packet, which in a virtual machine cost 0.2 core-seconds for each
+  GB. A stream with a round trip under 0.2 ms and over 4 Gbps now gets a small window and Reno, and
+  goes back if its round trip passes 8 ms. Every other stream keeps BBR. On a Zen 3 the two changes
+  gave 4.4 to 5.3, 5.2 to 5.9 and 4.3 to 5.3 GB/s. They have not met a real switch.
+- **Batches** hold a millisecond of a stream's rate. On `long` and `straggler` none had two blocks.
+- **Idle cores** cost more than busy ones: with half as many streams, each wake-up left the guest, and
+  the kernel's share rose from 0.25 to 0.43 core-seconds for each GB.
+- **Fresh memory** in small pages cost 0.8 core-seconds for each GB, more than the whole transfer.
+  A sink now advises huge pages, and it costs 0.2. Populating 16 MB ahead saved another 0.1, but holds
+  the lock that `mmap` needs, in a process that is applying updates, so it was left out.
+- **The freeze** copies a block and then hashes it, with 32-byte stores. The other order read and
+  wrote in turns, and cost a fifth more.
+- **Shared memory** could have huge pages by `MADV_COLLAPSE`. That cut the making, second mapping and
+  freeing of a GB from 1.35 core-seconds to 0.73, but took 3.1 once, and a freeze would wait behind
+  it. A reused pool pays these costs once, so it was left out.
 
 ## Pre-shared keys
 
@@ -98,13 +133,18 @@ moment showed it. The uploader is now told of each rejection before the block is
 `tests/transfer/test_bulk_fuzz.py` is a donor that holds the key and writes mutated frames, plain and
 packed. A model in Python says which blocks must be stored. A harness around the parser alone would run
 faster and could be guided by coverage, but the header has four fields, and this way the real thread,
-TLS and sink are under test too. `make test` sends 400 streams, and `make sanitize` 20,000.
+TLS and sink are under test too. `make test` sends 400 streams, and `make sanitize` 20,000,
+once of one step and once of shipments.
 
 Neither the fuzzer nor the sanitizers found a fault. To check them we planted three: each of the bounds
 on a frame's length and on its block number off by one, and a signed overflow. All three failed the
 short run, but the third at first left no report: gcc's shared UBSan runtime ignores `log_path` beside
 ASan's, so it is linked statically. OpenSSL, Zstandard and xxHash are not instrumented, and leaks are
 not checked.
+
+A review of shipments found that a stream would wait for ever for a block of a cancelled freeze, and
+keep its memory. One run of their tests under ThreadSanitizer, with larger stacks, found a counter read
+without its lock. The heap did not grow over 900 connections.
 
 The tests of forks are left out of `make sanitize`. One hung there, and so did 1 of 1,000 children in a
 loop. Its backtrace ended in ASan's own allocator, on a lock that a thread of the parent had held.

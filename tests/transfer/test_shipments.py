@@ -123,6 +123,19 @@ def test_a_sealed_sink_takes_nothing_and_the_streams_go_on(ends):
     assert (sealed.content, target.content) == (bytes(len(CONTENT)), CONTENT)
 
 
+def test_no_more_is_sent_than_the_joiner_allows(ends):
+    outlet, inlet = ends
+    target = expect(inlet, 1, len(CONTENT))
+    outlet.allow(3 * BLOCK_BYTES)
+    outlet.ship(1, *frozen(CONTENT))
+    wait_until(lambda: counters(inlet).stored_bytes >= 3 * BLOCK_BYTES)
+    time.sleep(0.05)
+    assert outlet.counters()[1] == 3 * BLOCK_BYTES
+    outlet.allow(len(CONTENT))
+    wait_until(lambda: landed(target))
+    assert target.content == CONTENT
+
+
 def test_bad_tickets_and_tables_are_refused(ends):
     outlet, inlet = ends
     expect(inlet, 1, 10)
