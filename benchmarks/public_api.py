@@ -31,7 +31,7 @@ class PublicApi:
     def shard_counts(self) -> None:
         for count in SHARD_COUNTS:
             scenario, row = _read("mixed"), f"{count:,}" if count else AUTOMATIC
-            scenario["parts"] = False  # Only a pull at one step is cut into shards.
+            scenario["parts"] = False  # A forced count pulls at one step, so the last row must too.
             for event in scenario["events"]:
                 event["shards"] = count
             names = "transfer_ms", "join_ms"
