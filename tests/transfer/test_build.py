@@ -46,9 +46,10 @@ def test_a_static_openssl_reads_no_settings(tmp_path):
     settings = tmp_path / "openssl.cnf"
     settings.write_text("openssl_conf=a\n[a]\nproviders=b\n[b]\nnull=c\n[c]\nactivate=1\n")
     code = f"""
-import os
-from tests.transfer.streams import Source, carry
+import os, ssl
+ssl.create_default_context()  # Python's own OpenSSL has now read its settings.
 os.environ["OPENSSL_CONF"] = {str(settings)!r}
+from tests.transfer.streams import Source, carry
 with Source(b"abc") as source:
     assert carry(*source.connect(1), 3) == b"abc"
 """
