@@ -37,6 +37,10 @@ and the random runs bound only the longest gap. It cannot see slow start or memo
 - It allowed a join the time of two freezes. With overlapping joins and freezes of 4 s, three can queue
   up, so it now allows three.
 - It required `Stalled` from a worker that had been paused for most of the time allowed.
+- It blamed a stop on the group when one juror faced one corrupt newcomer that had proven its `apply`. Such a
+  newcomer votes, and nothing can tell the two apart.
+- Its operator gave up when `recover` asked for a choice between sound survivors. It now takes the newest.
+- It forbade a refused join in a run with no fault, even if the last member had left meanwhile.
 
 ## Removing rules
 

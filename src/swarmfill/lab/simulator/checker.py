@@ -75,6 +75,7 @@ class Checker:
             gradients.append((command.weight, command.payload))
             if worker.corrupt and command.root:
                 self._tainted.add((worker.name, command.step, command.payload))
+                self.note_corruption(voting=command.proven)
 
     def loaded(self, worker: Worker, run: bytes, step: int) -> None:
         """Promise 3: a pull ends with every block of one step, or not at all."""
@@ -121,14 +122,17 @@ class Checker:
             if sum(bool(each and each.index >= removed_at) for each in holders) < view.majority:
                 raise Violation(f"{sidecar.host.name} left before the next voters held its record")
 
-    def note_corruption(self) -> None:
-        """It takes two sound jurors to outvote a corrupt one, and one to stop any newcomer."""
+    def note_corruption(self, voting: bool = False) -> None:
+        """It takes two sound jurors to outvote a corrupt one, and one to stop any newcomer.
+
+        `voting`: a corrupt newcomer has proven its `apply`, so its root counts as a juror's.
+        """
         live, view = self._world.live(), self.latest
         jurors = [
             w for w in live if view and w.name in view.members and w.name not in view.unproven
         ]
         sound = [w for w in jurors if w.sidecar.node.member and not (w.corrupt or w.misbuilt)]
-        if any(each.corrupt for each in jurors):
+        if voting or any(each.corrupt for each in jurors):
             self.unwitnessed |= sum(each.training for each in sound) < _SECOND_OPINIONS
         if any(w.sidecar.node.member and (w.corrupt or w.misbuilt) for w in live):
             self.unwitnessed |= not sound

@@ -206,7 +206,10 @@ class Roller:
                     if job.item.exact:
                         self._planner.missed()
                     self._order([], ledger.recall(job.item.bundle))
-                elif copy:
+                    return
+                if job.item.exact:
+                    self._planner.hit()
+                if copy:
                     job.left_bytes, self._copies[job] = 0, copy
 
     # The bundles.

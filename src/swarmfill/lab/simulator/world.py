@@ -187,13 +187,19 @@ class World:
         for worker in survivors:
             if not worker.sidecar.stalled:
                 raise Violation(f"{worker.name} does not say that the majority is lost")
-        self.recover(self.live())
+        recoveries, live = self.checker.recoveries, self.live()
+        self.recover(live)
+        holders = [each for each in live if each.sidecar.donor.held]
+        if recoveries == self.checker.recoveries and not any(each.corrupt for each in holders):
+            # The refusal may ask the operator to choose, who then takes the newest.
+            newest = max(holders, key=lambda each: each.life.step, default=None)
+            self.recover(live, newest.name if newest else None)
 
-    def recover(self, reached: Sequence[Worker]) -> None:
+    def recover(self, reached: Sequence[Worker], wanted: str | None = None) -> None:
         """As `swarmfill recover` does, by an operator who asks these workers."""
         found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in reached]
         try:
-            origin = self.workers[recovery.choose(found).name]
+            origin = self.workers[recovery.choose(found, wanted).name]
             for worker in reached:
                 worker.sidecar.node.succession.reserve(origin.name)
             origin.sidecar.node.recover(list(self.workers), origin.sidecar.now)
