@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import copy
+import ctypes
+import mmap
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -90,3 +92,14 @@ class Rig:
     def pull(self, state: dict, neighbors: Sequence[Member | str], **options):
         with self.puller(neighbors) as puller:
             return puller.pull(Tree(state), **options)
+
+
+def resident_bytes(memory: mmap.mmap | None) -> int:
+    """How much of shared memory has pages, whoever has mapped them. It touches none."""
+    if memory is None:
+        return 0
+    pages = np.zeros(-(-len(memory) // mmap.PAGESIZE), np.uint8)
+    start = np.frombuffer(memory, np.uint8).ctypes.data_as(ctypes.c_void_p)
+    flags = pages.ctypes.data_as(ctypes.c_void_p)
+    assert ctypes.CDLL(None).mincore(start, ctypes.c_size_t(len(memory)), flags) == 0
+    return int((pages & 1).sum()) * mmap.PAGESIZE

@@ -3,16 +3,17 @@
 import copy
 import random
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
 import xxhash
 
 from swarmfill import _native, transfer
+from swarmfill.errors import JoinRefused
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import blocks
+from swarmfill.transfer import blocks, local
 from swarmfill.transfer.blocks import BLOCK_BYTES
-from tests.transfer.rig import blank, make_state, same
+from tests.transfer.rig import blank, make_state, resident_bytes, same
 
 STATE = make_state(5)
 
@@ -93,3 +94,34 @@ def test_a_bit_that_flips_after_the_publication_is_outvoted(rig):
     members, ours = rig.start(STATE, STATE, STATE), blank(STATE)
     members[0].state["arrays"][0][0] += 1
     assert rig.pull(ours, members).outvoted == ("w0",) and same(ours, STATE)
+
+
+@pytest.mark.parametrize("grown", [False, True])
+@pytest.mark.parametrize("budget_bytes", [None, 25_000_000])
+def test_no_copy_has_to_fault_its_pages_in(rig, monkeypatch, budget_bytes, grown):
+    """Even if the machine has no idle time for mapping them ahead."""
+    freeze, cold, state = _native.Freeze, [], make_state(9, 48_000_000)
+
+    def watched(memory, index, slot, runs, *rest):
+        if runs:
+            cold.append(max(0, blocks.length(runs) * BLOCK_BYTES - resident_bytes(slot)))
+        return freeze(memory, index, slot, runs, *rest)
+
+    monkeypatch.setattr(local, "prefault_later", lambda _: Future())
+    monkeypatch.setattr(_native, "Freeze", watched)
+    members = rig.start(*[make_state(6) if grown else state] * 2, budget_bytes=budget_bytes)
+    for member in members if grown else ():  # The size is not looked at on a third publication.
+        member.publish(make_state(7))
+        member.publish(state)
+    rig.pull(ours := blank(state), members)
+    assert same(ours, state) and cold and not any(cold)
+
+
+def test_a_donor_that_cannot_get_a_slots_memory_says_so(rig, monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    monkeypatch.setattr(local, "prefault_later", refuse)
+    members = rig.start(state := make_state(5, 24_000_000))
+    with pytest.raises(JoinRefused, match="cannot get memory for a snapshot: can't start"):
+        transfer.pull(blank(state), rig.credentials("j0"), [members[0].address], patience_s=0)

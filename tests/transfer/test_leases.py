@@ -3,7 +3,16 @@
 import random
 
 from swarmfill.transfer import leases
-from swarmfill.transfer.leases import Announce, Deny, Forget, Freeze, Grant, LeaseTable, Phase
+from swarmfill.transfer.leases import (
+    Announce,
+    Deny,
+    Forget,
+    Freeze,
+    Grant,
+    LeaseTable,
+    Offer,
+    Phase,
+)
 from swarmfill.transfer.wire import SILENCE_S, Hint, Terms
 
 
@@ -72,7 +81,8 @@ def test_a_full_table_shares_until_its_snapshot_closes_and_a_lease_frees_it():
     assert of(Grant, table.settle(1.5))[0].snapshot.step == 5
     table.release("second")
     table.renew("first", late := leases.OPEN_S + 1)
-    assert not pin(table, "third", None, late) and not table.settle(late + 1)
+    assert not pin(table, "third", None, late)
+    assert table.settle(late + 1) == [Offer("third", False)]
     table.renew("third", late + 4)
     actions = table.settle(late + SILENCE_S)
     assert of(Deny, actions)[0].holder == "first" and of(Freeze, actions)[0].snapshot.step == 9
@@ -120,7 +130,7 @@ def test_a_stripe_of_another_ring_is_not_shared_but_cut_again():
     table.hint(Hint(b"j", 5, True, (1, 3)), 0)
     table.started(table.settle(0)[0].snapshot.serial, 0)
     table.publish(6)
-    table.pin("j", terms("j"), None, True, 0.1, (1, 4))
+    table.pin("j", Terms(b"j", ring=tuple("abcd")), None, True, 0.1, (1, 4))
     (freeze,) = of(Freeze, table.settle(0.1))
     assert (freeze.snapshot.step, freeze.snapshot.stripe) == (6, (1, 4))
 

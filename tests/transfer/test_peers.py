@@ -30,6 +30,7 @@ SAMPLES = [
     wire.Pin(1, TERMS, 5, KEY, True, (0, 4)),
     wire.Want(((0, 4),), ((1, 2),), 4),
     wire.Pinned(1, b"run", 5, 100, ((0, 1),), wire.Credit(True, 3), ("a:1",)),
+    wire.Offered(1, True, 3, 5, 100, 50, 100, wire.Credit(True, 3), ("a:1",)),
     wire.Root(1, 5, b"r" * 16, b"d" * 16),
     wire.Refused(1, "no", 6),
     wire.Hint(b"join", 5, True, (1, 4)),
@@ -90,11 +91,12 @@ def test_a_description_is_not_inflated_past_its_limit(monkeypatch):
 )
 def test_a_bad_request_costs_only_its_sender(rig, requests):
     (member,) = rig.start(STATE)
+    rig.pull(blank(STATE), [member])  # Its slot is ready now, so a pin is granted at once.
 
     async def misbehave():
         link = await connect(member.address, Service.TRANSFER, rig.credentials("j1"))
         link.send(wire.Pin(0, TERMS, None, KEY))
-        await link.receive(wire.ANSWERS)
+        assert isinstance((await link.receive(wire.ANSWERS))[0], wire.Pinned)
         for request in requests:
             link.send(request)
         with pytest.raises(ConnectionError):
@@ -171,7 +173,8 @@ def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig):
         while not members[0].server.statistics().snapshots:
             pass
         with members[0].server.changing():  # The freeze is over.
-            np.frombuffer(members[0].server.keeper._freezer._slots[0], np.uint8)[::BLOCK_BYTES] ^= 1
+            slot = members[0].server.keeper._slots.memories[0]
+            np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
 
     pulled = rig.pull(ours, members, on_pinned=rot)
     assert same(ours, STATE) and pulled.retries == 0

@@ -3,8 +3,10 @@
 import pytest
 
 from swarmfill.errors import JoinRefused
+from swarmfill.state.tree import Tree
 from swarmfill.transfer.blocks import BLOCK_BYTES
 from tests.transfer.rig import blank, make_state, same
+from tests.transfer.streams import wait_until
 
 SIZE = 24_000_000
 STATE = make_state(5, SIZE)
@@ -34,3 +36,48 @@ def test_too_few_donors_are_refused_with_the_numbers(rig):
     members = rig.start(*[STATE] * 3, budget_bytes=SIZE // 4)
     with pytest.raises(JoinRefused, match=r"3 donors.* 6,029,312 .*24,000,000 .*takes 4 donors"):
         rig.pull(blank(STATE), members)
+
+
+def test_a_dead_neighbor_is_dealt_no_stripe(rig):
+    members, ours = rig.start(*[STATE] * 5, budget_bytes=SIZE // 4), blank(STATE)
+    rig.kill(members[1])
+    assert rig.pull(ours, members[:4]).retries == 0 and same(ours, STATE)
+
+
+def test_only_three_donors_hash_the_whole_step(rig):
+    members = rig.start(*[STATE] * 6, budget_bytes=SIZE // 6)
+    assert sorted(rig.pull(blank(STATE), members).witnesses) == ["w0", "w1", "w2"]
+
+
+@pytest.mark.parametrize("wrong", [0, 4])
+def test_a_corrupt_donor_is_left_out_whether_it_votes_or_not(rig, wrong):
+    states = [{**make_state(6, SIZE), "step": 5} if at == wrong else STATE for at in range(5)]
+    members, ours = rig.start(*states, budget_bytes=SIZE // 4), blank(STATE)
+    pulled = rig.pull(ours, members)
+    assert same(ours, STATE) and f"w{wrong}" not in pulled.bytes_by_source
+
+
+def test_an_authority_leads_the_ring(rig):
+    members, ours = rig.start(*[STATE] * 5, budget_bytes=SIZE // 4), blank(STATE)
+    with rig.puller(members, authority=members[4].address) as puller:
+        assert puller.pull(Tree(ours)).retries == 0 and same(ours, STATE)
+
+
+def test_a_joiner_with_other_neighbors_shares_the_stripes_under_way(rig):
+    members, first, second = (
+        rig.start(*[STATE] * 6, budget_bytes=SIZE // 5),
+        *map(blank, [STATE] * 2),
+    )
+    reports = []
+
+    def meanwhile(progress):
+        if not reports:
+            wait_until(lambda: all(each.server.statistics().snapshots for each in members[:5]))
+            for member in members:
+                member.publish(make_state(6, SIZE))
+            with rig.puller([members[5], members[3]], "j1") as puller:
+                reports.append(puller.pull(Tree(second)))
+
+    reports.append(rig.pull(first, members[:5], on_progress=meanwhile))
+    assert [(each.step, each.retries) for each in reports] == [(5, 0), (5, 0)]
+    assert same(first, STATE) and same(second, STATE)

@@ -23,6 +23,7 @@ from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.transfer import blocks, leases, local, wire
 from swarmfill.transfer.pacing import Pacer, Path
+from swarmfill.transfer.provisions import Provisions
 from swarmfill.transfer.rolling.server import Client, PartServer
 from swarmfill.transfer.session import Record, Session
 
@@ -86,6 +87,8 @@ class Donor:
         self._group = group
         self._table = leases.LeaseTable()
         self._parts = PartServer(channel)
+        self._provisions = Provisions(self._table, self._parts.confine)
+        self._pool: mmap.mmap | None = None
         self._sessions: set[Session] = set()
         self._records: dict[int, Record] = {}
         self._slots: dict[int | None, mmap.mmap] = {}
@@ -141,7 +144,7 @@ class Donor:
         if step is None:
             return None
         answer = self._examinations[serial] = asyncio.get_running_loop().create_future()
-        local.send(self._channel, local.Take(serial, step, None, b"examination", (0, 1)))
+        local.send(self._channel, local.Take(serial, step, None, b"examination"))
         try:
             root = await answer
         finally:
@@ -165,6 +168,10 @@ class Donor:
             case local.Hashed(serial) | local.Missed(serial) if serial in self._examinations:
                 root = message.root if isinstance(message, local.Hashed) else None
                 self._examinations[serial].set_result(root)
+            case local.PoolMade():
+                self._pool = memory
+                self._provisions.pool_ready_bytes = message.usual_bytes if message.ready else 0
+                self._parts.hear(message, memory)
             case _ if isinstance(message, local.FromReader):
                 self._parts.hear(message, memory)
             case local.Published(step):
@@ -180,12 +187,15 @@ class Donor:
                 table.withdraw("it has withdrawn its state")
                 self._parts.moved(None, steady=False)
                 self._end_relay()
-            case local.Slots(count, striped):
-                table.slots, table.striped = count, striped
+            case local.Slots():
+                self._provisions.sized(message)
             case local.SlotMade(slot) if memory:
                 self._slots[slot] = memory
-                if slot is not None:
-                    local.prefault_later(memory)
+            case local.Provided(slot, failure):
+                self._provisions.provided(slot, failure)
+                plan, size_bytes = self._provisions.plan, self._provisions.sizes[slot]
+                if size_bytes and plan and not plan.on_demand:
+                    local.prefault_later(memoryview(self._slots[slot])[:size_bytes])
             case local.Relaying(run, step, state_bytes) if memory:
                 self._end_relay()
                 self._relay = run, Record(step, state_bytes, memory, self._slots.pop(None))
@@ -326,6 +336,8 @@ class Donor:
         return tuple(each for each in members if each not in listed)[:_NAMED_MEMBERS]
 
     def _ring(self, pin: wire.Pin) -> tuple[str, ...]:
+        if self._table.striped and pin.terms.ring:
+            return pin.terms.ring
         return pin.terms.neighbors + self._others(pin)[: pin.terms.more_donors]
 
     # Relaying, while this worker is itself a joiner.
@@ -371,13 +383,13 @@ class Donor:
     # The table's decisions.
 
     def _settle(self) -> None:
+        self._provide()
         for action in self._table.settle(time.monotonic()):
             match action:
                 case leases.Freeze(snapshot, join):
-                    order = local.Take(
-                        snapshot.serial, snapshot.step, snapshot.slot, join, snapshot.stripe
-                    )
-                    local.send(self._channel, order)
+                    local.send(self._channel, self._take(snapshot, join))
+                case leases.Offer(holder, ready):
+                    self._offer(cast(Session, holder), ready)
                 case leases.Forget(snapshot):
                     if not self._records.pop(snapshot.serial, None):
                         local.send(self._channel, local.Cancel(snapshot.serial))
@@ -387,8 +399,40 @@ class Donor:
                     self._grant(cast(Session, holder), snapshot)
                 case leases.Deny(holder, reason, newest_step):
                     self._refuse(cast(Session, holder), reason, newest_step)
-        if not self._timer and (self._sessions or self._relay or not self._table.idle):
+        idle = self._table.idle and self._provisions.idle
+        if not self._timer and (self._sessions or self._relay or not idle):
             self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
+
+    def _provide(self) -> None:
+        for order in self._provisions.settle(time.monotonic()):
+            if isinstance(order, local.Provide):  # Reading a page would bring it back.
+                if self._pool and order.pool_limit_bytes is not None:
+                    local.stop_prefault(self._pool)
+                if slot := self._slots.get(order.slot):
+                    local.stop_prefault(slot)
+            local.send(self._channel, order)
+
+    def _take(self, snapshot: leases.Snapshot, join: bytes) -> local.Take:
+        stripe = snapshot.stripe if self._table.striped else None
+        size_bytes = 0 if snapshot.slot is None else self._provisions.sizes[snapshot.slot]
+        return local.Take(
+            snapshot.serial, snapshot.step, snapshot.slot, join, stripe, size_bytes, snapshot.rooted
+        )
+
+    def _offer(self, session: Session, ready: bool) -> None:
+        if (pin := session.pin) and (plan := self._provisions.plan):
+            offered = wire.Offered(
+                attempt=pin.attempt,
+                ready=ready,
+                places=pin.terms.places,
+                step=self._table.published or 0,
+                state_bytes=plan.state_bytes,
+                usual_bytes=plan.usual_bytes,
+                most_bytes=plan.most_bytes,
+                credit=self._credit(session.link.peer.name),
+                members=self._others(pin),
+            )
+            session.link.send(offered)
 
     def _tick(self) -> None:
         self._timer = None
@@ -430,22 +474,27 @@ class Donor:
             if address in members:
                 stripe = (place, len(ring))
                 hints[wire.Hint(terms.join, step, bool(pin.key), stripe)] = [address]
-        if witnesses := self._others(pin)[terms.more_donors : terms.panel]:
+        others = [each for each in self._others(pin) if each not in ring]
+        voting = self._table.striped and len(ring) >= terms.panel  # Jurors lead a ring.
+        if not voting and (
+            witnesses := others[: max(0, terms.panel - len({*ring} - {*terms.neighbors}))]
+        ):
             hints[wire.Hint(terms.join, step, False)] = list(witnesses)
         for hint, addresses in hints.items():
             self._group.announce(addresses, msgspec.msgpack.encode(hint))
 
     def _grant(self, session: Session, snapshot: leases.Snapshot) -> None:
         if pin := session.pin:
-            record = self._records[snapshot.serial]
+            record, credit = self._records[snapshot.serial], self._credit(session.link.peer.name)
             pinned = wire.Pinned(
                 attempt=pin.attempt,
                 run=session.run,
                 step=snapshot.step,
                 state_bytes=record.state_bytes,
                 held=record.held if pin.key and snapshot.slot is not None else (),
-                credit=self._credit(session.link.peer.name),
+                credit=msgspec.structs.replace(credit, juror=credit.juror and snapshot.rooted),
                 members=self._others(pin),
+                ring=snapshot.ring,
             )
             session.grant(record, pinned)
             if not record.hashed:

@@ -141,19 +141,20 @@ class Filler:
             raise AttemptFailed(explain(f"no donor of step {step} has sent for {STALL_S:.0f} s"))
         awaited = any(address in self._hearing.feeds for address in self._pinning.undecided())
         parts = [held for feed in self._hearing.all_feeds() if (held := self._held(feed))]
-        sizes = [blocks.length(held) for held in parts]
-        if (awaited and self._idle_s < LATE_PIN_S) or len(self._have) in sizes:
+        if (awaited and self._idle_s < LATE_PIN_S) or len(self._have) in map(blocks.length, parts):
             return
         covered = bytearray(self._have)
         for held in parts:
             blocks.mark(covered, held)
-        if (lacking := covered.count(0)) and (not parts or self._own_order):
+        members = self._hearing.feeds.values()  # Fellows come and go.
+        sizes = [blocks.length(held) for feed in members if (held := self._held(feed))]
+        if (lacking := covered.count(0)) and not sizes:
             raise AttemptFailed(explain(f"no live donor holds all that is missing of step {step}"))
         if lacking:
             needed = -(-len(self._have) // min(sizes))
             raise Uncovered(
                 explain(
-                    f"{len(parts)} donors' snapshot budgets hold {min(sizes) * BLOCK_BYTES:,} "
+                    f"{len(sizes)} donors' snapshot budgets hold {min(sizes) * BLOCK_BYTES:,} "
                     f"bytes or more each, and leave {lacking * BLOCK_BYTES:,} of the state's "
                     f"{self._state_bytes:,} uncovered; it takes {needed} donors, or larger budgets"
                 ),

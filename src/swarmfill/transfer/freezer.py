@@ -10,10 +10,10 @@ import msgspec
 
 from swarmfill import _native
 from swarmfill.state.layout import Capture
-from swarmfill.transfer import blocks, local
+from swarmfill.transfer import blocks, local, provisions
 from swarmfill.transfer.blocks import BLOCK_BYTES, HASH_BYTES, INDEX_BYTES, Run
-
-MAX_SLOTS = 2
+from swarmfill.transfer.rolling.bundles import worth_rolling
+from swarmfill.transfer.slots import Slots
 
 
 class Urgency(enum.IntEnum):
@@ -30,16 +30,16 @@ def _threads(state_bytes: int, urgency: Urgency) -> int:
 
 
 class Freezer:
-    """Owns the slots. One thread uses it, so a slot never has two writers."""
+    """One thread uses it, so a slot never has two writers."""
 
-    def __init__(self, channel: socket.socket, budget_bytes: int | None) -> None:
-        self._channel = channel
-        self._budget_bytes = budget_bytes
-        self._slots: dict[int, mmap.mmap] = {}
-        self._plan = local.Slots(1, False)
+    def __init__(
+        self, channel: socket.socket, slots: Slots, budget_bytes: int | None, parted: bool
+    ) -> None:
+        self._channel, self._slots = channel, slots
+        self._budget_bytes, self._parted = budget_bytes, parted
+        self._state_bytes: int | None = None
         self.used = False
         """A slot has been filled, so this member is one that joiners come to."""
-        self._slot_blocks = 0
         self._running: tuple[_native.Freeze, int] | None = None
         self._urgency = Urgency.HINTED
 
@@ -52,54 +52,47 @@ class Freezer:
     def relax(self) -> None:
         self._urgency = Urgency.HINTED
 
-    def prepare(self, state_bytes: int, slot: int | None) -> None:
-        """Sizes the slots for a state, and gets this one's memory ready in the background."""
-        self._slot_blocks, count = blocks.block_count(state_bytes), MAX_SLOTS
-        if self._budget_bytes is not None and self._budget_bytes < MAX_SLOTS * state_bytes:
-            count = 1
-            if self._budget_bytes < state_bytes:
-                self._slot_blocks = blocks.block_count(self._budget_bytes)
-        if (
-            slots := local.Slots(count, self._slot_blocks * BLOCK_BYTES < state_bytes)
-        ) != self._plan:
-            self._plan = slots
-            local.send(self._channel, slots)
-        size_bytes = self._slot_blocks * BLOCK_BYTES
-        if slot is None:
-            return
-        if slot < count and (slot not in self._slots or len(self._slots[slot]) < size_bytes):
-            self._slots[slot] = local.share(self._channel, local.SlotMade(slot), size_bytes)
-            local.prefault_later(self._slots[slot])
+    def measure(self, state_bytes: int) -> None:
+        """Tells the donor what slots a state of this size may have."""
+        if state_bytes != self._state_bytes:
+            self._state_bytes, budget_bytes = state_bytes, self._budget_bytes
+            pooled = self._parted and (budget_bytes is not None or worth_rolling(state_bytes, None))
+            local.send(self._channel, provisions.plan_for(state_bytes, budget_bytes, pooled))
 
     def relay(self, run: bytes, step: int, state_bytes: int) -> tuple[mmap.mmap, mmap.mmap] | None:
         """From any thread: an empty index and slot, in the second slot's share of the budget."""
-        if self._budget_bytes is not None and self._budget_bytes < MAX_SLOTS * state_bytes:
+        if provisions.plan_for(state_bytes, self._budget_bytes, False).count == 1:
             return None
         count = blocks.block_count(state_bytes)
         slot = local.share(self._channel, local.SlotMade(None), count * BLOCK_BYTES)
         relaying = local.Relaying(run, step, state_bytes)
         return local.share(self._channel, relaying, count * INDEX_BYTES), slot
 
-    def take(self, order: local.Take, capture: Capture) -> bytes:
-        """Tells the donor as soon as there is something to serve. Returns the root."""
+    def take(self, order: local.Take, capture: Capture) -> None:
+        """Tells the donor as soon as there is something to serve."""
         description = capture.describe()
         memory = _native.Memory(capture.buffers())
         count = blocks.block_count(memory.nbytes)
         held: tuple[Run, ...] = ()
         slot: mmap.mmap | bytearray = bytearray()
         if order.slot is not None:
-            self.prepare(memory.nbytes, order.slot)
-            if order.slot < self._plan.count:
-                held = blocks.stripe(count, self._slot_blocks, *order.stripe)
-                slot, self.used = self._slots[order.slot], True
+            self.measure(memory.nbytes)
+            slot = self._slots.memories.get(order.slot, slot)
+            room = order.slot_bytes if order.stripe or not order.slot_bytes else len(slot)
+            if count and (not room or (not order.stripe and room < count * BLOCK_BYTES)):
+                # The donor did not know this size. It orders again once the memory is ready.
+                local.send(self._channel, local.Missed(order.serial))
+                return
+            held = blocks.stripe(count, room // BLOCK_BYTES, *(order.stripe or (0, 1)))
+            self.used = True
         encoded = msgspec.msgpack.encode(description)
         started = local.Started(order.serial, memory.nbytes, held)
         record = local.share(self._channel, started, count * INDEX_BYTES, encoded)
-        freeze = _native.Freeze(memory, record, slot, held)
+        freeze = _native.Freeze(memory, record, slot, held, order.rooted)
         self._running = freeze, memory.nbytes
         freeze.run(_threads(memory.nbytes, self._urgency if held else Urgency.BLOCKING))
         self._running = None
-        digest = blocks.digest(description)
-        root = blocks.root(digest, record[: count * HASH_BYTES])
-        local.send(self._channel, local.Hashed(order.serial, root, digest))
-        return root
+        if order.rooted:
+            digest = blocks.digest(description)
+            root = blocks.root(digest, record[: count * HASH_BYTES])
+            local.send(self._channel, local.Hashed(order.serial, root, digest))

@@ -8,6 +8,8 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
+import msgspec
+
 from swarmfill import _native
 from swarmfill.transfer import wire
 from swarmfill.transfer.feed import Feed, stop_later, stream_share
@@ -174,13 +176,15 @@ class Hearing:
                     if donor:
                         self.feeds[address] = Feed(peer, len(self.feeds) + 1)
                     peer.watch(self)
-                case Ask(address, step):
+                case Ask(address, step, places, ring):
                     feed = self.feeds.get(address)
                     if feed and not self.pinning.chosen:
                         self._describer = self._describer or address
                     key, describe = feed.key if feed else None, address == self._describer
-                    terms, opening = self.pinning.terms, self._opening(feed)
-                    place = feed.number - 1 if feed else 0
+                    terms = msgspec.structs.replace(self.pinning.terms, places=places, ring=ring)
+                    place, opening = feed.number - 1 if feed else 0, self._opening(feed)
+                    if ring:
+                        place = ring.index(address) if address in ring else len(ring)
                     pin = wire.Pin(self.attempt, terms, step, key, describe, opening, place)
                     self.peers[address].send(pin)
 
@@ -200,7 +204,7 @@ class Hearing:
         if isinstance(answer, wire.Ping) or answer.attempt != self.attempt:
             return
         step = self.pinning.chosen.step if self.pinning.chosen else None
-        if isinstance(answer, wire.Pinned | wire.Root | wire.Refused):
+        if isinstance(answer, wire.Offered | wire.Pinned | wire.Root | wire.Refused):
             self.pinning.answered(peer.address, answer, time.monotonic())
             self._act()
         elif isinstance(answer, wire.Fellows):

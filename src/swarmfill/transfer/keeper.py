@@ -18,14 +18,12 @@ from swarmfill.state.parts import Parts
 from swarmfill.transfer import local
 from swarmfill.transfer.devices import Detachable
 from swarmfill.transfer.freezer import Freezer, Urgency
-from swarmfill.transfer.rolling.bundles import worth_rolling
 from swarmfill.transfer.rolling.reader import PartReader
+from swarmfill.transfer.slots import Slots
 
 log = logging.getLogger(__name__)
 
 _REMEMBERED_JOINS = 256
-_SECOND_SLOT_STEPS = 2
-"""The second slot is made ready this long after the first is used. Most members need neither."""
 
 
 @dataclass
@@ -48,13 +46,13 @@ class Keeper:
         """The longest total time for which serving one join blocked `changing`."""
         self._channel = channel
         self._on_freezing = on_freezing
-        self._freezer = Freezer(channel, budget_bytes)
-        self._budget_bytes = budget_bytes
-        self._parts = PartReader(channel, parts, budget_bytes) if parts else None
+        reader = self._parts = PartReader(channel, parts, budget_bytes) if parts else None
+        self._slots = Slots(channel, lambda: reader.pool if reader else None)
+        self._freezer = Freezer(channel, self._slots, budget_bytes, bool(parts))
         self._lock = threading.Condition()
         self._current: _Publication | None = None
         self._last_step: int | None = None
-        self._publications = self._since_use = 0
+        self._publications = 0
         self._waiting: dict[int, local.Take] = {}
         self._reading: list[bytes | None] = []  # For each read that is due, the join it serves.
         self._detached = 0  # How many of the first of those read a copy, and hold nobody up.
@@ -78,12 +76,9 @@ class Keeper:
             self._publications += 1
             # An optimizer's state appears in the first steps, so look again at the size.
             if prepare := self._publications.bit_count() == 1:
-                self._read(None, lambda: self._prepare(capture, 0))
+                self._read(None, lambda: self._freezer.measure(capture.describe().nbytes))
             if self._parts:
                 self._parts.publish(step, capture, prepare)
-            self._since_use += self._freezer.used
-            if self._since_use == _SECOND_SLOT_STEPS:
-                self._read(None, lambda: self._prepare(capture, 1))
 
     def expect_next(self) -> None:
         """Our gradient is sent, so any member may apply the next step at any moment."""
@@ -123,14 +118,8 @@ class Keeper:
         with contextlib.suppress(OSError):
             self._channel.shutdown(socket.SHUT_RDWR)
         self._listener.join()
+        self._slots.close()
         self._channel.close()
-        self._freezer = Freezer(self._channel, 0)  # Gives the slots' memory back.
-
-    def _prepare(self, capture: Capture, slot: int) -> None:
-        """A state that rolls needs a slot only for the rare puller that cannot."""
-        state_bytes = capture.describe().nbytes
-        rolls = self._parts and worth_rolling(state_bytes, self._budget_bytes)
-        self._freezer.prepare(state_bytes, None if rolls else slot)
 
     def _drop_all(self) -> None:
         if self._parts:
@@ -165,11 +154,15 @@ class Keeper:
                 if self._parts and isinstance(message, local.ToReader):
                     self._parts.hear(message)
                     continue
+                if isinstance(message, local.Provide):
+                    self._slots.provide(message)
+                    continue
                 with self._lock:
                     if isinstance(message, local.Take):
                         self._consider(message)
                     elif isinstance(message, local.Needed):
                         self._freezer.hurry(Urgency.NEEDED)
+                        self._slots.hurry()
                     elif isinstance(message, local.Cancel):
                         self._waiting.pop(message.serial, None)
 

@@ -21,6 +21,8 @@ OPEN_S = 20.0
 """Until this age it is shared for want of a free slot. Then it closes, and so it drains."""
 SLOT_WAIT_S = 0.2
 """Time for a member with a free slot to choose instead."""
+VOTERS = 3
+"""The first so many donors of a ring hash the whole step. The others hash only their stripes."""
 MAX_HINTS = 256
 MAX_SPARE_ROOTS = 8
 
@@ -42,6 +44,9 @@ class Snapshot:
     started_at: float | None = None
     audience: set[str] = field(default_factory=set)
     """The joiners' neighbors that were told to hold this step too."""
+    ring: tuple[str, ...] = ()
+    """The donors of the step's stripes, if this is one and a joiner has named them."""
+    rooted: bool = True
 
 
 @dataclass(eq=False)
@@ -54,6 +59,9 @@ class _Lease:
     stripe: Stripe
     snapshot: Snapshot | None = None
     granted: bool = False
+    offered: bool | None = None
+    found_cold: bool = False
+    """It has only the hashes, and gets a copy if a slot is ready before the step ends."""
 
 
 @dataclass(frozen=True)
@@ -78,6 +86,14 @@ class Announce:
 
 
 @dataclass(frozen=True)
+class Offer:
+    """No step is chosen until the holder names its ring. If not `ready`, it waits for its turn."""
+
+    holder: Hashable
+    ready: bool
+
+
+@dataclass(frozen=True)
 class Grant:
     holder: Hashable
     snapshot: Snapshot
@@ -90,14 +106,20 @@ class Deny:
     newest_step: int | None = None
 
 
-Action = Freeze | Forget | Announce | Grant | Deny
+Action = Freeze | Forget | Announce | Offer | Grant | Deny
+
+
+def _slots_of(leases: list[_Lease]) -> set[int | None]:
+    return {lease.snapshot.slot for lease in leases if lease.snapshot and lease.copy}
 
 
 class LeaseTable:
     def __init__(self) -> None:
         self.slots = 1
         self.striped = False
-        """A slot holds only a part of the state."""
+        """A slot may hold only a part of the state, so a pull needs several donors' at once."""
+        self.cold: set[int] = set()
+        """The slots whose memory is not ready."""
         self.published: int | None = None
         self.phase = Phase.CHANGING
         self.snapshots: dict[int, Snapshot] = {}
@@ -105,12 +127,41 @@ class LeaseTable:
         self._hints: dict[Hint, _Lease] = {}
         self._serials = itertools.count()
         self._actions: list[Action] = []
+        self._seen: tuple[int, float] | None = None  # The last step published, and when.
+        self._step_s = 0.0
 
     @property
     def idle(self) -> bool:
         return not self._pins and not self._hints
 
+    @property
+    def waiting(self) -> bool:
+        """Whether a joiner waits for a slot."""
+        return bool(self._queue()) or any(lease.found_cold for lease in self._pins.values())
+
+    @property
+    def places(self) -> int:
+        """How many donors the joiner whose turn is next counts on. 0 if it has yet to say."""
+        return next((lease.terms.places for lease in self._queue().values()), 0)
+
+    def holds(self, slot: int) -> bool:
+        return slot in _slots_of([*self._pins.values(), *self._hints.values()])
+
     # What the keeper says.
+
+    def empty(self, slot: int) -> None:
+        """Its bytes are about to go."""
+        for old in list(self.snapshots.values()):
+            if old.slot == slot:
+                old.slot = None  # Its root can still be given.
+                if old.started_at is None or not old.rooted:  # The keeper must not fill it later.
+                    self._forget(old)
+
+    def deny_waiting(self, reason: str) -> None:
+        for holder in self._queue():
+            self._deny(holder, reason)
+        for lease in self._pins.values():
+            lease.found_cold = False
 
     def publish(self, step: int) -> None:
         self.published, self.phase = step, Phase.STEADY
@@ -160,19 +211,20 @@ class LeaseTable:
 
     def hint(self, hint: Hint, now: float) -> None:
         if self.striped and hint.copy:  # The one slot may be held for this joiner's last attempt.
-            self._hints = {
-                old: lease
-                for old, lease in self._hints.items()
-                if old.join != hint.join or (old.stripe, old.copy) == (hint.stripe, True)
-            }
+            self._drop_hints(hint.join)
         if len(self._hints) < MAX_HINTS and self.published is not None:
             terms, expires = Terms(hint.join), now + HINT_S
             self._hints[hint] = _Lease(terms, hint.step, hint.copy, now, expires, hint.stripe)
 
     def settle(self, now: float) -> list[Action]:
         """Call after every event, and now and then while the table is not idle."""
+        if self.published is not None and (not self._seen or self._seen[0] != self.published):
+            self._step_s = now - self._seen[1] if self._seen else 0.0
+            self._seen = self.published, now
         self._hints = {hint: lease for hint, lease in self._hints.items() if lease.expires > now}
         for holder, lease in list(self._pins.items()):
+            if lease.found_cold:
+                self._copy_late(lease)
             if lease.expires <= now:
                 self._deny(holder, "the lease ran out")
             elif not lease.granted:
@@ -188,21 +240,83 @@ class LeaseTable:
     def _serve(self, holder: Hashable, lease: _Lease, now: float) -> None:
         if self.published is None:
             return
-        if lease.step is None:
+        if lease.step is None and self._must_queue(lease):
+            self._wait_turn(holder, lease, now)
+        elif lease.step is None:
             self._choose(holder, lease, self.published, now)
         elif not lease.snapshot:
-            lease.snapshot = self._hold(lease.step, lease, self._free_slot(evict_hints=True))
+            if self.striped and lease.terms.ring and lease.stripe[0] >= lease.stripe[1]:
+                lease.snapshot = self._find(lease.step, lease.copy) or self._find(lease.step, False)
+                lack = f"it holds no stripe of step {lease.step}"
+            else:
+                lease.snapshot = self._hold(lease.step, lease, self._free_slot(evict_hints=True))
+                lack = f"it has moved past step {lease.step}"
+                bare = lease.copy and lease.snapshot is not None and lease.snapshot.slot is None
+                lease.found_cold = bare and bool(self.cold) and not self.striped
             if not lease.snapshot:
-                self._deny(holder, f"it has moved past step {lease.step}", self.published)
-        if lease.snapshot and lease.snapshot.started_at is not None:
+                self._deny(holder, lack, self.published)
+        snapshot = lease.snapshot
+        if snapshot and self.striped and lease.terms.ring and snapshot.stripe == lease.stripe:
+            snapshot.ring = lease.terms.ring
+        if snapshot and snapshot.started_at is not None:
             lease.granted = True
-            self._actions.append(Grant(holder, lease.snapshot))
+            self._actions.append(Grant(holder, snapshot))
+
+    def _copy_late(self, lease: _Lease) -> None:
+        if lease.step is None or lease.step < (self.published or 0):
+            lease.found_cold = False
+        elif (slot := self._free_slot()) is not None or self._find(lease.step, copy=True):
+            copy, lease.found_cold = self._hold(lease.step, lease, slot), False
+            if copy and copy.slot is not None:
+                lease.snapshot, lease.granted = copy, False
+
+    def _queue(self) -> dict[Hashable, _Lease]:
+        """Every donor sorts its joiners alike, so the oldest is never kept from a whole ring."""
+        waiting = [
+            (holder, lease)
+            for holder, lease in self._pins.items()
+            if lease.copy and lease.step is None and not lease.snapshot
+        ]
+        return dict(sorted(waiting, key=lambda pair: (pair[1].terms.since, pair[1].terms.join)))
+
+    def _must_queue(self, lease: _Lease) -> bool:
+        if not lease.copy or lease.snapshot:
+            return False
+        if self.striped:
+            return not lease.terms.ring or self._free_slot(evict_hints=True) is None
+        cold = self.cold.issuperset(range(self.slots))
+        return cold or (bool(lease.terms.places) and not lease.terms.ring)
+
+    def _wait_turn(self, holder: Hashable, lease: _Lease, now: float) -> None:
+        """Stripes that another joiner is pulling are shared, for as long as they are open."""
+        shared = self._newest(lease, now - OPEN_S)
+        if not self.striped:
+            return self._offer(holder, lease, bool(shared) or self._free_slot(True) is not None)
+        if shared and shared.ring and self._is_pinned(shared):
+            # Older stripes may be the very ones that keep failing it.
+            patient = now - lease.since >= SLOT_WAIT_S and not lease.terms.retry
+            if patient or (shared.started_at or 0.0) >= lease.since:
+                lease.snapshot = shared
+                return None
+        first = next(iter(self._queue().values())) is lease
+        return self._offer(holder, lease, first and self._free_slot() is not None)
+
+    def _offer(self, holder: Hashable, lease: _Lease, ready: bool) -> None:
+        if ready != lease.offered:
+            lease.offered = ready
+            self._actions.append(Offer(holder, ready))
+
+    def _is_ending(self, now: float) -> bool:
+        """Whether the next step is near enough to wait for, to have all of its time for a copy."""
+        left_s = self._step_s - (now - self._seen[1]) if self._seen else 0.0
+        return -self._step_s < left_s < 0.75 * min(self._step_s, NEXT_STEP_WAIT_S)
 
     def _choose(self, holder: Hashable, lease: _Lease, published: int, now: float) -> None:
         waited_s, terms = now - lease.since, lease.terms
         # Until we contribute to the next step, nobody can have applied it, so every member still
         # has ours or has yet to reach it. Afterwards only the next step is safe.
-        safe = self.phase is Phase.STEADY or terms.panel == 1 or waited_s >= NEXT_STEP_WAIT_S
+        steady = self.phase is Phase.STEADY and not (self.striped and self._is_ending(now))
+        safe = steady or terms.panel == 1 or waited_s >= NEXT_STEP_WAIT_S
         step = max(terms.min_step, published + (not safe or self.phase is Phase.CHANGING))
         if lease.snapshot and (
             lease.snapshot.started_at is not None or lease.snapshot.step <= step
@@ -210,15 +324,14 @@ class LeaseTable:
             return
         lease.snapshot = None
         hinted = [hint.step for hint in self._hints if hint.join == terms.join]
-        shared = self._shareable(lease, now, hinted)
+        shared = None if self.striped and lease.copy else self._shareable(lease, now, hinted)
         slot = self._free_slot(evict_hints=True)
-        found = self._find(step, copy=True)
-        usable = found and not (self.striped and found.stripe != lease.stripe)
-        if not shared and lease.copy and slot is None and not usable:
+        if not shared and lease.copy and slot is None and not self._find(step, copy=True):
             if waited_s < SLOT_WAIT_S:
                 return
             shared = self._newest(lease, now - OPEN_S)
             if not shared:
+                self._offer(holder, lease, False)
                 return
         lease.snapshot = shared or self._hold(step, lease, slot)
         if lease.snapshot and terms.panel > 1:
@@ -237,9 +350,6 @@ class LeaseTable:
         return None
 
     def _suits(self, snapshot: Snapshot, lease: _Lease, started_after: float) -> bool:
-        """A stripe that was cut for another ring of donors would leave this joiner's uncovered."""
-        if self.striped and lease.copy and snapshot.stripe != lease.stripe:
-            return False
         started_at = snapshot.started_at
         fresh = started_at is not None and started_at > started_after
         return fresh and snapshot.step >= lease.terms.min_step
@@ -254,7 +364,7 @@ class LeaseTable:
 
     def _find(self, step: int, copy: bool) -> Snapshot | None:
         for snapshot in self.snapshots.values():
-            if snapshot.step == step and (snapshot.slot is not None or not copy):
+            if snapshot.step == step and (snapshot.slot is not None if copy else snapshot.rooted):
                 return snapshot
         return None
 
@@ -268,12 +378,10 @@ class LeaseTable:
         slot = slot if lease.copy else None
         if slot is None and (found := self._find(step, copy=False)):
             return self._find(step, lease.copy) or found
-        for old in list(self.snapshots.values()):
-            if slot is not None and old.slot == slot:
-                old.slot = None  # Its root can still be given.
-                if old.started_at is None:  # The keeper must not fill the slot later.
-                    self._forget(old)
-        snapshot = Snapshot(next(self._serials), step, slot, lease.stripe)
+        if slot is not None:
+            self.empty(slot)
+        rooted = slot is None or not self.striped or lease.stripe[0] < VOTERS
+        snapshot = Snapshot(next(self._serials), step, slot, lease.stripe, rooted=rooted)
         self.snapshots[snapshot.serial] = snapshot
         self._actions.append(Freeze(snapshot, lease.terms.join))
         return snapshot
@@ -282,8 +390,7 @@ class LeaseTable:
         """The lowest, since it is the likeliest to have its memory ready."""
 
         def unused(leases: list[_Lease]) -> int | None:
-            taken = {lease.snapshot.slot for lease in leases if lease.snapshot and lease.copy}
-            return min(set(range(self.slots)) - taken, default=None)
+            return min(set(range(self.slots)) - self.cold - _slots_of(leases), default=None)
 
         pins = list(self._pins.values())
         slot = unused([*pins, *self._hints.values()])

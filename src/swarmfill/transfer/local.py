@@ -8,8 +8,10 @@ import mmap
 import os
 import socket
 import threading
+import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import Future
 
 import msgspec
 
@@ -19,7 +21,9 @@ from swarmfill.transfer.blocks import Run
 from swarmfill.transfer.wire import Item
 
 _MAX_MESSAGE_BYTES = 1 << 17
+_CHUNK_BYTES = 8 << 20
 _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
+_prefaults: weakref.WeakKeyDictionary[object, threading.Event] = weakref.WeakKeyDictionary()
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -33,7 +37,28 @@ class Take(Message, frozen=True):
     step: int
     slot: int | None
     join: bytes
-    stripe: tuple[int, int]
+    stripe: tuple[int, int] | None = None
+    """None for a whole copy."""
+    slot_bytes: int = 0
+    rooted: bool = True
+    """Otherwise only the stripe is hashed."""
+
+
+class Provide(Message, frozen=True):
+    """Have so much of a slot's memory mapped, and give the rest back."""
+
+    slot: int
+    size_bytes: int
+    most_bytes: int
+    pool_limit_bytes: int | None
+    """First give back the pool's memory beyond this."""
+    pool_ready_bytes: int
+    """Then map so much of the pool again."""
+
+
+class Provided(Message, frozen=True):
+    slot: int
+    failure: str | None = None
 
 
 class Cancel(Message, frozen=True):
@@ -41,7 +66,7 @@ class Cancel(Message, frozen=True):
 
 
 class Needed(Message, frozen=True):
-    """A joiner has come for the copy that is being made."""
+    """A joiner has come for the copy, or the slot, that is being made."""
 
 
 class Published(Message, frozen=True):
@@ -61,9 +86,16 @@ class Withdrawn(Message, frozen=True):
 
 
 class Slots(Message, frozen=True):
+    """What the state's size and the budget allow."""
+
+    state_bytes: int
     count: int
-    striped: bool
-    """A slot is smaller than the state."""
+    usual_bytes: int
+    most_bytes: int
+    """For each slot. It has more than the usual only if a pull has too few donors."""
+    on_demand: bool
+    """A slot has memory only while a pull needs it."""
+    budget_bytes: int | None
 
 
 class SlotMade(Message, frozen=True):
@@ -177,9 +209,9 @@ class Unreadable(Message, frozen=True):
 
 ToReader = Copy | Outline | Drop | Watch
 FromReader = Parted | PoolMade | Copied | Uncopied | Outlined | Rooted | Unreadable
-ToKeeper = Take | Cancel | Needed | ToReader
+ToKeeper = Take | Provide | Cancel | Needed | ToReader
 Position = Published | Expecting | Changing | Withdrawn
-ToDonor = Position | Slots | SlotMade | Relaying | Started | Hashed | Missed | FromReader
+ToDonor = Position | Slots | SlotMade | Provided | Relaying | Started | Hashed | Missed | FromReader
 _DECODER: msgspec.msgpack.Decoder[ToKeeper | ToDonor] = msgspec.msgpack.Decoder(ToKeeper | ToDonor)
 
 
@@ -243,11 +275,36 @@ def _disown() -> None:
 os.register_at_fork(after_in_child=_disown)
 
 
-def prefault_later(memory: mmap.mmap | memoryview) -> None:
+def prefault(memory: memoryview, stopped: Callable[[], bool]) -> None:
+    for at in range(0, len(memory), _CHUNK_BYTES):
+        if stopped():
+            return
+        _native.prefault(memory[at : at + _CHUNK_BYTES])
+
+
+def prefault_later(memory: mmap.mmap | memoryview) -> Future[None]:
     """Fresh pages cost several times as much as the copy into them, so map them ahead of need."""
+    view, done = memoryview(memory), Future[None]()
+    stop = _prefaults.setdefault(view.obj, threading.Event())
 
     def run() -> None:
         os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 19)
-        _native.prefault(memory)
+        prefault(view, stop.is_set)
+        done.set_result(None)
 
     threading.Thread(target=run, name="swarmfill-prefault", daemon=True).start()
+    return done
+
+
+def stop_prefault(memory: mmap.mmap) -> None:
+    """Ends what `prefault_later` is doing to this memory, in this process."""
+    if stop := _prefaults.pop(memory, None):
+        stop.set()
+
+
+def discard(memory: mmap.mmap, start: int, stop: int) -> None:
+    """Gives these pages back to the system, whoever has mapped them."""
+    stop_prefault(memory)
+    for at in range(start, stop, _CHUNK_BYTES):
+        memory.madvise(mmap.MADV_REMOVE, at, min(_CHUNK_BYTES, stop - at))
+        time.sleep(0)  # `madvise` keeps the GIL, which the trainer may be waiting for.

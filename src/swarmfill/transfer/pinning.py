@@ -9,7 +9,8 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
-from swarmfill.transfer.wire import MAX_NEIGHBORS, Credit, Pinned, Refused, Root, Terms
+from swarmfill.transfer import stripes
+from swarmfill.transfer.wire import MAX_NEIGHBORS, Credit, Offered, Pinned, Refused, Root, Terms
 
 NEIGHBOR_WAIT_S = 1.0
 """With no neighbor connected for this long, other members are asked."""
@@ -36,14 +37,20 @@ class Ask:
 
     address: str
     step: int | None
+    places: int = 0
+    ring: tuple[str, ...] = ()
+    """These go into the pin's terms."""
 
 
 @dataclass
 class Candidate:
     donor: bool
+    since: float = 0.0
     reached: bool = False
     name: str | None = None
     asked: Ask | None = None
+    offer: Offered | None = None
+    """It chooses no step until it is told the ring."""
     pinned: Pinned | None = None
     """Only ever of the attempt's step."""
     vote: Root | None = None
@@ -70,6 +77,7 @@ class Pinning:
         copy: bool = True,
         members: Sequence[str] = (),
         doubted: Collection[str] = (),
+        unfit: Collection[str] = (),
         authority: str | None = None,
     ) -> None:
         self.terms = terms
@@ -82,8 +90,14 @@ class Pinning:
         self.failure: str | None = None
         self.newest_step = terms.min_step
         self._own_name, self._copy, self.authority = own_name, copy, authority
-        self._doubted = doubted
+        self.queued_s = 0.0
+        """For how long it has waited for its turn. That counts against no limit."""
+        self._doubted, self._unfit = doubted, unfit
         self._began = self._chosen_at = now
+        self._places = 0
+        self._ring: tuple[str, ...] = ()
+        self._chooser: str | None = None
+        self._covered_at: float | None = None
         self._first_vote_s: float | None = None
 
     @property
@@ -132,7 +146,7 @@ class Pinning:
         candidate = self.candidates[address]
         candidate.failure = candidate.failure or reason
 
-    def answered(self, address: str, answer: Pinned | Root | Refused, now: float) -> None:
+    def answered(self, address: str, answer: Offered | Pinned | Root | Refused, now: float) -> None:
         candidate = self.candidates[address]
         if candidate.failure:
             return
@@ -144,6 +158,10 @@ class Pinning:
                 candidate.reloading = answer.reloading
                 candidate.moved_on = answer.newest_step is not None
                 self.newest_step = max(self.newest_step, answer.newest_step or 0)
+            case Offered():
+                candidate.offer = answer
+                if address == self._chooser:  # Its slot went to another after all.
+                    self._ring, self._chooser = (), None
             case Pinned():
                 self._on_pinned(address, answer, now)
             case Root() if candidate.pinned and answer.step == candidate.pinned.step:
@@ -158,19 +176,23 @@ class Pinning:
         actions: list[Dial | Ask] = []
         for address, donor in self._wanted(now):
             if address not in self.candidates and len(self.candidates) < MAX_NEIGHBORS + 32:
-                self.candidates[address] = Candidate(donor)
+                self.candidates[address] = Candidate(donor, now)
                 actions.append(Dial(address, donor))
-        step = self.chosen.step if self.chosen else None
+        if not self.chosen:
+            self._gather(now)
         for address, each in self.candidates.items():
-            ask = Ask(address, step)
-            may_ask = self.chosen or self.authority in (None, address)
+            if self.chosen:
+                ask = Ask(address, self.chosen.step, ring=self.chosen.ring)
+            else:
+                ask = Ask(address, None, self._places, self._ring * (address == self._chooser))
+            may_ask = self.chosen or self._places or self.authority in (None, address)
             if each.name and may_ask and not (each.failure or each.pinned or each.asked == ask):
                 each.asked = ask
                 actions.append(ask)
         if not self.chosen:
             if not self._pending():
                 self._fail("no member could be pinned")
-            elif now - self._began > FIRST_ANSWER_S:
+            elif now - self._began - self.queued_s > FIRST_ANSWER_S:
                 self._fail(f"no member had a step to give within {FIRST_ANSWER_S:.0f} s")
         elif not self.verdict:
             self._judge(self.chosen, now)
@@ -189,6 +211,8 @@ class Pinning:
             self.lost(address, "it belongs to another run")
         elif answer.step < self.terms.min_step:
             self.lost(address, f"it offered step {answer.step}, which is too old")
+        elif not self.chosen and self.authority not in (None, address):
+            self.lost(address, "it chose a step before the authority")
         elif not self.chosen:
             self.chosen = candidate.pinned = answer
             self._chosen_at = now
@@ -196,6 +220,42 @@ class Pinning:
         elif answer.step == self.chosen.step:  # Otherwise it chose too, and is asked again.
             candidate.pinned = answer
         self.newest_step = max(self.newest_step, answer.step if not candidate.failure else 0)
+
+    def _offers(self) -> dict[str, Offered]:
+        return {at: c.offer for at, c in self.candidates.items() if c.offer and not c.failure}
+
+    def _counted(self, now: float) -> list[str]:
+        """The donors that have made an offer, or have yet had little time to."""
+        return [
+            address
+            for address, each in self.candidates.items()
+            if not each.failure and (each.offer or now - each.since < NEIGHBOR_WAIT_S)
+        ]
+
+    def _gather(self, now: float) -> None:
+        """Deals the stripes once the donors' slots are all free and ready, and not before."""
+        if any(self.candidates[address].failure for address in self._ring):
+            self._ring, self._chooser = (), None
+        if self._ring or not (offers := self._offers()):
+            return
+        self._places = places = min(len(self._counted(now)), MAX_NEIGHBORS)
+        ready = {at: o for at, o in offers.items() if o.ready and o.places == places}
+        if len(ready) < len(offers):
+            self.queued_s = now - self._began
+        if not ready or (self.authority and self.authority not in ready):
+            return
+        if not stripes.cover(ready.values()):
+            self._covered_at = None
+            # With nobody left to wait for, the attempt goes on, to find the hole and name it.
+            if len(ready) < sum(not each.failure for each in self.candidates.values()):
+                return
+        elif len(ready) < places:
+            self._covered_at = now if self._covered_at is None else self._covered_at
+            if now - self._covered_at < NEIGHBOR_WAIT_S:
+                return
+        ring = sorted(ready, key=lambda at: (at != self.authority, not ready[at].credit.juror))
+        self._ring = tuple(ring[:MAX_NEIGHBORS])
+        self._chooser = self.authority or max(self._ring, key=lambda at: ready[at].step)
 
     def _pending(self) -> list[str]:
         """Those from whom a vote may yet come."""
@@ -218,10 +278,16 @@ class Pinning:
         wanted = [(each, True) for each in terms.neighbors]
         live = {at: each for at, each in self.candidates.items() if not each.failure}
         if self.chosen:
-            wanted += [(each, True) for each in others[: terms.more_donors]]
+            wanted += [(each, True) for each in self.chosen.ring or others[: terms.more_donors]]
             short = sum(each.reached and each.juror for each in live.values()) < terms.panel
             if not self.verdict and (short or self._is_late(now, 0.2) or self._is_split()):
                 wanted += [(each, False) for each in others[: terms.panel]]
+        elif offers := self._offers():
+            size = max(
+                stripes.donors_wanted(offers.values()), len(terms.neighbors) + terms.more_donors
+            )
+            fresh = [at for at in others if at not in self.candidates and at not in self._unfit]
+            wanted += [(each, True) for each in fresh[: max(0, size - len(self._counted(now)))]]
         elif self.candidates and not any(
             each.name or (address not in self._doubted and waited_s < NEIGHBOR_WAIT_S)
             for address, each in live.items()
@@ -260,6 +326,7 @@ class Pinning:
             Counter(v.root for v in votes).items(), key=lambda x: x[1], default=(b"", 0)
         )
         against = len(votes) - lead
+        passed = self.newest_step > chosen.step + 1 and not chosen.ring  # A ring holds its step.
         if not self._copy:
             decided = bool(votes) and (len(votes) >= panel or not patient)
         elif patient:
@@ -270,7 +337,7 @@ class Pinning:
             self.verdict = next(vote for vote in votes if vote.root == root)
         elif over and against:
             self._fail(f"members disagree about step {chosen.step}, {lead} against {against}")
-        elif over or (len(votes) < least and self.newest_step > chosen.step + 1 and not patient):
+        elif over or (len(votes) < least and passed and not patient):
             self._fail(f"{len(votes)} of the {least} members needed vouched for step {chosen.step}")
         return None
 

@@ -49,6 +49,8 @@ class _Tally:
     """What adds up over the attempts of one pull."""
 
     began: float = field(default_factory=time.monotonic)
+    since: int = field(default_factory=lambda: time.time_ns() // 1_000_000)
+    """Its place in donors' queues. A wrong clock costs a joiner that much priority, and no more."""
     retries: int = 0
     wasted_bytes: int = 0
     wire_bytes: int = 0
@@ -157,7 +159,7 @@ class Puller:
     ) -> T:
         give_up_at, pause_s = time.monotonic() + self._patience_s, 0.01
         while True:
-            pinning = self._pinning(min_step, witnesses)
+            pinning = self._pinning(min_step, witnesses, tally)
             hearing = Hearing(next(self._attempts), pinning, self._reach, dial_early)
             linger_s = 0.0
             try:
@@ -170,6 +172,7 @@ class Puller:
                     raise CredentialsError(str(errors[0])) from None
                 if isinstance(failure, Uncovered):
                     self._widen_ring(failure, pinning, tally)
+                give_up_at += pinning.queued_s
                 if pinning.chosen:
                     log.info("Gave up step %d: %s", pinning.chosen.step, failure)
                     tally.retries, tally.reason = tally.retries + 1, str(failure)
@@ -200,14 +203,14 @@ class Puller:
         unfit = {
             address
             for address, each in pinning.candidates.items()
-            if (each.failure and not each.moved_on) or (each.donor and not each.name)
+            if not each.moved_on and (each.failure or (each.donor and not each.pinned))
         }
         # If too few are left, those that failed earlier may be back.
         enough = len(known - self._unfit - unfit) >= failure.donors_needed
         self._unfit = unfit | self._unfit if enough else unfit
         self._ring_size = max(failure.donors_needed, self._ring_size + 1)
 
-    def _pinning(self, min_step: int, witnesses: int | None) -> Pinning:
+    def _pinning(self, min_step: int, witnesses: int | None, tally: _Tally) -> Pinning:
         members = [each for each in self._members if each not in self._outvoted]
         neighbors = [each for each in self._neighbors if each not in self._outvoted]
         # The outvoted are asked again only if nobody else is known: they may have been repaired.
@@ -220,15 +223,15 @@ class Puller:
             neighbors.sort(key=self._distance)
         more = max(0, DISCOVERED_DONORS - len(neighbors)) if self._discovery else 0
         panel, relay = witnesses or 3, None if witnesses else self._address
+        terms = self._join, self._run, min_step, tuple(neighbors), panel, more, relay, self._salvage
         return Pinning(
-            wire.Terms(
-                self._join, self._run, min_step, tuple(neighbors), panel, more, relay, self._salvage
-            ),
+            wire.Terms(*terms, since=tally.since, retry=tally.retries > 1),
             time.monotonic(),
             own_name=self._credentials.name,
             copy=not witnesses,
             members=members,
             doubted=self._doubted,
+            unfit={*self._unfit, *self._outvoted},
             authority=self._authority,
         )
 

@@ -48,6 +48,7 @@ class Session:
         self.outlet: _native.Outlet | None = None
         self.may_pack = True
         self._bound = False  # The outlet serves `record`, and can serve no other.
+        self._voted: Record | None = None  # A late copy of its step may have yet to be hashed.
         self.closed_bytes = 0
         self._told: wire.Pinned | wire.Fellows | None = None
 
@@ -56,14 +57,14 @@ class Session:
         return self.closed_bytes + (self.outlet.counters()[1] if self.outlet else 0)
 
     def take(self, pin: wire.Pin) -> bool:
-        """False if it only confirms the step that we chose ourselves, and have granted."""
+        """False if it only confirms the step that we have granted, or has crossed that grant."""
         self._require_reading()
         same = self.pin and self.pin.attempt == pin.attempt and self.pin.key == pin.key
-        if same and self.record and self.record.step == pin.step:
+        if same and self.record and pin.step in (None, self.record.step):
             return False
         if self._bound or not same:
             self.release()
-        self.pin, self.record = pin, None
+        self.pin, self.record, self._voted = pin, None, None
         return True
 
     def release(self) -> None:
@@ -72,7 +73,7 @@ class Session:
             self.closed_bytes = self.sent_bytes
             # Dropping it waits for its threads, so hold it until they have had time to end.
             asyncio.get_running_loop().call_later(0.25, outlet.stop)
-        self.pin = self.record = self.outlet = self._told = None
+        self.pin = self.record = self.outlet = self._told = self._voted = None
         self._bound = False
 
     def grant(self, record: Record, pinned: wire.Pinned) -> None:
@@ -95,7 +96,7 @@ class Session:
 
     def send_root(self) -> None:
         if self.pin and self.record and (hashed := self.record.hashed):
-            step = self.record.step
+            step, self._voted = self.record.step, self.record
             self.link.send(
                 wire.Root(self.pin.attempt, step, hashed.root, hashed.description_digest)
             )
@@ -109,8 +110,8 @@ class Session:
         self._require_reading()
         if isinstance(request, wire.Describe):
             self.link.send(wire.Described(pin.attempt, record.step), record.description)
-        elif record.hashed:
-            hashes = record.memory[: record.blocks * blocks.HASH_BYTES]
+        elif self._voted:
+            hashes = self._voted.memory[: record.blocks * blocks.HASH_BYTES]
             self.link.send(wire.Hashes(pin.attempt, record.step), hashes)
 
     def _order(self, order: wire.Want, record: Record) -> None:

@@ -1,0 +1,44 @@
+"""A pull of one whole step from members whose state has parts, and the memory that it takes."""
+
+import pytest
+
+from swarmfill import transfer
+from swarmfill.state.tree import Tree
+from swarmfill.transfer.blocks import BLOCK_BYTES
+from tests.transfer.rig import resident_bytes
+from tests.transfer.streams import wait_until
+from tests.worker.test_rolling import Trainer, group  # noqa: F401
+
+BUDGET_BYTES = 9 << 20
+
+
+def held_bytes(worker):
+    """In the slots, and in the pool."""
+    keeper = worker._engine._keeper
+    slots = sum(map(resident_bytes, list(keeper._slots.memories.values())))
+    return slots, resident_bytes(keeper._parts.pool)
+
+
+@pytest.mark.parametrize("budget_bytes", [BUDGET_BYTES, None])
+def test_the_slot_is_given_back_and_shares_the_budget(group, monkeypatch, budget_bytes):  # noqa: F811
+    monkeypatch.setattr("swarmfill.transfer.rolling.bundles.LEAST_ROLLED_BYTES", 1 << 20)
+    group.budget_bytes = budget_bytes
+    group.start("abc")
+    workers, ours, during = list(group.workers.values()), Trainer(seed=9), []
+    wait_until(lambda: all(held_bytes(each)[1] >= BUDGET_BYTES for each in workers))
+    assert not any(held_bytes(each)[0] for each in workers)
+    pulled = transfer.pull(
+        Tree(ours.state),
+        group.keys["y"],
+        [workers[0].address],
+        on_progress=lambda _: during.extend(map(held_bytes, workers)),
+    )
+    assert ours.digest() == group.trainers["a"].digests[pulled.step] and pulled.retries == 0
+    assert max(slots for slots, _ in during) >= BUDGET_BYTES
+    if budget_bytes:
+        assert max(map(sum, during)) <= budget_bytes + BLOCK_BYTES
+    wait_until(lambda: not any(held_bytes(each)[0] for each in workers))
+    wait_until(lambda: all(held_bytes(each)[1] >= BUDGET_BYTES for each in workers))
+    worker = group.enter("x", trainer := Trainer(seed=8))
+    assert worker.report.parts > 1
+    group.assert_trains_alike(worker, trainer)
