@@ -26,8 +26,8 @@ from swarmfill.transfer.rolling.ledger import Job, Ledger
 from swarmfill.transfer.rolling.planner import Offer, Plan, Planner
 from swarmfill.transfer.rolling.roster import Member, Roster
 
-_TICK_S = 0.003
-_WAIT_S = 0.005
+_TICK_S = (0.002, 0.01)
+"""The least and the most. Ticks are short at the start and at the end."""
 _MORE_DONORS_S = 2.0
 
 
@@ -192,11 +192,15 @@ class Fetcher:
     async def _run(self) -> None:
         try:
             while True:
-                await asyncio.sleep(_TICK_S)
+                await asyncio.sleep(self._tick_s())
                 self._tick()
         except Exception as error:
             self._failure = error
             self._news.set()
+
+    def _tick_s(self) -> float:
+        leisure_s = min(time.monotonic() - self._began, self._planner.finish_s)
+        return min(_TICK_S[0] + leisure_s / 100 * (not self.ledger.landed), _TICK_S[1])
 
     def _raise(self) -> None:
         if self._failure:
@@ -205,7 +209,7 @@ class Fetcher:
     async def _pause(self) -> None:
         self._raise()
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_WAIT_S):
+            async with asyncio.timeout(2 * self._tick_s()):
                 await self._news.wait()
         self._news.clear()
         self._raise()
@@ -218,7 +222,8 @@ class Fetcher:
             offers = self._offers(now)
             if landing.poll():
                 self._moved_at = now
-                self._news.set()
+                if ledger.landed:
+                    self._news.set()
             if self.held:
                 self._moved_at = now
             else:

@@ -33,6 +33,11 @@ NEXT_STEP_WAIT_S = 0.6
 """How long pieces wait for a step that seemed imminent, before they take the present one."""
 _MEASURE_S = 0.6
 _SMOOTH_S = 0.2
+_BURST_S = 0.08
+_LARGE = 32
+"""A piece of more than this share of a pool may have to wait for room in a crowd."""
+_ROOM_WAIT_S = 0.15
+"""An order that is not taken so long after its round trip is waiting for room."""
 _FAR_S = 0.015
 _COMPARED_AT_ONCE = 256
 
@@ -60,6 +65,12 @@ class _Donor:
     supply: Supply
     jobs: list[Job] = field(default_factory=list)
     """Those that it can send now, and not at a step that it has yet to reach."""
+    waiting: list[Job] = field(default_factory=list)
+    """Large ones for which its pool has had no room yet."""
+    base_bytes: int = 0
+    """What it had sent before its rate was last forgotten."""
+    idle_since: float = math.inf
+    forgiven: int = 0
     owed_bytes: int = 0
     delay_s: float = 0.0
     rate: float = 1.0
@@ -67,6 +78,11 @@ class _Donor:
     allowed_bytes: int = 0
     due_at: float = math.inf
     """The earliest time for which the end of its present jobs was ever forecast."""
+
+    @property
+    def measured(self) -> bool:
+        """A near link's first burst is over within a few round trips, and says nothing."""
+        return not self.supply.meter.ramping and self.supply.meter.busy_s > _BURST_S
 
     def window(self) -> tuple[float, int]:
         """How many bytes may be in flight, and on how many streams."""
@@ -99,6 +115,7 @@ class Planner:
         """How often each bundle was recalled for that. Its next order may well be no better."""
         self._measured = False
         """Until the far donors are up to speed, the end seems much further than it is."""
+        self._ordered_at: dict[Job, float] = {}
         self._lead = 0
         self._wait_s, self._gave_up = NEXT_STEP_WAIT_S, False
         self.finish_s = math.inf
@@ -172,25 +189,60 @@ class Planner:
             lost = job.left_bytes or job.step is None
             lost = lost and (job.donor not in offers or job.donor in broken)
             early = job.item.exact and job.item.step > self._top_step and stuck
-            if (lost or early) and job.item.ticket in ledger.jobs:
+            if (lost or early or self._waits_in_vain(now, job)) and job.item.ticket in ledger.jobs:
                 plan.recalled.extend(ledger.recall(job.item.bundle))
+        self._ordered_at = {job: self._ordered_at.get(job, now) for job in ledger.jobs.values()}
         for name, donor in self._donors.items():
             donor.offer = offer = offers[name]
             donor.supply.reading = offer.reading
             self._count(name, donor)
-            reading = offer.reading
-            donor.supply.meter.observe(now, reading.received_bytes, reading.rtt_s, bool(donor.jobs))
+            self._forgive(now, donor)
+            received_bytes = offer.reading.received_bytes - donor.base_bytes
+            donor.supply.meter.observe(now, received_bytes, offer.reading.rtt_s, bool(donor.jobs))
             donor.delay_s, cost_s = donor.supply.forecast(now)
             # A bundle cannot be moved once it has begun, so a passing swing must not count.
-            weight = 1.0 if donor.supply.meter.ramping else min(1.0, passed_s / _SMOOTH_S)
+            weight = min(1.0, passed_s / _SMOOTH_S) if donor.measured else 1.0
             donor.rate += weight * (BLOCK_BYTES / cost_s - donor.rate)
             if not donor.supply.young:
                 donor.delay_s = min(donor.delay_s, max(0.0, donor.delay_s - 2 * COVER_S))
 
+    def _forgive(self, now: float, donor: _Donor) -> None:
+        """A donor that is given nothing can never show that it has recovered."""
+        donor.idle_since = math.inf if donor.owed_bytes else min(donor.idle_since, now)
+        idle_s = now - max(donor.idle_since, donor.rests_until)
+        if (
+            idle_s > _BURST_S * 4**donor.forgiven
+            and self.finish_s > 2 * MUTE_S
+            and self._ledger.free
+        ):
+            reading = donor.offer.reading
+            donor.supply, donor.base_bytes = Supply(reading), reading.received_bytes
+            donor.idle_since, donor.forgiven = math.inf, min(donor.forgiven + 1, 3)
+
+    def _waits_in_vain(self, now: float, job: Job) -> bool:
+        """With nothing else left to fetch, another donor may have room sooner."""
+        donor, late = self._donors.get(job.donor), self._late[job.item.bundle]
+        if not donor or job not in donor.waiting or self._ledger.free or len(self._donors) < 2:
+            return False
+        vain = now - self._ordered_at.get(job, now) > MUTE_S * 2.0**late
+        self._late[job.item.bundle] += vain
+        donor.rests_until = now + vain * _BURST_S
+        return vain
+
     def _count(self, name: str, donor: _Donor) -> None:
         own = [job for job in self._ledger.jobs.values() if job.donor == name and job.left_bytes]
         reached = self._ledger.reached.get(name, 0)
-        donor.jobs = [job for job in own if not job.item.exact or job.item.step <= reached]
+        due_by = self._read_at - donor.offer.reading.rtt_s - _ROOM_WAIT_S
+        donor.waiting = [
+            job
+            for job in own
+            if job.step is None
+            and not job.item.exact
+            and job.size > donor.offer.usual_bytes / _LARGE
+            and self._ordered_at.get(job, math.inf) < due_by
+        ]
+        ready = (job for job in own if not job.item.exact or job.item.step <= reached)
+        donor.jobs = [job for job in ready if job not in donor.waiting]
         donor.owed_bytes = sum(job.left_bytes for job in own)
         donor.supply.queued = block_count(sum(job.left_bytes for job in donor.jobs))
 
@@ -268,14 +320,17 @@ class Planner:
 
     def _limit(self, donor: _Donor) -> float:
         """The most that it should be given at once."""
+        rate = donor.supply.meter.rate if donor.measured else donor.rate
         hold_s = max(HOLD_S, HOLD_SHARE * self.finish_s) if self._measured else HOLD_S
-        return min(POOL_SHARE * donor.offer.usual_bytes, donor.rate * hold_s)
+        return min(POOL_SHARE * donor.offer.usual_bytes, min(donor.rate, rate) * hold_s)
 
     def _pick(
         self, donor: _Donor, free: list[tuple[int, int]], able: Mapping[str, _Donor], short: float
     ) -> int | None:
         limit = min(self._limit(donor), (self.finish_s - donor.finish_s(0)) * donor.rate)
-        if donor.supply.meter.ramping:  # Its rate may be a tenth of what it seems.
+        if donor.waiting:
+            limit = min(limit, donor.offer.usual_bytes / _LARGE)
+        if not donor.measured:  # Its rate may be a tenth of what it seems.
             limit = min(limit, short if donor.supply.young else 2 * short)
         elif limit > short + HOLD_S * donor.rate / 2:
             # Whatever takes longer is better left to a donor that is much faster.
@@ -284,7 +339,7 @@ class Planner:
         if at := bisect.bisect_right(free, (limit, math.inf)):
             return at - 1
         size = free[0][0]
-        if size > donor.offer.usual_bytes or (donor.supply.young and donor.jobs):
+        if size > donor.offer.usual_bytes or donor.waiting or (donor.supply.young and donor.jobs):
             return None
         # Nothing fits. The smallest goes to it if it is in time, or if nobody is quicker.
         best_s = min(d.finish_s(size) for d in able.values() if size <= d.offer.usual_bytes)

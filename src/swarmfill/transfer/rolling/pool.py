@@ -50,17 +50,18 @@ class Pool:
     def top_bytes(self) -> int:
         return self._taken[-1][1] if self._taken else 0
 
-    def take(self, size_bytes: int) -> int | None:
-        """The offset of room for a piece, if there is any."""
-        need, offset = stretch_bytes(size_bytes), 0
-        for start, stop in self._taken:
-            if start - offset >= need:
-                break
-            offset = stop
-        if offset + need > (self.usual_bytes if need <= self.usual_bytes else self.most_bytes):
+    def take(self, size_bytes: int, from_top: bool = False) -> int | None:
+        """The offset of room for a piece, if there is any. Small pieces that are taken `from_top`
+        do not break up the room for large ones."""
+        need = stretch_bytes(size_bytes)
+        end = self.usual_bytes if need <= self.usual_bytes else self.most_bytes
+        end = min(end, end if self.limit_bytes is None else self.limit_bytes)
+        starts = [0, *(stop for _, stop in self._taken)]
+        stops = [*(min(start, end) for start, _ in self._taken), end]
+        holes = [(a, b) for a, b in zip(starts, stops, strict=True) if b - a >= need]
+        if not holes:
             return None
-        if self.limit_bytes is not None and offset + need > self.limit_bytes:
-            return None
+        offset = holes[-1][1] // BLOCK_BYTES * BLOCK_BYTES - need if from_top else holes[0][0]
         bisect.insort(self._taken, (offset, offset + need))
         return offset
 

@@ -89,7 +89,7 @@ class Roller:
         return outline.run, outline.step
 
     def progress(self, wait: bool) -> Progress:
-        """With `wait`, after a bundle has landed or a few milliseconds have passed."""
+        """With `wait`, after some milliseconds, or once the last bundle has landed."""
         return self._background.run(self._fetcher.progress(wait))
 
     @contextlib.contextmanager

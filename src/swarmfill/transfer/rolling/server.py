@@ -8,7 +8,7 @@ import mmap
 import select
 import socket
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -26,7 +26,8 @@ _AT_KEEPER = 64
 """Orders at once. The rest wait here, where they can still be put in a fair order."""
 _MAX_HELD = 256
 _NOTHING = wire.Item(0, 0, 0, 0, 0, False)
-_TICK_S = 0.003
+_TICK_S = 0.006
+_LARGE_SHARE = 0.65
 _FIRST_S, _GIVE_WAY_S = 0.25, 1.0
 """In between these ages an order that has found no room lets no later one pass it."""
 
@@ -316,24 +317,34 @@ class PartServer:
         self._settle()
 
     def _grant(self) -> None:
-        """Oldest first, within each joiner's share. A piece of an exact step cannot wait."""
+        """Large pieces take turns in most of the pool, and the rest keeps every link busy with
+        small ones. A piece of an exact step cannot wait."""
         now, layout = time.monotonic(), self._made.layout if self._made else b""
-        held = {
-            client: sum(job.size for job in client.jobs.values() if job.room)
-            for client in {job.client for job in self._waiting}
-        }
-        share = self._pool.usual_bytes / max(1, sum(bool(c.jobs) for c in self.clients.values()))
+        busy = [client for client in self.clients.values() if client.jobs]
+        usual = self._pool.usual_bytes
+        small_bytes = (1 - _LARGE_SHARE) * usual / len(busy) if len(busy) > 1 else usual
+        held = Counter[Client | None]()
+        for job in (job for client in busy for job in client.jobs.values() if job.room):
+            held[job.client if job.size <= small_bytes else None] += job.size
+        queued = False
         for job in sorted(self._waiting, key=lambda job: not job.item.exact):
             if len(self._at_keeper) >= _AT_KEEPER:
                 return
-            if held[job.client] >= share and not job.item.exact:
-                continue
-            if (offset := self._pool.take(job.size)) is None:
-                if _FIRST_S < now - job.since < _GIVE_WAY_S or job.size > self._pool.usual_bytes:
+            owner = job.client if job.size <= small_bytes else None
+            if owner:
+                over = held[owner] >= small_bytes
+            else:
+                over = queued or (held[None] > 0 and held[None] + job.size > _LARGE_SHARE * usual)
+            top = bool(owner) and len(busy) > 1
+            offset = None if over and not job.item.exact else self._pool.take(job.size, top)
+            if offset is None:
+                queued |= not owner
+                starving = _FIRST_S < now - job.since < _GIVE_WAY_S or job.size > usual
+                if starving and not over and job.size > small_bytes / 2:
                     return
                 continue
             self._waiting.remove(job)
-            held[job.client] += job.size
+            held[owner] += job.size
             job.room, job.serial = (self._pool, offset), next(self._serials)
             self._at_keeper[job.serial] = job
             copy = local.Copy(job.serial, job.client.request.join, layout, job.item, offset)
