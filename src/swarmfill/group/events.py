@@ -77,12 +77,14 @@ class Contribute(Event, frozen=True):
     """What a root costs this trainer."""
     run: bytes | None = None
     """In which it was computed. A recovered run gives the trainer another share of the data."""
+    tried: bool = False
+    """It has done so for most of the parts. That earns no say, but spares the group an audit."""
 
 
 class Alive(Event, frozen=True):
     """A member with no rank is ready to train. Any `Contribute` from it says the same."""
 
-    proven: bool = False
+    tried: bool = False
 
 
 class Applied(Event, frozen=True):

@@ -180,7 +180,7 @@ class Leader:
     ) -> tuple[Update, Payload]:
         context, total = self._context, round.collection.total()
         weight, sizes, payload = total.total(ruling.kind)
-        doubted = any(not self._is_proven(name, total) for name in unproven if name in ranked)
+        doubted = any(not self._is_tried(name, total) for name in unproven if name in ranked)
         due = (context.clock.now - self._audited_at) * AUDIT_SHARE >= total.hash_s
         if audit := due or doubted or (context.view.audited and not ruling.verdict):
             self._audited_at = context.clock.now
@@ -198,12 +198,12 @@ class Leader:
         )
         return update, payload
 
-    def _is_proven(self, name: str, total: Sum) -> bool:
+    def _is_tried(self, name: str, total: Sum) -> bool:
         """Its `apply` has matched, so its first gradient needs no audit of its own."""
         if name in self._context.view.ranked:
             known = name in self._context.view.unproven  # Otherwise it has just been outvoted.
-            return known and bool(total.proven & self._context.topology.mask(name))
-        return name in self._requests and self._requests[name].petition.proven
+            return known and bool(total.tried & self._context.topology.mask(name))
+        return name in self._requests and self._requests[name].petition.tried
 
     def _removals(self, evicted: list[str], stepping: bool) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""

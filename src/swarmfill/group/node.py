@@ -95,8 +95,8 @@ class Node:
                 self._follower.pace.finish_pull()
             case events.Contribute():
                 self._contribute(command)
-            case events.Alive(proven=proven):
-                self._trainer.asked_for_rank(context.member, proven)
+            case events.Alive(tried=tried):
+                self._trainer.asked_for_rank(context.member, tried)
             case events.Applied(step=step):
                 if context.ranked:
                     self._trainer.stirred()
@@ -238,7 +238,9 @@ class Node:
                 self.replica.round.superseded = True
             self._trainer.contributed(contribution)
         else:
-            self._trainer.asked_for_rank(self.context.member, contribution.proven)
+            self._trainer.asked_for_rank(
+                self.context.member, contribution.tried or contribution.proven
+            )
 
     def _reset(self, sources: tuple[str, ...]) -> None:
         """Whatever this worker promised, it did so as an incarnation that ends here."""

@@ -72,6 +72,8 @@ class Life:
         self._verified_step: int | None = None
         self._rolled = False
         """It passed a rolling pull's check, after which an update needs no check of its own."""
+        self._tried = False
+        """It has done what `_proven` says for most parts, in a rolling pull."""
         self._proven = False
         """Its own `apply` has given the same bytes as the group's."""
         self._strikes = 0
@@ -144,7 +146,7 @@ class Life:
         """Ends as a member that holds every update that has arrived. None if nothing changed."""
         step, pulls = self.step, self._begin_call()
         if self.member and self.rank is None:
-            yield effects.Tell(events.Alive(self._proven))
+            yield effects.Tell(events.Alive(self._proven or self._tried))
         yield from self._as_member(self._drain())
         return self._result(pulls) if (self.step, self.pulls) != (step, pulls) else None
 
@@ -184,6 +186,7 @@ class Life:
                     proven=self._proven,
                     hash_s=(yield effects.Cost()),
                     run=run,
+                    tried=self._tried,
                 )
             )
             self._sent = True
@@ -203,7 +206,7 @@ class Life:
 
         Returning any sooner would start its next gradient late, and the group would wait for it.
         """
-        yield effects.Tell(events.Alive(self._proven))
+        yield effects.Tell(events.Alive(self._proven or self._tried))
         yield from self._until(lambda: self.rank is not None or not self.member)
         yield from self._drain()
 
@@ -266,6 +269,7 @@ class Life:
                 yield from self._apply(cast(events.Stepped, self._news.popleft()), scope)
         # The last part may have come at this very step, so only a later audit proves `apply`.
         self._loaded, self._rolled = effects.Loaded(self.run or b"", self.step, None), True
+        self._tried = checked.mostly and not self._strikes
         if checked.applied:
             self._strikes, self._proven = 0, True
         yield from self._trust()
@@ -440,7 +444,7 @@ class Life:
             self._strikes, self._proven = 0, True
 
     def _strike(self, what: str) -> Exception:
-        self._strikes, self._proven = self._strikes + 1, False
+        self._strikes, self._proven, self._tried = self._strikes + 1, False, False
         if self._strikes < MAX_STRIKES:
             return _Reload(what)
         return NotReproducible(
