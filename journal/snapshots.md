@@ -45,9 +45,9 @@ all five share one machine) and `--kill` (one dies at 30%; one run each):
 
 A whole copy of 24 GB paused one donor for 267 to 413 ms in the same test.
 
-Stripes pause less, but the slowest link must deliver whatever only it holds, a dead neighbor leaves a
-hole, and joiners with different neighbors cannot share. So whole copies are the default, and stripes are
-what a budget under the state's size gets.
+Stripes pause less, but the slowest link must deliver whatever only it holds, and a dead neighbor leaves a
+hole. So whole copies are the default for a state without parts, and stripes are what a budget under
+the state's size gets.
 
 Random fault runs with a quarter budget found three bugs. None gave a wrong state.
 
@@ -58,6 +58,76 @@ Random fault runs with a quarter budget found three bugs. None gave a wrong stat
   snapshot being served. The block hashes caught it, and healthy donors were dropped for bad blocks. The
   table's property test had checked slots when a freeze was ordered, not when it ran.
 
-Still open: the first attempt deals stripes to dead neighbors too, and several pullers that each need
-most of the members can keep taking each other's slots. At 20 MB one of eight such runs left a join
-unfinished, and at 300 MB two runs left three between them.
+## Pinning only into ready memory
+
+Mapping ahead was not enough. It ran in idle time, which a busy trainer does not leave, and a pin did
+not wait for it. A state with parts had no slot mapped at all. For 600 MB, in ms:
+
+| threads | map | copy, mapped | copy, not mapped | hash alone |
+| --- | --- | --- | --- | --- |
+| 1 | 549 | 93 | 616 | 62 |
+| 4 | 205 | 22 | 220 | 20 |
+| 8 | 209 | 16 | 216 | 11 |
+
+More threads for the copy cannot help, since faults stop scaling at four. So a slot is filled only once
+it is mapped, a waiting joiner gets four ordinary threads for that, and a burst shares the first slot
+while the second is cold.
+
+The figures below are from `benchmarks/one_step.py`, on 8 cores of a machine that was busy with other work.
+A lone founder that computes on both of its 2 cores, and eleven joiners from its first step on
+(`--joiners 11 --member-cores 2 --busy --step-ms 50 --gap-ms 150`):
+
+| state | longest pause before, ms | after |
+| --- | --- | --- |
+| 300 MB, four runs | 178, 183, 190, 1,258 | 17, 20, 40, 41 |
+| 1 GB, one run | 1,365 | 400 |
+
+The median join in the three quieter pairs rose from about 0.5 s to 0.6. With an idle founder, or joiners
+that all came at once, the old code paused for under 90 ms, so our first reproductions showed nothing.
+
+At first a cold donor that was asked for another's step gave only its vote. Servers that had started
+together then lost each other's links by a few ms. It now adds a copy if its slot is ready before the step ends.
+
+## One step of a state that rolls
+
+A checkpoint cannot roll, and a whole copy at every donor undoes what parts save. Ten members, just
+after their start (`--members 10 --parts 60 --checkpoint`):
+
+| | state | longest pause | a donor's slot | pull |
+| --- | --- | --- | --- | --- |
+| a whole copy each, kept | 1 GB | 4,087 ms | 1,000 MB | 5.7 s |
+| stripes, made for the pull | 1 GB | 30 ms | 201 MB | 3.3 s |
+| | 2 GB | 31 ms | | 2.6 s |
+| | 3 GB, with `--share` | at most 26 ms | 323 MB | 3.5 s |
+
+At 3 GB a trainer held 3,318 MB before, 3,641 during and 3,319 after. The pauses include those of the
+members' own joins, and at 3 GB the pull raised none of them. Only three donors hash the whole step, so
+ten read 12 GB and not 30. The step is the next one if that is near, so the work has a whole step to run in.
+
+The price is that ten such stripes hardly overlap: a donor's death costs a retry, and the slowest link
+sets the time. A larger budget buys overlap. Stripes sized by rate were not tried, since no rate is
+known before the first byte.
+
+The slot and the rolling join's pool share one budget. Halving it would double the donors that either
+needs. One mapping for both would save the faults, but a stripe would move whenever it grew. So the pool
+is confined to what the slot leaves, its other pages are given back, and it gets them again afterwards.
+
+## Stripes take turns
+
+Each joiner needed most donors' one slot, and took what it could get. `scenarios/crowd.json` without
+parts, with its sizes and the joiners' links cut to a tenth to fit 8 cores, which it still saturated:
+
+| | got in within 30 s | retries each | waste |
+| --- | --- | --- | --- |
+| each takes what is free | 0 of 12 | 4 to 9 | up to 918% |
+| offers to the oldest, and a shared ring; two runs | 12 of 12, in 13 to 25 s | 0 | up to 4.5%, and up to 27% |
+
+Every donor sorts its joiners by when their pulls began, and offers its slot to the first. No cycle of
+waiting can form, and no step is held until the ring is whole, so a dead neighbor is dealt no stripe.
+That costs two round trips. Locking donors one by one in a fixed order would cost one for each donor.
+
+Turns alone would take twelve transfers of 4 to 8 s at the least. Fixed stripes by rank could be shared
+by anyone, but a joiner's few neighbors among 160 would seldom cover the state. So a later joiner adopts
+the ring under way. We first kept a joiner from sharing after one failed attempt, in case the ring
+was at fault. On a saturated machine 5 of 12 then got in, since one late vote cost a whole turn. It now
+takes two failures, and a ring's voters are waited for.
