@@ -13,12 +13,14 @@ import xxhash
 from torch import nn
 
 from swarmfill.torch import DiLoCo, Replica
+from swarmfill.transfer.rolling.planner import Planner
 from tests.torch import optimizers
 from tests.torch.optimizers import SEPARABLE
 
 BUDGET_BYTES = 3 << 20
 """Under the size of the weights alone, so that the state rolls."""
 ROOMY_BYTES = 60 << 20
+PICK = Planner._pick
 
 
 class Trainer:
@@ -67,9 +69,9 @@ class Trainer:
 
 class Group:
     def __init__(self, configs, stack):
-        self.configs, self._stack, self.members = configs, stack, []
+        self.configs, self.stack, self.members = configs, stack, []
         self._threads, self._stop = stack.enter_context(ThreadPoolExecutor(3)), threading.Event()
-        self._jobs, self._landed = [], None
+        self._jobs, self._picked_step = [], None
 
     def config(self, budget_bytes=BUDGET_BYTES):
         own = self.configs[len(self.members)]
@@ -88,8 +90,8 @@ class Group:
 
         self.members.append((trainer, worker))
         self._jobs.append(self._threads.submit(train))
-        self._stack.callback(self._jobs[-1].result)
-        self._stack.callback(self._stop.set)
+        self.stack.callback(self._jobs[-1].result)
+        self.stack.callback(self._stop.set)
 
     def wait_for(self, condition):
         deadline = time.monotonic() + 60
@@ -103,11 +105,12 @@ class Group:
         goal = founder.step + count
         self.wait_for(lambda: founder.step >= goal)
 
-    def slowly(self, progress):
-        """A join that steps overtake, some of them skipped."""
-        if (landed := 10 * progress.verified_bytes // progress.total_bytes) != self._landed:
-            self._landed = landed
-            self.pass_steps(2)
+    def pick(self, *arguments):
+        """One bundle for each step, or loopback would carry them all between two."""
+        step = self.members[0][1].core.step if self.members else 0
+        at = None if step == self._picked_step else PICK(*arguments)
+        self._picked_step = self._picked_step if at is None else step
+        return at
 
     def assert_trains_alike(self, trainer, worker):
         """Gives the report."""
@@ -125,11 +128,10 @@ class Group:
 
 @pytest.fixture
 def group(configs, monkeypatch):
-    # One bundle at a time, or loopback would carry them all within a step.
-    monkeypatch.setattr("swarmfill.transfer.supply.Supply.window", lambda *_, **__: (1, 4))
-    monkeypatch.setattr("swarmfill.transfer.rolling.planner.COVER_S", 0.0)
     with contextlib.ExitStack() as stack:
-        yield Group(configs, stack)
+        group = Group(configs, stack)
+        monkeypatch.setattr(Planner, "_pick", lambda *arguments: group.pick(*arguments))
+        yield group
 
 
 def assert_rolled(report, trainer):
@@ -141,7 +143,7 @@ def assert_rolled(report, trainer):
 def test_a_replica_rolls_in_bit_equal(group, kind):
     group.start(Trainer(0, SEPARABLE[kind], ema_decay=0.9))
     trainer = Trainer(1, SEPARABLE[kind], ema_decay=0.9)
-    worker = trainer.training.join(group.config(), on_progress=group.slowly)
+    worker = trainer.training.join(group.config())
     assert_rolled(group.assert_trains_alike(trainer, worker), trainer)
     assert trainer.skipped
 
@@ -150,7 +152,7 @@ def test_diloco_rolls_in_and_its_model_is_loaded_once_it_is_whole(group):
     founder, seen = Trainer(0, inner_steps=2), []
     group.start(founder)
     trainer = Trainer(1, inner_steps=2, after_load=lambda: seen.append(trainer.digest()))
-    worker = trainer.training.join(group.config(), on_progress=group.slowly)
+    worker = trainer.training.join(group.config())
     assert len(seen) == 1
     assert_rolled(group.assert_trains_alike(trainer, worker), trainer)
     assert seen[0] in list(founder.digests.values())
@@ -160,14 +162,22 @@ def test_a_standby_rolls_in_from_two_members(group):
     group.start(Trainer(0))
     group.start(Trainer(1))
     trainer = Trainer(2)
-    with trainer.training.standby(group.config(), on_progress=group.slowly) as standby:
-        standby.promote()
-        assert_rolled(group.assert_trains_alike(trainer, standby.wait()), trainer)
-        group._stop.set()
-        group._jobs[-1].result()
+    standby = group.stack.enter_context(trainer.training.standby(group.config()))
+    standby.promote()
+    assert_rolled(group.assert_trains_alike(trainer, standby.wait()), trainer)
+
+
+def test_a_joiner_allows_for_the_optimizer_state_that_it_lacks(group):
+    group.start(Trainer(0))
+    trainer = Trainer(1)
+    own_bytes = trainer.training.state.capture().describe().nbytes
+    worker = trainer.training.join(group.config(own_bytes + 1))
+    assert_rolled(group.assert_trains_alike(trainer, worker), trainer)
+    assert trainer.training.state.growth == 1
 
 
 def test_a_member_whose_optimizer_is_corrupted_is_repaired(group):
+    group.pick = PICK
     loads = []
     trainers = [Trainer(0), Trainer(1), Trainer(2, after_load=lambda: loads.append(True))]
     for trainer in trainers:
@@ -186,10 +196,9 @@ def test_an_optimizers_state_may_appear_during_the_join(group):
     group.members.append(None)
     config, _ = group.config(), group.members.pop()
 
-    def progressed(progress):
+    def progressed(_):
         if not group.members:
             group.run(founder, first)
-        group.slowly(progress)
 
     report = group.assert_trains_alike(
         trainer, trainer.training.join(config, on_progress=progressed)
@@ -209,7 +218,7 @@ def test_an_optimizers_state_may_appear_during_the_join(group):
 def test_what_is_not_separable_is_pulled_whole_and_says_why(group, options, reason):
     group.start(Trainer(0, **options), ROOMY_BYTES)
     trainer = Trainer(1, **options)
-    worker = trainer.training.join(group.config(), on_progress=group.slowly)
+    worker = trainer.training.join(group.config())
     report = group.assert_trains_alike(trainer, worker)
     assert report.parts == 1 and reason in report.fallback
     assert bool(trainer.scopes) == (reason == "gave other bytes")

@@ -57,6 +57,7 @@ class TorchState:
         self._after_values, self._after_load = after_values, after_load
         self._incomplete = False
         optimizers = {n: o for n, o in objects.items() if isinstance(o, torch.optim.Optimizer)}
+        self._optimizers = list(optimizers.values())
         names = self._name_parameters(optimizers)
         self._components = [
             OptimizerComponent(name, optimizers[name], names)
@@ -90,6 +91,11 @@ class TorchState:
         others = (*self._fixed, *(f"{name}." for name in optimizers))
         first = [spec for spec in flat.specs if not spec.name.startswith(others)]
         self._origin = placement.fingerprint([*first, *self._weights.seeded_specs()], {})
+
+    @property
+    def growth(self) -> int:
+        """About how many times larger the group's state may be. Adam keeps two values a weight."""
+        return 1 if all(optimizer.state for optimizer in self._optimizers) else 3
 
     def capture(self) -> TensorCapture:
         if self._last and self._last.failure:
