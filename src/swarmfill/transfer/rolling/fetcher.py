@@ -303,7 +303,7 @@ class Fetcher:
         if not roster.wants_donors:
             self._covered_at = now
         elif now - self._covered_at > _MORE_DONORS_S:
-            raise Unrollable(
+            raise Restart(
                 f"one part has {self._planner.uncovered:,} bytes, which is more than all the "
                 "donors' snapshot budgets hold"
             )
