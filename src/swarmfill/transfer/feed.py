@@ -16,6 +16,9 @@ from swarmfill.transfer.supply import Reading, first_width
 
 NEAR_STREAMS = 16
 MAX_STREAMS = 64
+_LONG_BYTES, _LONG_FACTOR = 8 << 30, 1.5
+"""With stock buffers, a stream for each ms of round trip carries 20 Gbps in all. So a state that
+takes seconds gets more."""
 MAX_ALL_STREAMS = 768
 _STREAM_BYTES = 1 << 20
 """A stream is not worth its handshake for less."""
@@ -38,7 +41,11 @@ def stream_count(rtt_s: float, state_bytes: int | None) -> int:
     """A far donor needs many for slow start, and a near one as many as the cipher takes."""
     by_cores = min(NEAR_STREAMS, blocks.cores())
     count = min(MAX_STREAMS, max(by_cores, first_width(rtt_s, gentle=False)))
-    return count if state_bytes is None else max(1, min(count, state_bytes // _STREAM_BYTES))
+    if state_bytes is None:
+        return count
+    if state_bytes >= _LONG_BYTES and count > by_cores:
+        return round(_LONG_FACTOR * count)
+    return max(1, min(count, state_bytes // _STREAM_BYTES))
 
 
 def stream_share(donors: int) -> int:

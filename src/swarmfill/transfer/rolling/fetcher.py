@@ -29,6 +29,8 @@ from swarmfill.transfer.rolling.roster import Member, Roster
 _TICK_S = (0.002, 0.01)
 """The least and the most. Ticks are short at the start and at the end."""
 _MORE_DONORS_S = 2.0
+_ROOM_S = 600.0
+"""Live donors may have lent all of a tight budget to a checkpoint, for as long as that takes."""
 
 
 class Restart(Exception):
@@ -316,8 +318,9 @@ class Fetcher:
             what = roster.explain("no member can serve")
             if roster.unserved_s > PATIENCE_S:
                 raise JoinRefused(what, changed)
-        if now - self._moved_at > FIRST_ANSWER_S:
-            what = f"no member has sent anything for {FIRST_ANSWER_S:.0f} s"
+        patience_s = _ROOM_S if changed and roster.donors else FIRST_ANSWER_S
+        if now - self._moved_at > patience_s:
+            what = f"no member has sent anything for {patience_s:.0f} s"
             raise JoinRefused(roster.explain(what), changed)
 
     def _progress(self) -> Progress:
