@@ -39,6 +39,8 @@ _LARGE = 32
 _ROOM_WAIT_S = 0.15
 """An order that is not taken so long after its round trip is waiting for room."""
 _FAR_S = 0.015
+_FAR_WINDOW = 0.75
+"""Of a pull at one step. A lost packet costs more here, since nobody can race its block."""
 _COMPARED_AT_ONCE = 256
 
 
@@ -87,7 +89,10 @@ class _Donor:
     def window(self) -> tuple[float, int]:
         """How many bytes may be in flight, and on how many streams."""
         blocks, width = self.supply.window(gentle=False)
-        return blocks * BLOCK_BYTES, width
+        if self.offer.reading.rtt_s < _FAR_S:
+            return blocks * BLOCK_BYTES, width
+        # A stream that is set aside takes its open window with it.
+        return _FAR_WINDOW * blocks * BLOCK_BYTES, max(width, self.supply.width)
 
     def allow(self, window: float) -> bool:
         """Whether it should be told that it may send more. A near donor is left to TCP."""
