@@ -11,7 +11,7 @@ from swarmfill.transfer.rolling.bundles import COMMON
 from swarmfill.transfer.rolling.check import Check, Faults, Remedy
 from swarmfill.transfer.rolling.ledger import Ledger
 from swarmfill.transfer.rolling.setbacks import Setbacks
-from tests.simulator.staging import group, run_briskly_until, take_steps, view
+from tests.simulator.staging import gaps_s, group, run_briskly_until, take_steps, view
 
 PARTS = tuple(size << 20 for size in (14, 2, 8, 8, 4, 12, 8, 6, 10, 3))
 
@@ -217,6 +217,17 @@ def test_the_story_holds_with_its_rule_and_fails_without(rule, monkeypatch):
     monkeypatch.setattr(*mutation)
     with pytest.raises((Violation, AssertionError), match=complaint):
         story()
+
+
+@pytest.mark.parametrize("step_s", [0.4, 0.5, 0.7])
+def test_the_group_does_not_wait_for_a_member_in_mid_repair(step_s):
+    world = group("aaa", part_bytes=tuple([1 << 20] * 60), transfer_s=8.0, step_s=step_s)
+    take_steps(world, 3)
+    world.fault("w1", "has a bit flipped")
+    world.workers["w1"].flip_bit(2)
+    since = len(world.checker.step_times)
+    world.settle()
+    assert world.checker.parts.partial_updates > 3 and max(gaps_s(world, since)) < 1.5
 
 
 def test_a_member_with_a_flipped_part_is_repaired_by_rolling():

@@ -145,3 +145,12 @@ def test_a_part_larger_than_all_the_pools_is_reported():
     _, sizes, donors = draw(0)
     size = len(donors) * POOL_BYTES
     assert play([size, *sizes], donors).uncovered == size
+
+
+def test_what_a_lone_donor_sent_into_a_stream_that_had_broken_is_ordered_again():
+    ledger = Ledger([0, 1 << 20], 0, "0")
+    planner, orders = Planner(ledger, 0.0), []
+    for tick in range(1, 500):
+        offer = Offer(Reading(0.01, 4, (), 0, breaks=1), POOL_BYTES, POOL_BYTES, True)
+        orders += planner.plan(tick * TICK_S, {"0": offer}).ordered
+    assert 2 <= len(orders) <= 4

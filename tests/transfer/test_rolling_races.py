@@ -1,5 +1,6 @@
 """Real rolling pulls from donors that step fast and fail."""
 
+import contextlib
 import functools
 import random
 import threading
@@ -14,6 +15,7 @@ from swarmfill.transfer import Keeper, standalone
 from swarmfill.transfer.rolling.check import Check
 from swarmfill.transfer.rolling.roller import Roller
 from tests.transfer.rig import blank, same
+from tests.transfer.test_peers import Proxy
 
 SIZES = (700_000, *[100_000, 40_000, 200_000, 7] * 8)
 PARTS = {str(n): f"arrays.{n}" for n in range(len(SIZES))}
@@ -91,3 +93,11 @@ def test_a_lone_donor_that_comes_back_while_the_pull_is_held_is_ordered_from_aga
                 time.sleep(0.5)
 
     roll(rig, [member.address], lambda: 0, withdraw_once)
+
+
+@pytest.mark.parametrize(
+    "spoil", [lambda data: None, lambda data: data[:-1] + bytes([data[-1] ^ 1])]
+)
+def test_a_lone_donors_streams_that_break_cost_only_their_blocks(rig, spoil):
+    with contextlib.closing(Proxy(rig.start(state_at(0))[0].address, spoil)) as proxy:
+        roll(rig, [proxy.address], lambda: 0)

@@ -97,13 +97,9 @@ class Node:
                 self._contribute(command)
             case events.Alive(tried=tried):
                 self._trainer.asked_for_rank(context.member, tried)
-            case events.Applied(step=step):
-                if context.ranked:
-                    self._trainer.stirred()
-                if context.member and step >= context.view.step:
-                    self._trainer.repairing = False
-                if not command.pulling:
-                    self._follower.pace.finish_pull()
+            case events.Applied(step=step, pulling=pulling):
+                if not pulling:  # Or the group would wait for a member that is in mid-repair.
+                    self._caught_up_to(step)
                 if self._delivery:
                     self._delivery.acknowledge(step)
             case events.Pulling():
@@ -222,6 +218,14 @@ class Node:
             self._reset(follow.sources)
             context.run = follow.run
         self._delivery = Delivery(context, follow.step, follow.backlog_bytes)
+
+    def _caught_up_to(self, step: int) -> None:
+        context = self.context
+        if context.ranked:
+            self._trainer.stirred()
+        if context.member and step >= context.view.step:
+            self._trainer.repairing = False
+        self._follower.pace.finish_pull()
 
     def _contribute(self, contribution: events.Contribute) -> None:
         view, reason = self.view, None

@@ -386,10 +386,7 @@ class Fetcher:
             )
 
     def _taken(self, job: Job, taken: wire.Taken, landing: Landing) -> None:
-        only_asked = job.size < self.ledger.sizes[job.item.bundle] and not job.item.exact
-        wanted = taken.same or not only_asked
-        if taken.step is not None and wanted and self.ledger.fits(job, taken.step):
-            job.step = taken.step
+        if self.ledger.take(job, taken.step, taken.same):
             if job.item.exact:
                 self._planner.hit()
             if taken.same:

@@ -77,6 +77,7 @@ class _Donor:
     delay_s: float = 0.0
     rate: float = 1.0
     rests_until: float = 0.0
+    reordered_at: float = -math.inf
     allowed_bytes: int = 0
     due_at: float = math.inf
     """The earliest time for which the end of its present jobs was ever forecast."""
@@ -121,7 +122,7 @@ class Planner:
         self._measured = False
         """Until the far donors are up to speed, the end seems much further than it is."""
         self._ordered_at: dict[Job, float] = {}
-        self._lead = 0
+        self._lead, self._missed_at = 0, -math.inf
         self._wait_s, self._gave_up = NEXT_STEP_WAIT_S, False
         self.finish_s = math.inf
         self.uncovered = 0
@@ -133,6 +134,9 @@ class Planner:
         Or waited for longer, if the next step came just after it was given up. Steps of that
         length would otherwise be missed every time.
         """
+        if self._missed_at == self._cut_at:  # Bundles that were cut together miss together.
+            return
+        self._missed_at = self._cut_at
         if self._gave_up:
             self._wait_s, self._lead = 2 * self._wait_s, 0
         else:
@@ -189,6 +193,12 @@ class Planner:
         broken = {
             n for n, d in self._donors.items() if offers[n].reading.breaks > d.offer.reading.breaks
         }
+        # The donor hears of a break later than we do, and may have put more blocks into it.
+        for name, donor in self._donors.items():
+            silent_s = min(donor.supply.meter.silent_s, now - donor.reordered_at)
+            if donor.offer.reading.breaks and silent_s > MUTE_S + 4 * donor.offer.reading.rtt_s:
+                donor.reordered_at = now
+                broken.add(name)
         stuck = now - max(self._stepped_at, self._cut_at) > self._wait_s
         for job in list(ledger.jobs.values()):
             lost = job.left_bytes or job.step is None
@@ -365,13 +375,15 @@ class Planner:
             return
         if early and all(each.supply.meter.ramping for each in able.values()):
             return
-        for job in ledger.jobs.values():  # Other cut bundles hold their room until they are sent.
-            if job.item.exact and job.donor in limits:
-                limits[job.donor] -= job.size
-        rooms = [limits]
-        if not any(job.item.exact for job in ledger.jobs.values()):
-            rooms.append({name: float(each.offer.usual_bytes) for name, each in able.items()})
-            rooms.append({name: float(each.offer.most_bytes) for name, each in able.items()})
+        cut = Counter[str]()  # Other cut bundles hold their room until they are sent.
+        for job in ledger.jobs.values():
+            cut[job.donor] += job.size * (job.item.exact and job.left_bytes > 0)
+        rooms: list[Mapping[str, float]] = [
+            {name: limits[name] - cut[name] for name in able},
+            {name: each.offer.usual_bytes - cut[name] for name, each in able.items()},
+        ]
+        if not cut.total():
+            rooms.append({name: each.offer.most_bytes for name, each in able.items()})
         for room in rooms:
             if shares := _shares(size, room, {name: each.rate for name, each in able.items()}):
                 free.pop()

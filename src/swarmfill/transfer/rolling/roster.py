@@ -29,6 +29,7 @@ class Member:
     def __init__(self, roster: Roster, address: str, donor: bool, earlier: Member | None) -> None:
         self._roster, self.attempt = roster, next(roster.attempts)
         self.tries: int = earlier.tries + 1 if earlier else 0
+        self._first = earlier is None
         reusable = earlier and not earlier.peer.is_over
         self.peer: Peer = (
             earlier.peer if earlier and reusable else Peer(address, roster.credentials)
@@ -54,7 +55,7 @@ class Member:
                 self.feed.stop()
 
     def on_reached(self, peer: Peer) -> None:
-        if not self.tries:  # Otherwise it may well refuse again.
+        if self._first:  # Otherwise it may well refuse again.
             self._dial()
 
     def on_connected(self, peer: Peer) -> None:
@@ -79,7 +80,7 @@ class Member:
             self.reloading = answer.reloading
             self.fail(answer.reason)
         elif isinstance(answer, wire.Opened):
-            self.opened, self.reloading = answer, False
+            self.opened, self.reloading, self.tries = answer, False, 0
             self._dial()
         elif isinstance(answer, wire.Reached):
             self.steady = answer.steady
