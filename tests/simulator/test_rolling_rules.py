@@ -37,7 +37,8 @@ def steps_overtake_a_join(standby=False, **job):
 
 
 def parts_overtake_the_updates():
-    world = rolling_group()
+    """So many that the donors' pools cannot take them all at the first step."""
+    world = rolling_group(part_bytes=(4 << 20,) * 60)
     world.fault("w3", "will hear of updates late")
     joiner = world.join(Host("w3"))
     run_briskly_until(world, lambda: joiner.state)
