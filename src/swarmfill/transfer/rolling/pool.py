@@ -8,6 +8,8 @@ from swarmfill.transfer.blocks import BLOCK_BYTES, INDEX_BYTES, block_count
 
 _USUAL_SHARE = 12
 """Of the state. It holds what the links carry during an `apply`, with room for a large part."""
+_GRANTED_SHARE = 8
+"""A crowd is bound by room, so it gets more wherever a budget says that there is more."""
 _LEAST_BYTES = 32 << 20
 
 
@@ -33,6 +35,7 @@ def views(memory: memoryview, offset: int, size_bytes: int) -> tuple[memoryview,
 def sizes(state_bytes: int, largest_bytes: int, budget_bytes: int | None) -> tuple[int, int]:
     """How much is usually used, and the most: a lone donor must be able to give any bundle."""
     usual = max(state_bytes // _USUAL_SHARE, _LEAST_BYTES)
+    usual = max(usual, min(budget_bytes or 0, state_bytes // _GRANTED_SHARE))
     most = max(usual, stretch_bytes(largest_bytes))
     budget = most if budget_bytes is None else max(budget_bytes, stretch_bytes(1))
     return min(usual, budget), min(most, budget)

@@ -27,7 +27,9 @@ _AT_KEEPER = 64
 _MAX_HELD = 256
 _NOTHING = wire.Item(0, 0, 0, 0, 0, False)
 _TICK_S = 0.006
-_LARGE_SHARE = 0.65
+_LARGE_SHARE = 0.75
+_TURN_S = 1.5
+"""For half of this, a large piece that waits lets others pass that do fit."""
 _FIRST_S, _GIVE_WAY_S = 0.25, 1.0
 """In between these ages an order that has found no room lets no later one pass it."""
 
@@ -338,7 +340,7 @@ class PartServer:
             top = bool(owner) and len(busy) > 1
             offset = None if over and not job.item.exact else self._pool.take(job.size, top)
             if offset is None:
-                queued |= not owner
+                queued |= not owner and (now - job.since) % _TURN_S > _TURN_S / 2
                 starving = _FIRST_S < now - job.since < _GIVE_WAY_S or job.size > usual
                 if starving and not over and job.size > small_bytes / 2:
                     return
