@@ -14,10 +14,11 @@ import numpy as np
 import psutil
 
 import swarmfill
-from checks.model import PERIOD, Model, ramp, short_hash
+from checks.model import PARTS, PERIOD, POISON, Model, ramp, short_hash
 from checks.records import Recorder
 
-HASH_EVERY_STEPS = 10
+BUILDS = ["sound", "inseparable", "apply", "apply-one-part", "length", "layout"]
+NOT_FINITE_SHARE = 0.02
 MEASURE_EVERY_S = 5
 
 
@@ -26,9 +27,23 @@ class Client:
         self.options = options
         self.record = Recorder(options.record)
         self.random = np.random.default_rng(zlib.crc32(options.record.name.encode()))
-        self.model = Model(options.state_bytes, options.seed if options.role == "found" else None)
-        self.seeded: dict[str, Any] = {"owner": "", "tick": 0, "mean": np.zeros(999, np.int64)}
+        self.model = self.build()
+        self.seeded = Model.blank_seeded()
+        self.announced, self.digest = 0.0, ""
         self.ramp = ramp(options.update_bytes // (4 * PERIOD) * PERIOD)
+
+    def build(self) -> Model:
+        options = self.options
+        state_bytes = options.state_bytes + 100_000 * (options.build == "layout")
+        return Model(
+            state_bytes, options.seed if options.role == "found" or options.founding else None
+        )
+
+    def announce(self, *_: object) -> None:
+        """Tells the supervisor that a pull is under way, so that it can aim."""
+        if time.time() > self.announced + 0.25:
+            self.announced = time.time()
+            self.record("loading")
 
     def apply(self, update: swarmfill.Update) -> None:
         if self.options.reduction == "mean":
@@ -38,8 +53,26 @@ class Client:
         else:
             seen = sums = [zlib.crc32(part) for part in update.parts]
         names, weight = list(update.contributors), float(update.weight)
-        update_hash = short_hash(sums, names, weight)
-        self.model.advance(update_hash)
+        sampler = self.model.sampler
+        sampler.advance(update)
+        facts = {
+            "ranks": list(update.ranks),
+            "size": update.size,
+            "nonfinite": list(update.nonfinite),
+            "nonfinite_ranks": list(update.nonfinite_ranks),
+            "epoch": sampler.epoch,
+            "skipped": sampler.skipped,
+        }
+        update_hash = short_hash(sums, names, weight, facts)
+        scope = set(update.scope if self.options.parts else PARTS)
+        skew = {
+            "apply": PARTS,
+            "apply-one-part": ["layer19"],
+            "inseparable": PARTS if update.partial else (),
+        }.get(self.options.build, ())
+        self.model.advance(update_hash, scope, skew)
+        if update.partial:
+            self.announce()
         self.record(
             "apply",
             step=update.step,
@@ -48,10 +81,14 @@ class Client:
             weight=weight,
             seen=seen,
             key=self.model.key,
+            partial=update.partial,
+            left_out=len(set(PARTS) - scope),
+            **facts,
         )
 
     def record_state(self, why: str, step: int) -> None:
-        self.record("state", why=why, step=step, digest=self.model.digest())
+        self.digest = self.model.digest()
+        self.record("state", why=why, step=step, digest=self.digest)
 
     def record_seeded(self) -> None:
         tick = self.seeded["tick"]
@@ -88,18 +125,20 @@ class Client:
 
     def enter(self, config: swarmfill.Config) -> swarmfill.Worker:
         given = (self.model.state, self.apply, config)
+        named = {"seeded": self.seeded, "parts": PARTS if self.options.parts else None}
         if self.options.role == "found":
             self.change_seeded(0)
-            return swarmfill.found(*given, reduction=self.options.reduction, seeded=self.seeded)
+            size = self.options.founding or 1
+            return swarmfill.found(*given, size=size, reduction=self.options.reduction, **named)
         if self.options.role == "join":
-            return swarmfill.join(*given, seeded=self.seeded)
-        spare = swarmfill.standby(*given, seeded=self.seeded)
+            return swarmfill.join(*given, on_progress=self.announce, **named)
+        spare = swarmfill.standby(*given, on_progress=self.announce, **named)
         self.record("standing")
         self.record_state("entry", self.model.step)
         return spare.wait()
 
     def train(self, worker: swarmfill.Worker) -> None:
-        hashed_step = worker.step
+        refusals = 0
         while True:
             step = worker.step
             if worker.ranked:
@@ -108,8 +147,19 @@ class Client:
             values = self.random.integers(-1000, 1000, PERIOD)
             weight = float(self.random.choice([0.5, 1, 2, 3]))
             gradient: Any = self.ramp + np.tile(values, self.ramp.size // PERIOD).astype(np.float32)
+            batch = self.model.sampler.batch(worker.rank, worker.size)
+            finite = POISON not in batch and self.random.random() > NOT_FINITE_SHARE
+            if self.options.build == "length":
+                gradient = gradient[:-PERIOD]
             if self.options.reduction == "gather":
                 gradient = gradient.tobytes()[: self.random.integers(1, gradient.nbytes)]
+            crc = zlib.crc32(gradient)
+            if not finite and (self.options.reduction == "gather" or self.random.random() < 0.25):
+                gradient = None
+            elif not finite:
+                where = self.random.integers(gradient.size)
+                gradient[where] = self.random.choice([np.nan, np.inf, -np.inf])
+            self.record_state("sample", step)
             self.record(
                 "offer",
                 step=step,
@@ -118,9 +168,18 @@ class Client:
                 ranked=worker.ranked,
                 weight=weight,
                 values=values.tolist(),
-                crc=zlib.crc32(gradient),
+                crc=crc,
+                finite=finite,
+                batch=batch,
+                digest=self.digest,
             )
-            result = worker.commit(gradient, weight=weight)
+            try:
+                result = worker.commit(gradient, weight=weight)
+            except ValueError:
+                if self.options.build != "length" or (refusals := refusals + 1) == 10:
+                    raise
+                self.record("refused", offered=step, step=worker.step)
+                continue
             self.record(
                 "commit",
                 offered=step,
@@ -131,9 +190,8 @@ class Client:
                 steps=[worker.step, self.model.step],
                 pause_s=round(worker.statistics().max_pause_s, 3),
             )
-            if result.reloaded or worker.step >= hashed_step + HASH_EVERY_STEPS:
-                hashed_step = worker.step
-                self.record_state("reload" if result.reloaded else "sample", worker.step)
+            if result.reloaded:
+                self.record_state("reload", worker.step)
 
     def run(self) -> None:
         options = self.options
@@ -149,12 +207,18 @@ class Client:
             state_bytes=options.state_bytes,
             reduction=options.reduction,
             neighbors=list(config.neighbors),
+            build=options.build,
+            founding=bool(options.founding),
+            parts=options.parts,
+            budget_bytes=config.snapshot_budget_bytes,
+            compute_s=options.compute_s,
         )
         worker = None
         try:
             with self.enter(config) as worker:
                 report = worker.report
                 fields = ("join_s", "snapshot_step", "commit_step", "retries", "wasted_bytes")
+                fields += ("parts", "fallback")
                 self.record(
                     "member",
                     name=worker.name,
@@ -171,9 +235,9 @@ class Client:
             self.record("error", type=type(error).__name__, text=str(error))
             if isinstance(error, swarmfill.WorkerClosed) and worker is not None:
                 self.record_state("closed", worker.step)
-            if isinstance(error, swarmfill.JoinRefused) and not error.state_changed:
-                blank = Model(options.state_bytes, None)
-                self.record("untouched", true=self.model.digest() == blank.digest())
+            refused = isinstance(error, swarmfill.JoinRefused) and not error.state_changed
+            if worker is None and (refused or isinstance(error, swarmfill.LayoutMismatch)):
+                self.record("untouched", true=self.model.digest() == self.build().digest())
             raise
 
 
@@ -186,6 +250,9 @@ def main() -> None:
     parser.add_argument("--update-bytes", type=int, default=100_000)
     parser.add_argument("--compute-s", type=float, default=0.2)
     parser.add_argument("--reduction", choices=["mean", "gather"], default="mean")
+    parser.add_argument("--parts", action="store_true", help="declare the state's parts")
+    parser.add_argument("--build", choices=BUILDS, default="sound", help="a mistake to make")
+    parser.add_argument("--founding", type=int, default=0, help="the founding size, if one of it")
     logging.basicConfig(level=logging.INFO, format="%(created).3f %(levelname)s %(message)s")
     Client(parser.parse_args()).run()
 

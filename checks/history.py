@@ -1,6 +1,7 @@
 """The gathered records of a run, indexed, and the states that its updates must have led to."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -10,6 +11,7 @@ from checks.model import Model
 from checks.records import Record, read
 
 Files = dict[str, list[Record]]
+Findings = Iterator[tuple[str, str]]  # (promise, what is wrong)
 
 
 def load(folders: list[Path]) -> Files:
@@ -25,6 +27,10 @@ class Life:
     @property
     def name(self) -> str:
         return self.id.rpartition("-")[0]
+
+    @property
+    def build(self) -> str:
+        return str(self.records[0]["build"])
 
     @cached_property
     def _by_kind(self) -> dict[str, list[Record]]:
@@ -56,6 +62,13 @@ class History:
             for fault in self.notes["fault"] + self.notes["outside"]
             if fault["fault"] != "promote"
         ]
+        self.lost: list[tuple[Life, int, Record]] = []  # Steps that a recovery did not keep.
+        needed = [note for note in self.notes["recover"] if note["needed"]]
+        for disaster, recovery in zip(self.notes["disaster"], needed, strict=False):
+            span = {"t": disaster["t"], "until": recovery["t"]}
+            self.faults.append({"fault": "disaster", "names": [], "may_stall": True} | span)
+            if recovery["step"] is not None:
+                self._drop_lost_steps(recovery | {"since": disaster["t"]})
         self.applies: dict[int, list[tuple[Life, Record]]] = defaultdict(list)
         self.offers: dict[tuple[str, int], list[tuple[Life, Record]]] = defaultdict(list)
         for life in sorted(self.lives.values(), key=lambda life: life.id):
@@ -75,14 +88,40 @@ class History:
             self.updates[step] = next(r for _, r in applies if r["hash"] == common)
             self.times[step] = median(r["t"] for _, r in applies)
 
+    def _drop_lost_steps(self, recovery: Record) -> None:
+        """A worker may have applied a step of the old run that the new one does not have."""
+        for life in self.lives.values():
+            for index, record in enumerate(life.records):
+                old = record["t"] < recovery["since"] + 4
+                if old and record["kind"] == "apply" and record["step"] > recovery["step"]:
+                    self.lost.append((life, record["step"], recovery))
+                    del life.records[index:]
+                    break
+
+    def offer(self, name: str, step: int) -> tuple[Life, Record] | None:
+        """The gradient of this name that the step could use."""
+        return next(((x, r) for x, r in reversed(self.offers[name, step]) if r["ranked"]), None)
+
+    def digest(self, step: int) -> str | None:
+        return self.truth.get(step, (None, None))[1]
+
+    def recovered(self, life: Life, now: float) -> bool:
+        """Whether this worker has just followed the others into a recovered run."""
+        start = life.records[0]["t"]
+        return any(
+            f["fault"] == "disaster" and start < f["until"] for f in self.stalls(now - 10, now)
+        )
+
+    def stalls(self, start: float, end: float) -> list[Record]:
+        return [fault for fault in self.outside(start, end) if fault["may_stall"]]
+
     @cached_property
-    def truth(self) -> dict[int, tuple[str, str | None]]:
-        """Each step's key, and its digest if anybody recorded one."""
-        hashed = {r["step"] for life in self.lives.values() for r in life["state"]}
+    def truth(self) -> dict[int, tuple[str, str]]:
+        """Each step's key and digest."""
         model = Model(self.job["state_bytes"], self.job["seed"])
         truth = {}
         while True:
-            truth[model.step] = model.key, model.digest() if model.step in hashed else None
+            truth[model.step] = model.key, model.digest()
             if model.step + 1 not in self.updates:
                 return truth
             model.advance(self.updates[model.step + 1]["hash"])

@@ -7,10 +7,14 @@ from pathlib import Path
 
 import numpy as np
 
-from checks import promises
+from checks import gradients, promises
 from checks.history import History, load
 
-PROMISES = "1 2 3 4 5 6 api seeded repair gap live exit crash flat".split()  # noqa: SIM905
+PROMISES = [
+    *("1", "2", "3", "4", "5", "6", "api", "seeded", "repair", "gap", "live", "exit", "crash"),
+    *("flat", "parts", "audit", "newcomer", "finite", "data"),
+    *("stall", "salvage", "recover", "saved"),
+]
 
 
 def spread(values: list[float]) -> str:
@@ -35,6 +39,25 @@ def summarize(history: History) -> None:
         for life in lives
     )
     print("faults that met a joiner or standby:", early)
+    reports = [x["member"][0]["report"] for x in members if x["member"][0]["report"]]
+    print("entries that rolled:", sum(r["parts"] > 1 for r in reports), end="; ")
+    print("fell back:", sum(bool(r["fallback"]) for r in reports), end="; ")
+    print("partial applies:", sum(r["partial"] for life in lives for r in life["apply"]))
+    loading = [(life, r["t"]) for life in lives for r in life["loading"]]
+    begun = [(f, life) for f in history.faults for life, t in loading if 0 <= f["t"] - t < 0.25]
+    own = {id(f) for f, life in begun if f.get("life") == life.id}
+    print(f"faults during a pull: {len(own)} to the puller,", end=" ")
+    print(len({id(f) for f, _ in begun} - own), "to others")
+    print("builds:", dict(Counter(life.build for life in lives)))
+    print("commit.used:", dict(Counter(r["used"] for life in lives for r in life["commit"])))
+    print("not finite:", sum(len(u["nonfinite"]) for u in history.updates.values()), end="; ")
+    print("epochs:", history.updates[max(history.updates)]["epoch"])
+    spoiled = [round(seconds, 1) for _, _, seconds in gradients.spoiled(history)]
+    print(
+        f"used gradients of a wrong state: {len(spoiled)}, over {max(spoiled, default=0)} s at most"
+    )
+    print("exit statuses of pull:", dict(Counter(r["code"] for r in history.notes["pull"])))
+    print("recoveries:", sum(r["code"] == 0 for r in history.notes["recover"]))
     print("joins, with no network fault:", spread(promises.join_times(history, calm=True)))
     print("joins, all:", spread(promises.join_times(history, calm=False)))
     standbys = [x["member"][0] for x in members if x["start"][0]["role"] == "standby"]

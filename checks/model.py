@@ -1,14 +1,24 @@
 """The job: a state in which every block depends on every update, and on their order."""
 
 import hashlib
-import zlib
 from collections import Counter
+from collections.abc import Collection
 from typing import Any
 
 import numpy as np
+import xxhash
+
+import swarmfill
 
 PERIOD = 5  # A gradient is a fixed ramp plus this many values of its own, repeated.
 STRIDE = 4099  # An update changes one element in this many.
+SAMPLES, BATCH = 997, 4
+POISON = 13  # A batch with this sample gives a gradient that is not finite.
+PARTS = {
+    "embedding": ["embedding", "tied"],  # 30% of the state, and the last two 20% and 10%.
+    **{f"layer{n}": [f"layers.{n}"] for n in range(20)},
+    **{f"moment{n}": [f"moments.{n}"] for n in range(2)},
+}
 
 
 def short_hash(*parts: Any) -> str:
@@ -24,27 +34,39 @@ class Model:
 
     def __init__(self, state_bytes: int, seed: int | None) -> None:
         self.arrays: list[np.ndarray] = []
+        self._owners: list[str | None] = []  # None is the common state.
         generator = np.random.default_rng(seed)
 
-        def array(share: float, dtype: str, columns: int = 1) -> np.ndarray:
+        def array(part: str | None, share: float, dtype: str, columns: int = 1) -> np.ndarray:
             size = (int(state_bytes * share) // (8 * columns) + 1) * 8 * columns
             raw = np.full(size, 0xA5, np.uint8)
             if seed is not None:
                 raw[:] = generator.integers(0, 256, size, np.uint8)
+            self._owners.append(part)
             self.arrays.append(raw.view(dtype).reshape(-1, columns))
             return self.arrays[-1]
 
-        embedding = array(0.5, "f4", 33)
+        embedding = array("embedding", 0.3, "f4", 33)
+        self.sampler = swarmfill.Sampler(SAMPLES, BATCH, epochs=None)
         self.state: dict[str, Any] = {
             "embedding": embedding,
             "tied": embedding,
-            "layers": [{"w": array(0.01, "f2", 7), "b": array(0, "f8")} for _ in range(20)],
-            "moments": (array(0.2, "i8"), array(0.1, "u1", 3)),
+            "layers": [
+                {"w": array(f"layer{n}", 0.02, "f2", 7), "b": array(f"layer{n}", 0, "f8")}
+                for n in range(20)
+            ],
+            "moments": (array("moment0", 0.2, "i8"), array("moment1", 0.1, "u1", 3)),
+            "clock": array(None, 0, "u1", 5),
+            "data": self.sampler.state,
             "plain": {"step": -1, "key": "", "stale": None},
         }
         if seed is not None:
             self.state["plain"] = {"step": 0, "key": short_hash(seed), "seen": Counter()}
         self._places = self._addresses()
+
+    @staticmethod
+    def blank_seeded() -> dict[str, Any]:
+        return {"owner": "", "tick": 0, "mean": np.zeros(999, np.int64)}
 
     @property
     def step(self) -> int:
@@ -54,23 +76,30 @@ class Model:
     def key(self) -> str:
         return str(self.state["plain"]["key"])
 
-    def advance(self, update_hash: str) -> None:
-        """Invertible, so a flipped bit stays wrong until something repairs it."""
+    def advance(
+        self, update_hash: str, scope: Collection[str] = PARTS, skew: Collection[str] = ()
+    ) -> None:
+        """Invertible, so a flipped bit stays wrong until something repairs it.
+
+        A part's change depends on the common state of that very step. Those in `skew` go wrong.
+        """
         plain = self.state["plain"]
         plain["key"] = short_hash(self.key, update_hash)
         plain["step"] += 1
         number = int(self.key, 16)
         plain["seen"][self.key[0]] += 1
         plain["odd"] = (number % 2 == 1, number / 7, bytes(number % 9), {number % 5}, "é\n", None)
-        for array in self.arrays:
+        for part, array in zip(self._owners, self.arrays, strict=True):
+            if part is not None and part not in scope:
+                continue
             raw = array.reshape(-1).view(np.uint8)
             touched = raw[number % min(STRIDE, raw.size) :: STRIDE]
             touched *= 5
-            touched += np.uint8(number % 251)
+            touched += np.uint8(number % 251 + (part in skew))
 
     def digest(self) -> str:
         plain = {k: sorted(v.items()) if k == "seen" else v for k, v in self.state["plain"].items()}
-        sums = [zlib.crc32(array.data) for array in self.arrays]
+        sums = [xxhash.xxh3_64_intdigest(array.data) for array in self.arrays]
         return short_hash(sums, sorted(plain.items()), self._addresses() == self._places)
 
     def flip(self, generator: np.random.Generator) -> None:

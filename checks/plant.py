@@ -2,7 +2,7 @@
 
 import argparse
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from checks.history import Files, History, Life, load
@@ -26,6 +26,7 @@ def joiner(history: History) -> Life:
         x
         for x in history.lives.values()
         if len(x["state"]) > 1 and x["commit"] and x["member"][0]["report"]
+        if x.build == "sound" and not x.records[0]["founding"]
     )
     return next(life for life in joined if not life["flip"])
 
@@ -63,7 +64,7 @@ def spare(history: History, life: Life) -> None:
 
 def refuse(history: History, _: Life) -> None:
     calm = (x for x in history.lives.values() if x.records[0]["t"] > history.plan["calm_at"] + 15)
-    life = next(x for x in calm if x["member"])
+    life = next(x for x in calm if x["member"] and x.build == "sound")
     addresses = [member["address"] for member in everybody(history, "member")]
     life.records[0]["neighbors"] = addresses
     life.records[1:] = [error("JoinRefused", life.records[0]["t"] + 1)]
@@ -75,6 +76,69 @@ def error(name: str, t: float) -> Record:
 
 def leak(measure: str, each: int) -> Plant:
     return lambda _, life: [r.update({measure: n * each}) for n, r in enumerate(life["usage"])]
+
+
+def misbuild(build: str) -> Plant:
+    """Calls a worker whose gradients were used misbuilt, and gives it a wrong state."""
+
+    def plant(history: History, life: Life) -> None:
+        life.records[0]["build"] = build
+        used_offer(history, life).update(digest="wrong")
+
+    return plant
+
+
+def never_fail(history: History, life: Life) -> None:
+    life.records[0]["build"] = "apply"
+    life.records[:] = [r for r in life.records if r["kind"] != "error"]
+    change(history.notes["disaster"], kind="")
+
+
+def flip_while_rolling(history: History, _: Life) -> None:
+    life = joiner(history)
+    entry = life["state"][0]
+    entry.update(digest="wrong")
+    rolled = {**life["apply"][0], "t": entry["t"] - 0.001, "partial": True, "left_out": 1}
+    life.records[1:1] = [{"kind": "flip", "t": entry["t"] - 0.002}, rolled]
+
+
+def fall_back(history: History, _: Life) -> None:
+    spare(history, joiner(history))
+    joiner(history)["member"][0]["report"].update(parts=1, fallback="planted")
+
+
+def never_roll(history: History, _: Life) -> None:
+    change(everybody(history, "start"), parts=True, budget_bytes=1)
+    joiner(history)["member"][0]["report"].update(parts=1, fallback="")
+
+
+def repeat_a_sample(history: History, life: Life) -> None:
+    batch = used_offer(history, life)["batch"]
+    batch.append(batch[0])
+
+
+def give_up(history: History, _: Life) -> None:
+    step = next(step for step, update in history.updates.items() if not update["nonfinite"])
+    change([r for _, r in history.applies[step]], skipped=99)
+
+
+def blame(history: History, life: Life) -> None:
+    offer = used_offer(history, life)
+    applies = [r for _, r in history.applies[offer["step"] + 1]]
+    change(applies, nonfinite=[life.name], nonfinite_ranks=[offer["rank"]])
+
+
+def recovery(history: History, needed: bool = True) -> Record:
+    return next(note for note in history.notes["recover"] if note["needed"] == needed)
+
+
+def last_pull(history: History) -> Record:
+    return next(note for note in reversed(history.notes["pull"]) if note["code"] == 0)
+
+
+def fail_pull(history: History, _: Life) -> None:
+    change(history.notes["fault"] + history.notes["disaster"], t=0)
+    last_pull(history).update(code=1, doomed=False, salvage=False)
 
 
 PLANTS: list[tuple[str, str, Plant]] = [
@@ -114,24 +178,69 @@ PLANTS: list[tuple[str, str, Plant]] = [
     ("crash", "an exception", lambda _, x: x.records.append(error("KeyError", x.records[-1]["t"]))),
     ("flat", "a memory leak", leak("private_bytes", 2_000_000)),
     ("flat", "a descriptor leak", leak("descriptors", 4)),
+    ("1", "a flip in mid-roll survives", flip_while_rolling),
+    ("4", "wrong `Update.ranks`", lambda h, _: change(everybody(h, "apply"), ranks=[])),
+    ("6", "`used=None` with no reload", lambda _, x: change(x["commit"], used=None)),
+    ("6", "wrong `contributors`", lambda _, x: change(x["commit"], names="other")),
+    ("parts", "`partial` is wrong", lambda _, x: x["apply"][-1].update(partial=False, left_out=1)),
+    ("parts", "a needless fallback", fall_back),
+    ("parts", "no roll and no reason", never_roll),
+    ("audit", "a wrong state goes on contributing", lambda _, x: change(x["offer"], digest="bad")),
+    ("newcomer", "a wrong `apply` contributes", misbuild("apply")),
+    ("newcomer", "a wrong length contributes", misbuild("length")),
+    ("newcomer", "a wrong layout is admitted", misbuild("layout")),
+    ("newcomer", "a misbuilt worker never fails", never_fail),
+    ("finite", "a NaN is used", lambda h, x: used_offer(h, x).update(finite=False)),
+    ("finite", "a sound worker is blamed", blame),
+    ("data", "a sample is missed", lambda h, x: used_offer(h, x)["batch"].pop()),
+    ("data", "a sample is repeated", repeat_a_sample),
+    ("data", "sound samples are given up", give_up),
+    ("stall", "a wrong cause", lambda h, _: h.notes["stall"][0].update(cause="waiting")),
+    ("stall", "no names", lambda h, _: h.notes["stall"][0].update(text="Stopped.")),
+    ("salvage", "no copy is saved", lambda h, _: last_pull(h).update(code=1, salvage=True)),
+    ("recover", "a live run is restarted", lambda h, _: recovery(h, False).update(code=0)),
+    ("recover", "a refusal", lambda h, _: recovery(h).update(code=1)),
+    (
+        "recover",
+        "a survivor's step is lost",
+        lambda h, _: recovery(h).update(step=recovery(h)["step"] - 1),
+    ),
+    ("saved", "wrong bytes", lambda h, _: last_pull(h)["files"][0].update(digest="wrong")),
+    ("saved", "a torn file", lambda h, _: last_pull(h)["files"][0].update(error="planted")),
+    (
+        "saved",
+        "a better copy is lost",
+        lambda h, _: last_pull(h).update(files=[], code=-9, doomed=True),
+    ),
+    ("saved", "a confirmed step is missing", lambda h, _: last_pull(h)["said"].update(step=10**9)),
+    ("saved", "a needless failure", fail_pull),
 ]
+
+
+def trials(
+    folders: list[Path], plants: list[tuple[str, str, Plant]]
+) -> Iterator[tuple[str, str, bool]]:
+    """(promise, name, whether the judge found something new) for each plant."""
+    sound = History(load(folders))
+    before = judge(sound)
+    for promise, name, plant in plants:
+        files: Files = load(folders)
+        history = History(files)
+        lives = [life for life in history.lives.values() if life.build == "sound"]
+        plant(history, max(lives, key=lambda life: len(life["commit"])))
+        history = History(files)
+        history.truth = sound.truth  # No plant changes the majority's updates.
+        new = set(judge(history).get(promise, [])) - set(before.get(promise, []))
+        yield promise, name, bool(new)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folders", type=Path, nargs="+")
-    folders = parser.parse_args().folders
-    sound = History(load(folders))
-    before, missed = judge(sound), 0
-    for promise, name, plant in PLANTS:
-        files: Files = load(folders)
-        history = History(files)
-        plant(history, max(history.lives.values(), key=lambda life: len(life["commit"])))
-        history = History(files)
-        history.truth = sound.truth  # No plant changes the majority's updates.
-        new = set(judge(history).get(promise, [])) - set(before.get(promise, []))
-        print(f"{'caught' if new else 'MISSED'}  {promise:6}  {name}")
-        missed += not new
+    missed = 0
+    for promise, name, caught in trials(parser.parse_args().folders, PLANTS):
+        print(f"{'caught' if caught else 'MISSED'}  {promise:8}  {name}")
+        missed += not caught
     sys.exit(bool(missed))
 
 

@@ -6,11 +6,11 @@ from statistics import median
 
 import numpy as np
 
-from checks.history import History, Life
+from checks import gradients, operations
+from checks.history import Findings, History, Life
 from checks.model import short_hash
 from checks.records import Record
 
-Findings = Iterator[tuple[str, str]]
 ENDINGS = {"kill", "kill-trainer", "kill-sidecar", "vanish", "term", "end", "power-loss"}
 RECOVER_S = 30  # The documents give no figure for "comes back by itself".
 SETTLE_S = 5
@@ -19,6 +19,8 @@ LOG_FILLS_S = 60  # A worker keeps the updates of this long, so it grows until t
 
 def states(history: History) -> Findings:
     for life in history.lives.values():
+        if life.build.startswith("apply"):
+            continue  # Its own `apply` spoils its state. `newcomer` judges what comes of that.
         flips: list[Record] = []
         for record in life.records:
             if record["kind"] == "flip":
@@ -26,11 +28,13 @@ def states(history: History) -> Findings:
             if record["kind"] != "state":
                 continue
             at = f"{life.id} at step {record['step']} ({record['why']})"
-            if record["digest"] == history.truth.get(record["step"], (None, None))[1]:
+            if record["digest"] == history.digest(record["step"]):
                 flips = [flip for flip in flips if flip["t"] > record["t"] - 1]  # It may be unseen.
             elif not flips:
                 yield "1" if record["why"] in ("entry", "reload") else "2", f"wrong state: {at}"
-            elif record["why"] == "entry" and flips[-1]["t"] < verified_from(life):
+            elif record["why"] in ("entry", "reload") and flips[-1]["t"] < verified_from(
+                life, record
+            ):
                 yield "1", f"a bit flipped before the verification survived it: {at}"
             else:
                 last = max([flips[-1]["t"], *(f["until"] for f in life.harmed(0, record["t"]))])
@@ -39,11 +43,31 @@ def states(history: History) -> Findings:
                     yield "repair", f"still wrong {record['t'] - last:.0f} s after a flip: {at}"
 
 
-def verified_from(life: Life) -> float:
-    if life["start"][0]["role"] != "join":
-        return 0
+def verified_from(life: Life, state: Record) -> float:
+    """A time before which the last check of this state had not begun."""
+    rolled = max((r["t"] for r in life["apply"] if r["partial"] and r["t"] < state["t"]), default=0)
+    if life["start"][0]["role"] != "join" or state["why"] != "entry":
+        return rolled
     member = life["member"][0]
-    return float(member["t"] - member["report"]["join_s"] + member["phases"]["replay"] - 0.1)
+    replayed = member["t"] - member["report"]["join_s"] + member["phases"]["replay"] - 0.1
+    return float(max(rolled, replayed))
+
+
+def rolling(history: History) -> Findings:
+    job = history.job
+    rolls = job["parts"] and job["state_bytes"] > min(job["budget_bytes"] or 2**27, 2**27)
+    for life in history.lives.values():
+        for record in life["apply"]:
+            if record["partial"] != (record["left_out"] > 0):
+                yield "parts", f"{life.id} at step {record['step']}: `partial` belies `scope`"
+        for member in life["member"]:
+            report, start = member["report"], life.records[0]
+            if report is None or start["founding"]:
+                continue
+            if rolls and report["parts"] == 1 and not report["fallback"]:
+                yield "parts", f"{life.id} did not roll, and does not say why"
+            if report["fallback"] and life.build == "sound" and not life.harmed(0, member["t"]):
+                yield "parts", f"{life.id} is separable, and fell back: {report['fallback']}"
 
 
 def entries(history: History) -> Findings:
@@ -68,8 +92,10 @@ def sequences(history: History) -> Findings:
         for record in life.records:
             if record["kind"] == "member":
                 step = record["step"]
+            elif record["kind"] == "refused":
+                step, jumped = record["step"], False
             elif record["kind"] == "apply" and step is not None:
-                jumped |= record["step"] != step + 1
+                jumped |= record["step"] != step + 1 or record["partial"]
                 step = record["step"]
             elif record["kind"] == "commit":
                 at = f"{life.id} at step {record['step']}"
@@ -77,7 +103,9 @@ def sequences(history: History) -> Findings:
                     yield "2", f"steps skipped or repeated with no reload reported: {at}"
                 if record["steps"] != [record["step"]] * 2 or record["step"] < record["offered"]:
                     yield "api", f"the steps of commit, worker and state differ: {at} {record}"
-                if record["reloaded"] and not life.harmed(record["t"] - 90, record["t"]):
+                excused = life.build != "sound" or life.harmed(record["t"] - 90, record["t"])
+                excused = excused or history.recovered(life, record["t"])
+                if record["reloaded"] and not excused:
                     yield "2", f"reloaded with no fault: {at}"
                 step, jumped = record["step"], False
 
@@ -98,7 +126,11 @@ def one_history(history: History) -> Findings:
             names = history.updates.get(commit["offered"] + 1, {"names": None})["names"]
             if commit["used"] and (names is None or life.name not in names):
                 yield "6", f"commit says used, and it was not: {at}"
-            if names is None or commit["reloaded"] or commit["step"] == commit["offered"]:
+            if commit["used"] is None:
+                if not commit["reloaded"] or commit["names"] != short_hash([]):
+                    yield "6", f"commit says unknown, with no reload or with contributors: {at}"
+                continue
+            if names is None or commit["step"] == commit["offered"]:
                 continue
             ranked = [
                 one for one, r in history.offers[life.name, commit["offered"] + 1] if r["ranked"]
@@ -117,11 +149,13 @@ def contributions(history: History) -> Findings:
             if not ranked:
                 yield "4", f"step {step} uses {name}, which offered nothing with a rank"
             offers += ranked[-1:]
-        if len(offers) != len(update["names"]):
+        if not offers or len(offers) != len(update["names"]):
             continue
         ranks, sizes = [r["rank"] for r in offers], {r["size"] for r in offers}
         if len(set(ranks)) != len(ranks) or len(sizes) != 1 or max(ranks) >= min(sizes):
             yield "4", f"step {step} has contributors of ranks {ranks} and sizes {sizes}"
+        if ranks != update["ranks"] or sizes != {update["size"]}:
+            yield "4", f"step {step} misreports ranks {ranks} and sizes {sizes}"
         weights = [r["weight"] for r in offers]
         if history.job["reduction"] == "mean":
             mean = np.average([r["values"] for r in offers], axis=0, weights=weights)
@@ -154,6 +188,8 @@ def exits(history: History) -> Findings:
     for life in history.lives.values():
         kinds = {fault["fault"] for fault in life.harmed(life.records[0]["t"], float("inf"))}
         for error in life["error"]:
+            if error["type"] == gradients.FAILS_WITH.get(life.build):
+                continue
             if error["type"] == "JoinRefused" and not life["member"]:
                 if not refusal_is_fair(history, life, error["t"]):
                     yield "3", f"{life.id} was refused beside a sound neighbor: {error['text']}"
@@ -179,8 +215,10 @@ def refusal_is_fair(history: History, life: Life, end: float) -> bool:
 
 def idle_spells(history: History) -> Iterator[tuple[float, Life, float]]:
     """(seconds, life, start) for each time that an unharmed worker was of no use."""
-    stalls = [f for f in history.outside(0, float("inf")) if f["may_stall"]]
+    stalls = history.stalls(0, float("inf"))
     for life in history.lives.values():
+        if life.build in gradients.FAILS_WITH:
+            continue
         start, end = life.records[0]["t"], life.records[-1]["t"]
         spans = [(f["t"], f["until"]) for f in life.harmed(start, end) + stalls if f["t"] < end]
         spans += [(r["t"], r["t"]) for r in life["commit"] if r["used"]] + [(end, end)]
@@ -215,7 +253,7 @@ def gaps(history: History) -> list[tuple[float, int]]:
             for (_, before), (step, after) in pairwise(first.items())
             if history.plan["start_at"] < after
             and before < history.plan["end"]
-            and not any(f["may_stall"] for f in history.outside(before, after))
+            and not history.stalls(before, after)
             and (after - before < 1 or not half_lost(history, step - 1, before, after))
         ),
         reverse=True,
@@ -296,7 +334,9 @@ def flatness(history: History) -> Findings:
 
 CHECKS = [
     *(states, entries, sequences, one_history, contributions, ghosts),
-    *(exits, liveness, speed, flatness),
+    *(exits, liveness, speed, flatness, rolling),
+    *gradients.CHECKS,
+    *operations.CHECKS,
 ]
 
 

@@ -7,26 +7,34 @@ Options that it does not know are passed to the client.
 import argparse
 import asyncio
 import contextlib
+import math
 import os
 import random
 import signal
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
 
+from checks import network
+from checks.client import BUILDS
+from checks.commands import Operator
 from checks.records import Recorder, read
 
 FATAL = ["kill", "kill-trainer", "kill-sidecar", "vanish", "term"]
 SURVIVABLE = ["pause", "pause-trainer", "flip"]
 EXIT_WITHIN_S = 15
+MISBUILT_S = 45  # A misbuilt worker that has not failed by then is ended.
 
 
 @dataclass
 class Life:
     path: Path
+    slot: int
+    build: str
     process: asyncio.subprocess.Process
     trainer: psutil.Process
     dying: asyncio.Lock = field(default_factory=asyncio.Lock)  # Held while its end is watched.
@@ -38,6 +46,14 @@ class Life:
     async def until(self, kind: str) -> None:
         while not self.wrote(kind):
             await asyncio.sleep(0.05)
+
+    async def loading(self, patience_s: float) -> bool:
+        """Waits for a join or a repair to be under way."""
+        for _ in range(int(patience_s / 0.05)):
+            if self.wrote("loading", within_s=0.3):
+                return True
+            await asyncio.sleep(0.05)
+        return False
 
 
 def send(processes: list[psutil.Process], number: int) -> None:
@@ -59,29 +75,60 @@ class Supervisor:
         self.record = Recorder(options.folder / f"supervisor-{options.names[0]}.jsonl")
         self.calm_at = options.start_at + options.faults_s
         self.end_at = self.calm_at + options.calm_s
+        self.lives: dict[str, Life] = {}
+        self.survivable = SURVIVABLE + list(network.CUTS) * bool(options.link_mbit_s)
+        self.peace = asyncio.Event()  # Cleared during a disaster, when nothing else may happen.
+        self.peace.set()
+        self.lasting = 0  # Pauses and cuts that have yet to end.
+        self.neighbors = options.neighbors or list(map(self.address, range(options.residents)))
+
+    def address(self, slot: int) -> str:
+        host = network.host(slot) if self.options.link_mbit_s else self.options.host
+        return f"{host}:{self.options.port + slot}"
 
     async def start(self, slot: int, role: str, rng: random.Random) -> Life:
         options = self.options
         name = options.names[slot]
         path = options.folder / f"{name}-{time.time_ns() // 10**6}.jsonl"
-        neighbors = rng.sample(options.neighbors, min(len(options.neighbors), rng.randint(4, 8)))
+        neighbors = rng.sample(self.neighbors, min(len(self.neighbors), rng.randint(4, 8)))
+        founding = options.found_together and slot < options.residents and name not in self.lives
         if time.time() < options.start_at:
-            neighbors = options.neighbors[:1]
+            neighbors = self.neighbors[:1]
+        build = "sound"
+        if slot >= options.residents and role == "join" and rng.random() < options.misbuilt:
+            build = rng.choice(
+                [b for b in BUILDS[1:] if b != "length" or "gather" not in self.passed_on]
+            )
         settings = {
             "SWARMFILL_CREDENTIALS": str(options.credentials / name),
-            "SWARMFILL_LISTEN": f"{options.bind}:{options.port + slot}",
-            "SWARMFILL_ADVERTISE": f"{options.host}:{options.port + slot}",
+            "SWARMFILL_LISTEN": self.address(slot)
+            if options.link_mbit_s
+            else f"{options.bind}:{options.port + slot}",
+            "SWARMFILL_ADVERTISE": self.address(slot),
             "SWARMFILL_NEIGHBORS": "" if role == "found" else ",".join(neighbors),
             "SWARMFILL_REGION": options.region,
         }
         command = [sys.executable, "-m", "checks.client", role, str(path), *self.passed_on]
+        command += ["--build", build]
+        if founding:
+            command += ["--founding", str(options.residents)]
+            settings["SWARMFILL_REUSE_STATE"] = "true"
+        if options.budget_bytes:
+            settings["SWARMFILL_SNAPSHOT_BUDGET_BYTES"] = str(options.budget_bytes)
+        if options.link_mbit_s:
+            command = network.inside(slot) + command
         with path.with_suffix(".log").open("wb") as log:
             process = await asyncio.create_subprocess_exec(
                 *command, env=os.environ | settings, stdout=log, stderr=log, start_new_session=True
             )
-        return Life(path, process, psutil.Process(process.pid))
+        self.lives[name] = Life(path, slot, build, process, psutil.Process(process.pid))
+        return self.lives[name]
 
     async def harm(self, life: Life, fault: str, rng: random.Random) -> None:
+        await self.peace.wait()
+        await self.strike(life, fault, rng)
+
+    async def strike(self, life: Life, fault: str, rng: random.Random) -> None:
         if not running(life.trainer):
             return
         sidecars: list[psutil.Process] = []
@@ -90,8 +137,14 @@ class Supervisor:
         if fault == "kill-sidecar" and not sidecars:
             fault = "kill"
         everyone = [life.trainer, *sidecars]
-        lasts_s = rng.choice([0.3, 1, 2, 5, 12, 25]) if fault.startswith(("pause", "van")) else 0
+        lasts_s = (
+            rng.choice([0.3, 1, 2, 5, 12, 25]) if fault.startswith(("pause", "van", "cut")) else 0
+        )
         self.record("fault", life=life.path.stem, fault=fault, lasts_s=lasts_s)
+        if fault in network.CUTS:
+            network.cut(life.slot, fault, on=True)
+            await self.last(lasts_s, lambda: network.cut(life.slot, fault, on=False))
+            return
         targets, first, second = {
             "kill": (everyone, signal.SIGKILL, None),
             "kill-trainer": ([life.trainer], signal.SIGKILL, None),
@@ -106,13 +159,18 @@ class Supervisor:
         }[fault]
         send(targets, first)
         if second:
-            try:
-                await asyncio.sleep(lasts_s)
-            finally:
-                send(targets, second)
+            await self.last(lasts_s, lambda: send(targets, second))
         if fault in (*FATAL, "end"):
             async with life.dying:
                 await self.watch_end(life, fault, everyone)
+
+    async def last(self, seconds: float, undo: Callable[[], None]) -> None:
+        self.lasting += 1
+        try:
+            await asyncio.sleep(seconds)
+        finally:
+            undo()
+            self.lasting -= 1
 
     async def watch_end(self, life: Life, fault: str, everyone: list[psutil.Process]) -> None:
         for _ in range(EXIT_WITHIN_S * 10):  # Counted, so that a frozen machine is not a hang.
@@ -141,9 +199,14 @@ class Supervisor:
     async def torment(self, life: Life, slot: int, role: str, rng: random.Random) -> None:
         options = self.options
         await life.until("start")
-        faults = SURVIVABLE if slot < options.spared else FATAL + SURVIVABLE
-        if options.start_at < time.time() < self.calm_at and rng.random() < 0.35:
-            await asyncio.sleep(rng.uniform(0, options.join_s))
+        if life.build in BUILDS[2:]:
+            await asyncio.sleep(MISBUILT_S)
+            await self.harm(life, "term", rng)
+            return
+        faults = self.survivable + FATAL * (slot >= options.spared) + ["flip"] * 2
+        if options.start_at < time.time() < self.calm_at and rng.random() < 0.45:
+            aimed = rng.random() < 0.7 and await life.loading(3)
+            await asyncio.sleep(rng.uniform(0, options.join_s / (3 if aimed else 1)))
             await self.harm(life, rng.choice(faults), rng)
         if role == "standby":
             await life.until("standing")
@@ -161,8 +224,73 @@ class Supervisor:
                 fault = rng.choice(faults) if time.time() < self.calm_at else "term"
                 if fault in FATAL and rng.random() < 0.6:
                     fault = "term"
+            await self.peace.wait()
+            if slot < options.residents and rng.random() < 0.6:
+                await self.serving(options.turn_s * 0.3)
             if fault and (fault not in FATAL or self.may_kill(life)):
                 await self.harm(life, fault, rng)
+            if fault == "flip" and rng.random() < 0.5 and await life.loading(3):
+                fault = rng.choice(faults)
+                if fault not in FATAL or self.may_kill(life):
+                    await self.harm(life, fault, rng)
+
+    async def serving(self, patience_s: float) -> None:
+        """Waits for any worker of this machine to pull, so that a fault meets a donor at work."""
+        waits = [asyncio.create_task(life.loading(patience_s)) for life in self.lives.values()]
+        try:
+            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for wait in waits:
+                wait.cancel()
+
+    async def disaster(self, operator: Operator, rng: random.Random) -> None:
+        """Kills a majority of the voters at once. Then it salvages, and recovers the run."""
+        while self.lasting:
+            await asyncio.sleep(0.1)
+        await asyncio.sleep(6)
+        everyone = [self.address(x.slot) for x in self.lives.values() if x.wrote("commit", 2)]
+        await operator.recover(everyone, needed=False)
+        _, group = await operator.status(everyone)
+        voters = [member["name"] for member in group["members"] if member["voter"]]
+        doomed = rng.sample(voters, len(voters) // 2 + 1)
+        left = [self.lives[m["name"]] for m in group["members"] if m["name"] not in doomed]
+        left = [life for life in left if life.build in BUILDS[:2] and running(life.trainer)]
+        self.record("disaster", doomed=doomed, left=[life.path.stem for life in left])
+        await asyncio.gather(*(self.strike(self.lives[name], "kill", rng) for name in doomed))
+        addresses = [self.address(life.slot) for life in left]
+        await asyncio.sleep(5)
+        for life, address in zip(left, addresses, strict=True):
+            code, group = await operator.status([address])
+            cause, text = group.get("stall_cause"), group.get("stalled")
+            self.record(
+                "stall", life=life.path.stem, code=code, cause=cause, text=text, missing=doomed
+            )
+        if len(left) >= 3:
+            await self.strike(rng.choice(left), "flip", rng)
+        await operator.pull(addresses, rng, salvage=True)
+        spares = [
+            self.address(x.slot)
+            for x in self.lives.values()
+            if x not in left and running(x.trainer)
+        ]
+        await operator.recover(addresses + spares, needed=True)
+        await asyncio.sleep(3)
+
+    async def operate(self) -> None:
+        options = self.options
+        operator = Operator(options.folder, options.operator, self.record)
+        rng = random.Random(f"{options.fault_seed} operator")
+        await asyncio.sleep(options.start_at - time.time())
+        due_at = time.time() + options.disaster_s
+        while time.time() < self.end_at - 20:
+            await asyncio.sleep(rng.uniform(2, 12))
+            if due_at < time.time() < self.calm_at:
+                self.peace.clear()
+                await self.disaster(operator, rng)
+                self.peace.set()
+                due_at = time.time() + options.disaster_s
+            else:
+                await operator.pull(self.neighbors, rng)
 
     async def keep(self, slot: int) -> None:
         options = self.options
@@ -177,6 +305,7 @@ class Supervisor:
             if time.time() + rest_s > self.end_at - 15:
                 return
             await asyncio.sleep(0 if founds else rest_s)
+            await self.peace.wait()
             role = "found" if founds else "standby" if visitor and rng.random() < 0.3 else "join"
             founds = False
             life = await self.start(slot, role, rng)
@@ -193,12 +322,13 @@ class Supervisor:
                 torment.cancel()
                 await asyncio.wait([torment])
                 if life.process.returncode is None:
-                    await self.harm(life, "end", rng)
+                    await self.strike(life, "end", rng)
             self.record("exit", life=life.path.stem, code=await life.process.wait())
 
     async def run(self) -> None:
         self.record("plan", start_at=self.options.start_at, calm_at=self.calm_at, end=self.end_at)
-        await asyncio.gather(*map(self.keep, range(len(self.options.names))))
+        tasks = [*map(self.keep, range(len(self.options.names)))]
+        await asyncio.gather(*tasks, *([self.operate()] if self.options.operator else []))
 
 
 def main() -> None:
@@ -209,7 +339,13 @@ def main() -> None:
     add("--names", nargs="+", required=True, help="residents first, then visitors")
     add("--residents", type=int, default=2)
     add("--spared", type=int, default=0, help="residents that are never killed")
-    add("--neighbors", nargs="+", required=True, help="residents' addresses, the founder's first")
+    add("--neighbors", nargs="+", help="residents' addresses, the founder's first; default: these")
+    add("--found-together", action="store_true", help="the residents build the same first state")
+    add("--budget-bytes", type=int, help="each worker's snapshot budget")
+    add("--link-mbit-s", type=int, help="gives each worker a link of its own, which is also cut")
+    add("--misbuilt", type=float, default=0.3, help="the share of visitors that make a mistake")
+    add("--operator", type=Path, help="credentials with which to save checkpoints and recover")
+    add("--disaster-s", type=float, default=math.inf, help="between losses of the majority")
     add("--found", action="store_true", help="the first name founds the run, in its first life")
     add("--host", default="127.0.0.1", help="as the others dial it")
     add("--bind", default="127.0.0.1")
@@ -226,6 +362,8 @@ def main() -> None:
     add("--fault-seed", type=int, default=0)
     options, passed_on = parser.parse_known_args()
     options.folder.mkdir(parents=True, exist_ok=True)
+    if options.link_mbit_s:
+        network.build(len(options.names), options.link_mbit_s)
     asyncio.run(Supervisor(options, passed_on).run())
 
 

@@ -1,0 +1,113 @@
+"""Which gradients may be used: from a right state, of the run's length, finite, of fresh data."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from checks.history import Findings, History, Life
+from checks.model import BATCH, SAMPLES
+from checks.records import Record
+
+AUDITED_EACH_STEP_BYTES = 1_000_000  # Hashing this takes far less than 2% of a step.
+AUDIT_WINDOW_S = 12.5  # The manual's figure for a state that takes 250 ms to hash.
+FAILS_WITH = {
+    "apply": "NotReproducible",
+    "apply-one-part": "NotReproducible",
+    "length": "ValueError",
+    "layout": "LayoutMismatch",
+}
+
+
+def spoiled(history: History) -> Iterator[tuple[Life, int, float]]:
+    """(life, step, seconds since its first) for each used gradient of a wrong state."""
+    since: dict[str, float] = {}
+    for step, update in history.updates.items():
+        for name in update["names"]:
+            if (found := history.offer(name, step)) is None:
+                continue
+            life, offer = found
+            if offer["digest"] == history.digest(step - 1):
+                since.pop(life.id, None)
+            else:
+                yield life, step, offer["t"] - since.setdefault(life.id, offer["t"])
+
+
+def audits(history: History) -> Findings:
+    each_step = history.job["state_bytes"] <= AUDITED_EACH_STEP_BYTES
+    for life, step, seconds in spoiled(history):
+        at = f"step {step} uses a gradient of {life.id}, whose state was wrong"
+        if life.build != "sound" and life.build in FAILS_WITH:
+            yield "newcomer", f"{at} ({life.build})"
+        elif each_step or seconds > AUDIT_WINDOW_S:
+            yield "audit", f"{at}, {seconds:.1f} s after the first such"
+
+
+def newcomers(history: History) -> Findings:
+    for life in history.lives.values():
+        if life.build not in FAILS_WITH:
+            continue
+        if life.build == "length" and any(
+            life is (history.offer(life.name, step) or [None])[0]
+            for step, update in history.updates.items()
+            if life.name in update["names"]
+        ):
+            yield "newcomer", f"a gradient of another length was used: {life.id}"
+        if life.build == "layout" and life["member"]:
+            yield "newcomer", f"{life.id} was admitted with another layout"
+        start, end = life.records[0]["t"], life.records[-1]["t"]
+        if not life["error"] and end - start > 40 and not history.stalls(start, end):
+            yield "newcomer", f"{life.id} ({life.build}) had not failed after {end - start:.0f} s"
+
+
+def finiteness(history: History) -> Findings:
+    for step, update in history.updates.items():
+        for name in update["names"]:
+            if (found := history.offer(name, step)) and not found[1]["finite"]:
+                yield "finite", f"step {step} uses the gradient of {name}, which is not finite"
+        for name, rank in zip(update["nonfinite"], update["nonfinite_ranks"], strict=True):
+            offers = [r for _, r in history.offers[name, step]]
+            if not any(not r["finite"] and r["rank"] == rank for r in offers):
+                yield "finite", f"step {step} blames {name} at rank {rank}, which was finite"
+
+
+def given_up(history: History, step: int, failures: Counter[int]) -> list[int]:
+    """The samples that have now failed three times running."""
+    offers: list[Record] = [
+        found[1]
+        for name in history.updates[step]["nonfinite"]
+        if (found := history.offer(name, step))
+    ]
+    failures.update(sample for offer in offers for sample in offer["batch"])
+    return [sample for offer in offers for sample in offer["batch"] if failures[sample] >= 3]
+
+
+def samples(history: History) -> Findings:
+    """Each sample once an epoch. Only the batches that are still out may lag behind."""
+    uses, failures, skipped = Counter(dict.fromkeys(range(SAMPLES), 0)), Counter[int](), 0
+    out = BATCH * max(update["size"] for update in history.updates.values())
+    for step, update in history.updates.items():
+        offers = [found[1] for name in update["names"] if (found := history.offer(name, step))]
+        done = [sample for offer in offers for sample in offer["batch"]]
+        failed = given_up(history, step, failures)
+        if update["skipped"] != skipped:
+            if update["skipped"] - skipped > len(failed):
+                yield "data", f"step {step} gave up samples that had not failed three times"
+                return
+            # A batch that failed on one worker alone is kept, so take those tried the longest.
+            done += sorted(failed, key=lambda s: -failures[s])[: update["skipped"] - skipped]
+            skipped = update["skipped"]
+        uses.update(done)
+        for sample in done:
+            del failures[sample]
+        least, most = min(uses.values()), max(uses.values())
+        if least != update["epoch"]:
+            yield (
+                "data",
+                f"step {step} is in epoch {update['epoch']}, and a sample has {least} uses",
+            )
+            return
+        if sum(count < most - 1 for count in uses.values()) > out:
+            yield "data", f"by step {step} a sample has been used twice in one epoch"
+            return
+
+
+CHECKS = [audits, newcomers, finiteness, samples]
