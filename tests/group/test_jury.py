@@ -92,6 +92,15 @@ def test_the_length_belongs_to_the_run(round, length, used, rejected):
     assert letters(round, ruling.nonfinite) == "".join(each for each in round if each in "ND")
 
 
+@pytest.mark.parametrize(("round", "seated"), [("Aa", "Aa"), ("Ab", "A"), ("A.a", "")])
+def test_an_audit_that_is_final_seats_those_whose_apply_it_has_checked(round, seated):
+    def applied(letter):
+        return msgspec.structs.replace(with_root(letter), applied=True)
+
+    assert letters(round, ruled(round, applied, audited=True, length=8).seated) == seated
+    assert not ruled(round, with_root, audited=True, length=8).seated
+
+
 def test_a_founder_cannot_change_the_length_against_a_member_whose_audit_it_shares():
     ruling = ruled("Ba", with_length, audited=True, length=8)
     assert (ruling.length, letters("Ba", ruling.rejected)) == (8, "B")

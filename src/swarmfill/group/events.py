@@ -77,14 +77,14 @@ class Contribute(Event, frozen=True):
     """What a root costs this trainer."""
     run: bytes | None = None
     """In which it was computed. A recovered run gives the trainer another share of the data."""
-    tried: bool = False
-    """It has done so for most of the parts. That earns no say, but spares the group an audit."""
+    applied: bool = False
+    """The state has been through this trainer's `apply`, so an audit of it proves that too."""
 
 
 class Alive(Event, frozen=True):
     """A member with no rank is ready to train. Any `Contribute` from it says the same."""
 
-    tried: bool = False
+    proven: bool = False
 
 
 class Applied(Event, frozen=True):
@@ -93,6 +93,10 @@ class Applied(Event, frozen=True):
     step: int
     pulling: bool = False
     """Only some of its parts are, and the rest are still coming."""
+
+
+class Reloading(Event, frozen=True):
+    """The trainer has to pull the state again, so nobody should wait for it."""
 
 
 class Freezing(Event, frozen=True):
@@ -105,7 +109,8 @@ class Leave(Event, frozen=True):
     """Leaves the group at no cost to it. Answered by `Left`."""
 
 
-Command = Found | Follow | Pulling | Admit | Contribute | Alive | Applied | Freezing | Leave
+Progress = Pulling | Alive | Applied | Reloading | Freezing
+Command = Found | Follow | Admit | Contribute | Progress | Leave
 
 
 class Standing(Event, frozen=True):

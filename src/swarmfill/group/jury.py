@@ -79,7 +79,7 @@ def rule(view: View, jury: int, total: Sum) -> Ruling | Undecided:
         length=view.length if length is None else length,
         verdict=Verdict(view.step, choice.root) if choice.final else None,
         outvoted=differing if choice.final else 0,
-        seated=used & total.proven,
+        seated=used & (total.proven | (total.applied if choice.final else 0)),
         rejected=rejected,
         nonfinite=ranks_with(lambda kind: kind.flaw in (Flaw.NONFINITE, Flaw.DECLARED)),
         declared=ranks_with(lambda kind: kind.flaw is Flaw.DECLARED),

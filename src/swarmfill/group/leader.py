@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from typing import NamedTuple
 
 from swarmfill.group import bits, jury, voters
@@ -18,6 +19,8 @@ _PETITION_S = 1.5
 """A petition that is not repeated lapses, so that a dead joiner is neither admitted nor ranked."""
 _RIDE_S = 0.6
 """How long a change that is not urgent waits for a step to carry it."""
+_REGAINED_S = 0.5
+"""After a majority is back, how long the rest get to be heard too."""
 AUDIT_SHARE = 0.02
 """Of the time, the most that the slowest member spends on routine audits."""
 
@@ -35,6 +38,7 @@ class Leader:
         self.inquiry = Inquiry(context)
         self._requests: dict[str, _Request] = {}
         self._audited_at = context.clock.now
+        self._quorate_since: float | None = -math.inf
         self._jury_needed = False
         self.undecided = ""
         """Why the step waits, although everybody who is awaited has answered."""
@@ -63,7 +67,10 @@ class Leader:
         ruling = self._rule(round)
         stepping = ruling is not None
         urgent = view.proposer != context.me.name
-        evicted = self.inquiry.evictable()
+        # Such a record could pass only once the missing are back, and it would then be wrong.
+        self._quorate_since = self._quorate_since or now if context.quorate() else None
+        settled = now - (self._quorate_since or now) > _REGAINED_S
+        evicted = self.inquiry.evictable() if settled else []
         if not (stepping or urgent or evicted or self._requests):
             return None
 
@@ -180,7 +187,7 @@ class Leader:
     ) -> tuple[Update, Payload]:
         context, total = self._context, round.collection.total()
         weight, sizes, payload = total.total(ruling.kind)
-        doubted = any(not self._is_tried(name, total) for name in unproven if name in ranked)
+        doubted = any(not self._is_proven(name, total) for name in unproven if name in ranked)
         due = (context.clock.now - self._audited_at) * AUDIT_SHARE >= total.hash_s
         if audit := due or doubted or (context.view.audited and not ruling.verdict):
             self._audited_at = context.clock.now
@@ -198,12 +205,12 @@ class Leader:
         )
         return update, payload
 
-    def _is_tried(self, name: str, total: Sum) -> bool:
+    def _is_proven(self, name: str, total: Sum) -> bool:
         """Its `apply` has matched, so its first gradient needs no audit of its own."""
         if name in self._context.view.ranked:
             known = name in self._context.view.unproven  # Otherwise it has just been outvoted.
-            return known and bool(total.tried & self._context.topology.mask(name))
-        return name in self._requests and self._requests[name].petition.tried
+            return known and bool(total.proven & self._context.topology.mask(name))
+        return name in self._requests and self._requests[name].petition.proven
 
     def _removals(self, evicted: list[str], stepping: bool) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""

@@ -126,7 +126,7 @@ class Part(Message, frozen=True):
     lots: tuple[Lot, ...]
     proven: bytes = b""
     hash_s: Seconds = 0.0
-    tried: bytes = b""
+    applied: bytes = b""
 
 
 class Offer(Message, frozen=True):
@@ -192,7 +192,7 @@ class Petition(Message, frozen=True):
     index: Count
     """Its last record. A learner that is far behind is not admitted."""
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
-    tried: bool = False
+    proven: bool = False
 
 
 class Moved(Message, frozen=True):

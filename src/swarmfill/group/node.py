@@ -95,13 +95,15 @@ class Node:
                 self._follower.pace.finish_pull()
             case events.Contribute():
                 self._contribute(command)
-            case events.Alive(tried=tried):
-                self._trainer.asked_for_rank(context.member, tried)
+            case events.Alive(proven=proven):
+                self._trainer.asked_for_rank(context.member, proven)
             case events.Applied(step=step, pulling=pulling):
                 if not pulling:  # Or the group would wait for a member that is in mid-repair.
                     self._caught_up_to(step)
                 if self._delivery:
                     self._delivery.acknowledge(step)
+            case events.Reloading():
+                self._trainer.repairing = context.member
             case events.Pulling():
                 self._follower.pace.pulled_bytes = command.bytes_by_source
             case events.Freezing(active=active):
@@ -242,9 +244,7 @@ class Node:
                 self.replica.round.superseded = True
             self._trainer.contributed(contribution)
         else:
-            self._trainer.asked_for_rank(
-                self.context.member, contribution.tried or contribution.proven
-            )
+            self._trainer.asked_for_rank(self.context.member, contribution.proven)
 
     def _reset(self, sources: tuple[str, ...]) -> None:
         """Whatever this worker promised, it did so as an incarnation that ends here."""

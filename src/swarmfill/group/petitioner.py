@@ -64,7 +64,7 @@ class Petitioner:
             holder.incarnation if holder else None,
             context.view.index,
             PETITION_HOPS,
-            self._trainer.tried,
+            self._trainer.proven,
         )
         self.pass_on(replica, petition)
         if source:  # Its link to the leader may still be cold.

@@ -29,7 +29,7 @@ class Stalls:
         """A recovered run has called, and would take this worker back."""
         self._undecided_since: float | None = None
         self._step = (b"", -1)
-        self._stepped_at = context.clock.now
+        self._stepped_at = self._said_at = context.clock.now
         self._gaps_s: deque[float] = deque(maxlen=64)
 
     def poll(self, replica: Replica, quorate: bool, informant: Peer | None) -> None:
@@ -43,8 +43,9 @@ class Stalls:
         undecided = replica.office and replica.office.undecided
         self._undecided_since = self._undecided_since or now if undecided else None
         stall = self._find(replica, informant)
-        if stall != self.current:
-            self.current = stall
+        reworded = stall.cause == self.current.cause == "waiting"
+        if stall != self.current and not (reworded and now - self._said_at < _OVERDUE_S / 2):
+            self.current, self._said_at = stall, now
             context.outputs.append(stall)
 
     def end(self) -> None:

@@ -52,8 +52,8 @@ class Sum:
         """Ranks that said not to wait for them."""
         self.proven = 0
         """Ranks whose `apply` has matched the group's."""
-        self.tried = 0
-        """Those, and the ranks whose `apply` has matched for most parts."""
+        self.applied = 0
+        """Ranks whose states have been through their own `apply`."""
         self.hash_s = 0.0
         """How long the slowest contributor takes to hash its state."""
 
@@ -61,7 +61,7 @@ class Sum:
     def of(cls, reduction: Reduction, rank: int, contribution: Contribute) -> Sum:
         total, payload, flaw = cls(reduction), contribution.payload, contribution.flaw
         total.proven, total.hash_s = contribution.proven << rank, contribution.hash_s
-        total.tried = (contribution.tried or contribution.proven) << rank
+        total.applied = contribution.applied << rank
         piece: Payload = payload
         if total._mean and contribution.weight != 1:
             piece = _scaled(payload, contribution.weight)
@@ -75,7 +75,7 @@ class Sum:
     def decode(cls, reduction: Reduction, size: int, part: Part, payload: Payload) -> Sum:
         total, offset = cls(reduction, bits.unpack(part.skipped, size)), 0
         total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
-        total.tried = bits.unpack(part.tried, size)
+        total.applied = bits.unpack(part.applied, size)
         if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
             raise ProtocolError("a part's sizes do not add up to its payload")
         for lot in part.lots:
@@ -101,7 +101,7 @@ class Sum:
         if not self.overlaps(other):
             self.skipped |= other.skipped
             self.proven |= other.proven
-            self.tried |= other.tried
+            self.applied |= other.applied
             self.hash_s = max(self.hash_s, other.hash_s)
             for kind, lot in other._lots.items():
                 pieces = {
@@ -118,8 +118,8 @@ class Sum:
             weights, sizes = tuple(p.weight for p in pieces), tuple(len(p.data) for p in pieces)
             lots.append(Lot(kind, bits.pack(lot.contributors), weights, sizes))
             data += (piece.data for piece in pieces)
-        skipped, proven, tried = map(bits.pack, (self.skipped, self.proven, self.tried))
-        return Part(round, False, skipped, tuple(lots), proven, self.hash_s, tried), _joined(data)
+        skipped, proven, applied = map(bits.pack, (self.skipped, self.proven, self.applied))
+        return Part(round, False, skipped, tuple(lots), proven, self.hash_s, applied), _joined(data)
 
     def kinds(self) -> dict[Kind, int]:
         """The ranks that gave each kind of contribution."""

@@ -20,7 +20,7 @@ class TrainerWatch:
         self.contribution: Contribute | None = None
         self.alive = False
         """It has asked for a rank since it was admitted."""
-        self.tried = False
+        self.proven = False
         """When it asked, its `apply` had matched the group's."""
         self.absent = False
         """It is not waited for until it stirs."""
@@ -38,8 +38,8 @@ class TrainerWatch:
         self.stirred()
         self.contribution, self.repairing, self._misses = contribution, False, 0
 
-    def asked_for_rank(self, member: bool, tried: bool) -> None:
-        self.alive, self.tried = member, tried
+    def asked_for_rank(self, member: bool, proven: bool) -> None:
+        self.alive, self.proven = member, proven
 
     def forget(self) -> None:
         """The worker is no longer a member."""

@@ -69,8 +69,6 @@ class Check:
 class Checked:
     applied: bool
     """Every part has been through `apply`, which is proven with it."""
-    mostly: bool = False
-    """Most of the bytes have."""
 
 
 @dataclass(frozen=True)

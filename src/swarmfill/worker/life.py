@@ -72,8 +72,6 @@ class Life:
         self._verified_step: int | None = None
         self._rolled = False
         """It passed a rolling pull's check, after which an update needs no check of its own."""
-        self._tried = False
-        """It has done what `_proven` says for most parts, in a rolling pull."""
         self._proven = False
         """Its own `apply` has given the same bytes as the group's."""
         self._strikes = 0
@@ -146,7 +144,7 @@ class Life:
         """Ends as a member that holds every update that has arrived. None if nothing changed."""
         step, pulls = self.step, self._begin_call()
         if self.member and self.rank is None:
-            yield effects.Tell(events.Alive(self._proven or self._tried))
+            yield effects.Tell(events.Alive(self._proven))
         yield from self._as_member(self._drain())
         return self._result(pulls) if (self.step, self.pulls) != (step, pulls) else None
 
@@ -186,13 +184,18 @@ class Life:
                     proven=self._proven,
                     hash_s=(yield effects.Cost()),
                     run=run,
-                    tried=self._tried,
+                    applied=self._has_applied,
                 )
             )
             self._sent = True
             yield from self._until(lambda: self._answered() or self.run != run)
             self._sent = self.run == run
             yield from self._drain()
+
+    @property
+    def _has_applied(self) -> bool:
+        """A mere copy proves nothing of `apply`."""
+        return not self._loaded or self._loaded.step < self.step
 
     @property
     def _audited(self) -> bool:
@@ -206,7 +209,7 @@ class Life:
 
         Returning any sooner would start its next gradient late, and the group would wait for it.
         """
-        yield effects.Tell(events.Alive(self._proven or self._tried))
+        yield effects.Tell(events.Alive(self._proven))
         yield from self._until(lambda: self.rank is not None or not self.member)
         yield from self._drain()
 
@@ -247,6 +250,7 @@ class Life:
         self._root, self._rolled = None, False
         if trouble and not trouble.salvageable:
             yield effects.Withdraw()
+            yield effects.Tell(events.Reloading())
         loaded = yield effects.Pull(self.run, trouble.sources if trouble else (), self.step)
         self.pulls += 1
         self._require_going(loaded)
@@ -269,7 +273,6 @@ class Life:
                 yield from self._apply(cast(events.Stepped, self._news.popleft()), scope)
         # The last part may have come at this very step, so only a later audit proves `apply`.
         self._loaded, self._rolled = effects.Loaded(self.run or b"", self.step, None), True
-        self._tried = checked.mostly and not self._strikes
         if checked.applied:
             self._strikes, self._proven = 0, True
         yield from self._trust()
@@ -440,11 +443,11 @@ class Life:
         if (self._root or (yield effects.Hash())) != root:
             self._sent &= step != self._computed_on  # The group has left that gradient out.
             raise self._strike(f"this worker's state differs from the group's at step {step}")
-        if not self._loaded or self._loaded.step < step:  # A mere copy proves nothing of `apply`.
+        if self._has_applied:
             self._strikes, self._proven = 0, True
 
     def _strike(self, what: str) -> Exception:
-        self._strikes, self._proven, self._tried = self._strikes + 1, False, False
+        self._strikes, self._proven = self._strikes + 1, False
         if self._strikes < MAX_STRIKES:
             return _Reload(what)
         return NotReproducible(

@@ -77,10 +77,10 @@ class Rolling:
                 return roller.advance()
             self._report(roller, roller.progress(isinstance(effect, effects.Fetch)), on_progress)
             if isinstance(effect, effects.Check) and self._landed and roller.check():
-                self._account.pulled, ledger = roller.result(), roller.ledger
+                self._account.pulled, applied = roller.result(), roller.rolled
                 self._setbacks.passed()
                 self.end()
-                return effects.Checked(ledger.rolled, ledger.mostly_rolled)
+                return effects.Checked(applied)
         except Restart as restart:
             return self._spoiled(restart)
         return None

@@ -102,7 +102,7 @@ class Roller:
                 continue
             if not faults.wrong:
                 worker.corrupt = worker.state != hashed
-                return effects.Checked(ledger.rolled, ledger.mostly_rolled)
+                return effects.Checked(ledger.rolled)
             self._world.trace(worker.name, f"finds bundles wrong: {sorted(faults.wrong)}")
             if faults.remedy is not Remedy.REFETCH:
                 return faults

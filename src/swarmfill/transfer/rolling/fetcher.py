@@ -304,11 +304,12 @@ class Fetcher:
         roster.wants_donors = bool(self._planner.uncovered)
         if not roster.wants_donors:
             self._covered_at = now
-        elif now - self._covered_at > _MORE_DONORS_S:
-            raise Restart(
-                f"one part has {self._planner.uncovered:,} bytes, which is more than all the "
-                "donors' snapshot budgets hold"
+        elif now - self._covered_at > (PATIENCE_S if roster.incomplete else _MORE_DONORS_S):
+            what = (
+                f"one part has {self._planner.uncovered:,} bytes, which is more than the snapshot "
+                f"budgets of the {len(roster.donors)} donors that answer hold together"
             )
+            raise JoinRefused(roster.explain(what), changed)
         if changed and self.ledger.landed:
             return
         if not roster.donors:

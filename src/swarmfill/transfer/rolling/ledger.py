@@ -68,11 +68,6 @@ class Ledger:
         """Every bundle has been through `apply`, which may be wrong for just one of them."""
         return self.landed and max(self.held.values()) < self.step
 
-    @property
-    def mostly_rolled(self) -> bool:
-        rolled = (self.sizes[bundle] for bundle, step in self.held.items() if step < self.step)
-        return 2 * sum(rolled) > sum(self.sizes)
-
     def order(self, bundle: int, shares: Mapping[str, int], exact: int | None = None) -> list[Job]:
         """Pieces from several donors must all be of one `exact` step."""
         self.free.remove(bundle)

@@ -18,7 +18,6 @@ from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
 from swarmfill.transfer.rolling.check import Faults, Outlook, Remedy
 from swarmfill.transfer.rolling.fetcher import Fetcher, Restart, Unrollable
-from swarmfill.transfer.rolling.ledger import Ledger
 
 
 class Roller:
@@ -133,8 +132,9 @@ class Roller:
         return False
 
     @property
-    def ledger(self) -> Ledger:
-        return self._fetcher.ledger
+    def rolled(self) -> bool:
+        """`apply` has advanced every part, so the check was a check of `apply` too."""
+        return self._fetcher.ledger.rolled
 
     def result(self) -> Pulled:
         return self._background.run(self._fetcher.result())

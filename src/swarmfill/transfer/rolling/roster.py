@@ -146,6 +146,11 @@ class Roster:
         return {each.name: each.opened.credit for each in self.open if each.opened}
 
     @property
+    def incomplete(self) -> bool:
+        """Some member that was dialled does not serve, for now."""
+        return len(self.donors) < len(self.members)
+
+    @property
     def unserved_s(self) -> float:
         return time.monotonic() - self._served_at
 
