@@ -29,6 +29,7 @@ class Client:
         self.random = np.random.default_rng(zlib.crc32(options.record.name.encode()))
         self.model = self.build()
         self.seeded = Model.blank_seeded()
+        self.flips: list[int] = []
         self.announced, self.digest = 0.0, ""
         self.ramp = ramp(options.update_bytes // (4 * PERIOD) * PERIOD)
 
@@ -101,7 +102,8 @@ class Client:
 
     def flip(self, *_: object) -> None:
         self.record("flip")
-        self.model.flip(self.random)
+        self.flips.append(int(self.random.integers(2**32)))
+        self.model.flip(np.random.default_rng(self.flips[-1]))
 
     def measure(self) -> None:
         trainer = psutil.Process()
@@ -237,7 +239,10 @@ class Client:
                 self.record_state("closed", worker.step)
             refused = isinstance(error, swarmfill.JoinRefused) and not error.state_changed
             if worker is None and (refused or isinstance(error, swarmfill.LayoutMismatch)):
-                self.record("untouched", true=self.model.digest() == self.build().digest())
+                blank = self.build()
+                for seed in self.flips:
+                    blank.flip(np.random.default_rng(seed))
+                self.record("untouched", true=self.model.digest() == blank.digest())
             raise
 
 

@@ -130,6 +130,10 @@ class History:
         """Faults that came from beyond the supervisors, such as partitions."""
         return [f for f in self.faults if "names" in f and f["t"] <= end and f["until"] >= start]
 
+    def network_faults(self, start: float, end: float) -> list[Record]:
+        cuts = [f for f in self.faults if f["fault"].startswith("cut") and "life" in f]
+        return self.outside(start, end) + [f for f in cuts if f["t"] <= end and f["until"] >= start]
+
     def around(self, start: float, end: float) -> str:
         near = [f for f in self.faults if f["t"] <= end and f["until"] >= start]
         return ", ".join(f"{f['fault']} {f.get('life', '')} {f['t'] - start:+.1f} s" for f in near)

@@ -282,7 +282,7 @@ def join_times(history: History, calm: bool) -> list[float]:
         if (start := life.records[0])["role"] == "join"
         and start["t"] > history.plan["start_at"]
         and not life.harmed(start["t"], member["t"])
-        and not (calm and history.outside(start["t"] - SETTLE_S, member["t"]))
+        and not (calm and history.network_faults(start["t"] - SETTLE_S, member["t"]))
     )
 
 

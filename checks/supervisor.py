@@ -125,8 +125,11 @@ class Supervisor:
         return self.lives[name]
 
     async def harm(self, life: Life, fault: str, rng: random.Random) -> None:
-        await self.peace.wait()
-        await self.strike(life, fault, rng)
+        """Faults that fall due in a disaster are dropped: all at once, they would be another."""
+        if fault == "promote" or life.build in BUILDS[2:]:
+            await self.peace.wait()
+        if self.peace.is_set():
+            await self.strike(life, fault, rng)
 
     async def strike(self, life: Life, fault: str, rng: random.Random) -> None:
         if not running(life.trainer):
@@ -224,7 +227,6 @@ class Supervisor:
                 fault = rng.choice(faults) if time.time() < self.calm_at else "term"
                 if fault in FATAL and rng.random() < 0.6:
                     fault = "term"
-            await self.peace.wait()
             if slot < options.residents and rng.random() < 0.6:
                 await self.serving(options.turn_s * 0.3)
             if fault and (fault not in FATAL or self.may_kill(life)):
@@ -249,12 +251,18 @@ class Supervisor:
             await asyncio.sleep(0.1)
         await asyncio.sleep(6)
         everyone = [self.address(x.slot) for x in self.lives.values() if x.wrote("commit", 2)]
+        if not everyone:
+            return
         await operator.recover(everyone, needed=False)
         _, group = await operator.status(everyone)
         voters = [member["name"] for member in group["members"] if member["voter"]]
         doomed = rng.sample(voters, len(voters) // 2 + 1)
         left = [self.lives[m["name"]] for m in group["members"] if m["name"] not in doomed]
         left = [life for life in left if life.build in BUILDS[:2] and running(life.trainer)]
+        trainers = [self.lives[name].trainer for name in doomed]
+        # Stopped first, since the group evicts the dead faster than they can be killed in turn.
+        victims = [process for each in trainers for process in (each, *each.children())]
+        send(victims, signal.SIGSTOP)
         self.record("disaster", doomed=doomed, left=[life.path.stem for life in left])
         await asyncio.gather(*(self.strike(self.lives[name], "kill", rng) for name in doomed))
         addresses = [self.address(life.slot) for life in left]
@@ -274,7 +282,7 @@ class Supervisor:
             if x not in left and running(x.trainer)
         ]
         await operator.recover(addresses + spares, needed=True)
-        await asyncio.sleep(3)
+        await asyncio.sleep(5)
 
     async def operate(self) -> None:
         options = self.options
