@@ -137,7 +137,10 @@ def one_history(history: History) -> Findings:
             ]
             if not commit["used"] and life.name in names and ranked == [life]:
                 yield "6", f"commit says dropped, and it was used: {at}"
-            if commit["names"] != short_hash(names):
+            unknown = (
+                commit["reloaded"] and not commit["used"] and commit["names"] == short_hash([])
+            )
+            if commit["names"] != short_hash(names) and not unknown:
                 yield "6", f"commit names other contributors than the update: {at}"
 
 
