@@ -234,7 +234,8 @@ class Client:
                 self.record_state("entry", worker.step)
                 self.train(worker)
         except Exception as error:
-            self.record("error", type=type(error).__name__, text=str(error))
+            kind = next(c.__name__ for c in type(error).__mro__ if not c.__name__.startswith("_"))
+            self.record("error", type=kind, text=str(error))
             if isinstance(error, swarmfill.WorkerClosed) and worker is not None:
                 self.record_state("closed", worker.step)
             refused = isinstance(error, swarmfill.JoinRefused) and not error.state_changed

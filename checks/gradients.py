@@ -5,8 +5,8 @@ from collections.abc import Iterator
 
 from checks.history import Findings, History, Life
 from checks.model import BATCH, SAMPLES
-from checks.records import Record
 
+Batch = tuple[int, ...]
 AUDITED_EACH_STEP_BYTES = 1_000_000  # Hashing this takes far less than 2% of a step.
 AUDIT_WINDOW_S = 12.5  # The manual's figure for a state that takes 250 ms to hash.
 FAILS_WITH = {
@@ -69,35 +69,29 @@ def finiteness(history: History) -> Findings:
                 yield "finite", f"step {step} blames {name} at rank {rank}, which was finite"
 
 
-def given_up(history: History, step: int, failures: Counter[int]) -> list[int]:
-    """The samples that have now failed three times running."""
-    offers: list[Record] = [
-        found[1]
-        for name in history.updates[step]["nonfinite"]
-        if (found := history.offer(name, step))
-    ]
-    failures.update(sample for offer in offers for sample in offer["batch"])
-    return [sample for offer in offers for sample in offer["batch"] if failures[sample] >= 3]
+def batches(history: History, step: int, names: list[str]) -> list[Batch]:
+    return [tuple(found[1]["batch"]) for name in names if (found := history.offer(name, step))]
 
 
 def samples(history: History) -> Findings:
     """Each sample once an epoch. Only the batches that are still out may lag behind."""
-    uses, failures, skipped = Counter(dict.fromkeys(range(SAMPLES), 0)), Counter[int](), 0
+    uses, failures, skipped = Counter(dict.fromkeys(range(SAMPLES), 0)), Counter[Batch](), 0
     out = BATCH * max(update["size"] for update in history.updates.values())
     for step, update in history.updates.items():
-        offers = [found[1] for name in update["names"] if (found := history.offer(name, step))]
-        done = [sample for offer in offers for sample in offer["batch"]]
-        failed = given_up(history, step, failures)
-        if update["skipped"] != skipped:
-            if update["skipped"] - skipped > len(failed):
-                yield "data", f"step {step} gave up samples that had not failed three times"
-                return
-            # A batch that failed on one worker alone is kept, so take those tried the longest.
-            done += sorted(failed, key=lambda s: -failures[s])[: update["skipped"] - skipped]
-            skipped = update["skipped"]
-        uses.update(done)
-        for sample in done:
-            del failures[sample]
+        done = batches(history, step, update["names"])
+        failed = batches(history, step, update["nonfinite"])
+        failures.update(failed)
+        # A batch that failed on one worker alone is kept, so take those tried the longest.
+        for batch in sorted(failed, key=lambda batch: -failures[batch]):
+            if failures[batch] >= 3 and skipped + len(batch) <= update["skipped"]:
+                skipped += len(batch)
+                done.append(batch)
+        if skipped != update["skipped"]:
+            yield "data", f"step {step} gave up samples that had not failed three times"
+            return
+        for batch in done:
+            uses.update(batch)
+            del failures[batch]
         least, most = min(uses.values()), max(uses.values())
         if least != update["epoch"]:
             yield (
