@@ -163,6 +163,30 @@ def test_a_run_is_recovered_from_a_standby_once_every_member_has_gone(cleanly):
     assert step > 5 and standby.training and standby.life.step > step
 
 
+def test_survivors_with_the_recovered_state_replay_and_a_corrupt_one_pulls():
+    world = group("a" * 9, step_s=0.0)
+    take_steps(world, 3)
+    for number in range(4, 9):
+        world.kill(f"w{number}", silent=True)
+    world.timeline.run(3)
+    world.workers["w3"].flip_bit()
+    pulls = {worker.name: worker.life.pulls for worker in world.live()}
+    world.settle()
+    assert {w.name for w in world.live() if w.life.pulls > pulls[w.name]} == {"w3"}
+
+
+def test_a_hung_juror_that_wakes_to_break_a_tie_keeps_its_seat():
+    world = group("aaa")
+    take_steps(world, 3)
+    members = dict(view(world).members)
+    world.pause("w1", 12.0, trainer_only=True)
+    world.workers["w2"].flip_bit()
+    world.timeline.run(11)
+    assert world.workers["w0"].sidecar.status.stall_cause == "jury"
+    world.settle()
+    assert view(world).members["w1"] == members["w1"] and world.workers["w2"].life.pulls == 2
+
+
 def test_gradients_that_are_not_finite_cost_only_themselves():
     world = group("aab")
     for name, left in (("w0", {"w1", "w2"}), ("w1", {"w2"}), ("w2", set())):

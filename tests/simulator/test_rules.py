@@ -280,7 +280,7 @@ def cut_off_member_is_recovered_and_the_cut_heals():
 
 
 def always_move(node, address, moved):
-    node._fall_behind(Failure("moved"), (address,), moved.run)
+    node._fall_behind(Failure("moved"), (address,), moved)
 
 
 def stop_with_survivors(names):

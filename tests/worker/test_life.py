@@ -214,6 +214,16 @@ def test_a_dropped_member_replays_is_checked_and_asks_again():
     assert (result.used, result.reloaded, life.rank) == (False, False, 1)
 
 
+def test_a_proven_member_is_not_overwritten_on_one_jurors_word():
+    world, life = member(World(snapshot=5, head=6))
+    world.head += 1
+    world.news += [standing(world.head, member=False), stepped(world.head)]
+    world.witness = lambda effect: (world.head, [b"other"])
+    with pytest.raises(NotReproducible, match="only juror"):
+        world.run(commit(life, b""))
+    assert life.pulls == 1
+
+
 def test_a_standby_asks_only_when_the_group_is_short():
     world, life = World(), Life(wanted_size=3)
     world.run(life.join(standby=True))

@@ -188,6 +188,8 @@ class Behind(Event, frozen=True):
     """The links cannot carry the updates, so pulling again will not help."""
     member: bool = False
     """It keeps its place, so joiners must not be offered its old step."""
+    recovered_step: int | None = None
+    """The step that `run` was recovered from. A trainer that is at it may replay, and not pull."""
 
 
 class Crowded(Event, frozen=True):

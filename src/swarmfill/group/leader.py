@@ -74,7 +74,7 @@ class Leader:
         if not (stepping or urgent or evicted or self._requests):
             return None
 
-        removed = self._removals(evicted, stepping)
+        removed = self._removals(evicted, stepping, round.collection.contributors)
         admitted = self._admissions(removed)
         gone = {*removed, *(member.name for member in admitted)}
         members = {name: member for name, member in view.members.items() if name not in gone}
@@ -212,10 +212,11 @@ class Leader:
             return known and bool(total.proven & self._context.topology.mask(name))
         return name in self._requests and self._requests[name].petition.proven
 
-    def _removals(self, evicted: list[str], stepping: bool) -> tuple[str, ...]:
+    def _removals(self, evicted: list[str], stepping: bool, offered: int) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""
         context = self._context
-        leavers, resigning = self._wishing(Wish.LEAVE), self._wishing(Wish.RESIGN)
+        leavers = self._wishing(Wish.LEAVE)
+        resigning = [name for name in self._wishing(Wish.RESIGN) if self._hangs(name, offered)]
         going = {*evicted, *leavers, *resigning}
         jurors = context.view.ranked.keys() - context.view.unproven
         if (self.undecided and self._jury_needed) or (
@@ -228,6 +229,15 @@ class Leader:
             return stepping or waited_s > _RIDE_S or not context.topology.children(name)
 
         return tuple(dict.fromkeys((*evicted, *filter(may_go, (*leavers, *resigning)))))
+
+    def _hangs(self, name: str, offered: int) -> bool:
+        """A trainer that has offered a gradient since its petition is back, and keeps its seat."""
+        context, view = self._context, self._context.view
+        if name not in view.ranked:
+            return True
+        stepped_since = self._requests[name].petition.index < view.round
+        back = stepped_since and name not in context.absentees
+        return not (back or offered & context.topology.mask(name))
 
     def _admissions(self, removed: tuple[str, ...]) -> tuple[Member, ...]:
         """The first step is taken by exactly the founding number of members."""

@@ -200,6 +200,8 @@ class Moved(Message, frozen=True):
 
     run: Digest
     step: Count
+    first_step: Count
+    """Of the new run."""
 
 
 class Probe(Message, frozen=True):

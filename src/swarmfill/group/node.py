@@ -282,7 +282,7 @@ class Node:
         if view and view.step > moved.step:
             stalls.ahead_of_successor = True
             return False
-        self._fall_behind(Failure("an operator has restarted the run"), (address,), moved.run)
+        self._fall_behind(Failure("an operator has restarted the run"), (address,), moved)
         return True
 
     def _dispatch(self, peer: Peer, body: messages.Body, payload: Payload) -> None:
@@ -393,12 +393,14 @@ class Node:
         ahead = (peer.address for peer in self._follower.ahead_of(self.context.view.index))
         return tuple(dict.fromkeys((*ahead, *self.addresses())))[:_MAX_SOURCES]
 
-    def _fall_behind(self, failure: Failure, sources: tuple[str, ...], run: bytes = b"") -> None:
+    def _fall_behind(
+        self, failure: Failure, sources: tuple[str, ...], moved: Moved | None = None
+    ) -> None:
         context = self.context
         self._reset(())
-        context.run = run or context.run
+        context.run, step = (moved.run, moved.first_step) if moved else (context.run, None)
         context.outputs.append(
-            events.Behind(failure.reason, context.run, sources, failure.hopeless)
+            events.Behind(failure.reason, context.run, sources, failure.hopeless, False, step)
         )
 
     def _sweep(self) -> None:

@@ -139,5 +139,6 @@ class Succession:
         }
         for address, (former, _) in self._summoned.items():
             step = min(former.step + _IN_FLIGHT_STEPS, context.view.step)
-            envelope = Envelope(former.run, context.me.incarnation, Moved(context.run, step))
+            moved = Moved(context.run, step, context.view.formers[-1].step)
+            envelope = Envelope(former.run, context.me.incarnation, moved)
             context.outputs.append(Send(address, envelope, b""))

@@ -36,6 +36,15 @@ class Pull:
 
 
 @dataclass(frozen=True)
+class Rejoin:
+    """Follows a recovered run from the trainer's own step, dropping all earlier news."""
+
+    run: bytes
+    step: int
+    sources: tuple[str, ...]
+
+
+@dataclass(frozen=True)
 class Loaded:
     run: bytes
     step: int
@@ -112,6 +121,7 @@ class Witness:
 
     min_step: int
     count: int
+    sources: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -128,5 +138,16 @@ class Promoted:
 
 Rolling = Fetch | Scope | Check
 Effect = (
-    Tell | Receive | Pull | Rolling | Apply | Publish | Withdraw | Hash | Cost | Witness | Clock
+    Tell
+    | Receive
+    | Pull
+    | Rejoin
+    | Rolling
+    | Apply
+    | Publish
+    | Withdraw
+    | Hash
+    | Cost
+    | Witness
+    | Clock
 )

@@ -132,12 +132,15 @@ class Engine:
                 self._withdraw()
             case effects.Pull():
                 return self._pull(effect)
+            case effects.Rejoin(run=run, step=step, sources=sources):
+                self._release_puller()
+                self._follow(run, step, sources, self._state.capture().describe().nbytes)
             case effects.Hash():
                 return self._hasher.root(self._state)
             case effects.Cost():
                 return self._hasher.cost_s
-            case effects.Witness(min_step=min_step, count=count):
-                return self._witness(min_step, count)
+            case effects.Witness():
+                return self._witness(effect)
             case effects.Clock(phase=phase):
                 return self._account.mark(phase)
         return None
@@ -196,6 +199,9 @@ class Engine:
         self._account.mark("pin")
         self._withdraw()
         self._torn = True
+        self._follow(run, step, sources, state_bytes)
+
+    def _follow(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         backlog_bytes = max(MIN_BACKLOG_BYTES, state_bytes)
         self.sidecar.tell(events.Follow(run, step, tuple(sources), backlog_bytes))
 
@@ -207,13 +213,13 @@ class Engine:
         if self._on_progress and self.report is None:
             self._on_progress(total)
 
-    def _witness(self, min_step: int, count: int) -> tuple[int, list[bytes]]:
+    def _witness(self, witness: effects.Witness) -> tuple[int, list[bytes]]:
         self._hasher.start(self._state)
         self._puller = self._puller or self._open_puller(
-            self.life.run, self._neighbors(self.life.run, ())
+            self.life.run, self._neighbors(self.life.run, witness.sources)
         )
         try:
-            return self._puller.witness(min_step, count)
+            return self._puller.witness(witness.min_step, witness.count)
         except JoinRefused:
             self._release_puller()  # The next try starts from the members of that moment.
             raise

@@ -48,6 +48,8 @@ class _Reload(Exception):
     def __init__(self, reason: str, behind: events.Behind | None = None) -> None:
         super().__init__(reason)
         self.sources = behind.sources if behind else ()
+        self.replayable = False
+        """The run was recovered from this very step, so the state may well be right for it."""
         self.hopeless = bool(behind and behind.hopeless)
         self.salvageable = bool(behind and not behind.member)
         """It stays on offer until a pull begins to overwrite it, since it may be the last copy."""
@@ -78,6 +80,7 @@ class Life:
         self._drops: deque[float] = deque(maxlen=_TWIN_DROPS)
         self._root: bytes | None = None
         """Of this step, as it went out with a gradient."""
+        self._sources: tuple[str, ...] = ()
         self._named: set[str] = set()
         self._computed_on: int | None = None
         self._sent = False
@@ -228,7 +231,10 @@ class Life:
         while True:
             log.warning("Catching up with the group: %s.", trouble or "this worker was dropped")
             try:
-                must_pull |= isinstance(trouble, _Reload)
+                if isinstance(trouble, _Reload) and trouble.replayable and not must_pull:
+                    yield from self._rejoin(trouble.sources)
+                else:
+                    must_pull |= isinstance(trouble, _Reload)
                 if must_pull:
                     yield from self._pull(trouble if isinstance(trouble, _Reload) else None)
                     must_pull = False
@@ -241,6 +247,13 @@ class Life:
                 for news in self._news if must_pull else ():
                     if isinstance(news, events.Behind):  # It may name a recovered run.
                         trouble = self._fallen_behind(news)
+
+    def _rejoin(self, sources: tuple[str, ...]) -> Flow[None]:
+        """Keeps its copy, which a pull from the one member of a new run would put at risk."""
+        self._verified_step, self.standing, self._root, self._sources = None, None, None, sources
+        self._loaded = effects.Loaded(self.run or b"", self.step, None)
+        self._news.clear()
+        yield effects.Rejoin(self.run or b"", self.step, sources)
 
     # The phases of a join.
 
@@ -327,7 +340,7 @@ class Life:
         yield from self._trust()
 
     def _trust(self) -> Flow[None]:
-        self._trusted, self._verified_step = True, self.step
+        self._trusted, self._verified_step, self._sources = True, self.step, ()
         yield effects.Publish(self.step, self._audited)
         yield effects.Tell(events.Applied(self.step))
         yield effects.Clock("verify")
@@ -335,11 +348,17 @@ class Life:
     def _compare_replay(self) -> Flow[None]:
         # One match is enough: it and this replay of a majority's snapshot are independent.
         for count in (1, _WITNESSES):
-            step, roots = yield effects.Witness(self.step, count)
+            step, roots = yield effects.Witness(self.step, count, self._sources)
             yield from self._reach(step)
             if self.step == step and (yield effects.Hash()) in roots:
-                self._strikes, self._proven = 0, True
+                if self._has_applied:
+                    self._strikes, self._proven = 0, True
                 return
+        if self._trusted and self._proven and len(roots) == 1 and self.step == step:
+            raise NotReproducible(
+                f"This worker differs at step {step} from the only juror that answers, and nobody "
+                "can say which is right. Its state was left as it is. " + _REPRODUCIBLE
+            )
         raise self._strike(f"replay gave other bytes than the members hold at step {self.step}")
 
     def _reach(self, step: int) -> Flow[None]:
@@ -456,6 +475,10 @@ class Life:
         )
 
     def _fallen_behind(self, behind: events.Behind) -> _Reload:
+        reload = _Reload(behind.reason, behind)
         if self.run != behind.run:
-            self.run, self.step = behind.run, 0  # A recovered run may be at any step.
-        return _Reload(behind.reason, behind)
+            reload.replayable = self._trusted and behind.recovered_step == self.step
+            # A recovered run may be at any step, and its operator has chosen whose state counts.
+            self.run, self._proven = behind.run, False
+            self.step = self.step if reload.replayable else 0
+        return reload

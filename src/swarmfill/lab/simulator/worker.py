@@ -182,8 +182,10 @@ class Worker:
                 return self._roller.advance()
             case effects.Check() if self._roller:
                 return self._work(self._check(self._roller))
-            case effects.Witness(min_step=min_step, count=count):
-                return self._pull(self.life.run, (), min_step, count)
+            case effects.Witness(min_step=min_step, count=count, sources=sources):
+                return self._pull(self.life.run, sources, min_step, count)
+            case effects.Rejoin(run=run, step=step, sources=sources):
+                self._follow(run, step, sources)
             case effects.Clock():
                 return now
         return None
@@ -304,5 +306,8 @@ class Worker:
 
     def pinned(self, run: bytes, step: int, sources: list[str]) -> None:
         self.sidecar.donor.withdraw()
+        self._follow(run, step, tuple(sources))
+
+    def _follow(self, run: bytes, step: int, sources: tuple[str, ...]) -> None:
         self._news = [news for news in self._news if isinstance(news, effects.Promoted)]
-        self._tell(events.Follow(run, step, tuple(sources), _BACKLOG_BYTES))
+        self._tell(events.Follow(run, step, sources, _BACKLOG_BYTES))
