@@ -56,6 +56,11 @@ be two thirds of a jury of six. A seat also takes one gradient that was used.
   fault scenario found it. Members about to be seated can now oppose a change, though not make one.
 - A lone juror that slept for 8 s was dropped as hung, and its wrong newcomer inherited the run. The last
   juror can no longer resign.
+- An independent check got one flipped bit into ten workers. A juror that had hung woke to break a tie, and
+  its stale resignation was granted in that very step. That left one juror, whose bit then flipped. The
+  dropped member replayed, differed from it, and copied it. Now a gradient voids a resignation, and a proven
+  member that differs from a single juror stops and keeps its state. A sole juror still outvotes
+  newcomers that agree with each other, since misbuilt ones look the same.
 
 A pair could not repair one of its members, because the puller counted among the two witnesses that it
 needed. Counting only those who took part in the last step would have fixed that, and would have let a
@@ -65,6 +70,6 @@ the puller, or says itself that it holds no state.
 ## What it costs
 
 A step can now wait where it used to go on: when the jurors that answer are tied, or absent while a new
-length is offered. Such a wait is reported with the names. Of 8,000 simulated runs none breaks a promise.
-In 1,657 of them the states go unjudged from some point on, because the faults left fewer than two sound
+length is offered. Such a wait is reported with the names. No simulated run breaks a promise, but
+in about one in five the states go unjudged from some point on, because the faults left fewer than two sound
 jurors beside a corrupt one, or none beside a misbuilt newcomer.

@@ -39,6 +39,13 @@ The choice is a function of the survivors, so two calls that see the same ones p
 the second finds it running. Calls that see different ones reserve them in the order of their names, and
 one is refused. Two calls that share no survivor cannot know of each other.
 
+## Survivors that are right
+
+At first every survivor pulled from the new run's one member, which had usually taken a step by then. Under
+a budget smaller than the largest part that member cannot give the state at all. In two of three such
+recoveries of an independent check, the survivors overwrote their right copies and never got back. A survivor
+at the recovered step now replays from it, and pulls only if that turns out wrong.
+
 ## Standbys
 
 A standby used to end with the last member's leave, which is also how a mass preemption with notice looks.
