@@ -62,6 +62,7 @@ class History:
             for fault in self.notes["fault"] + self.notes["outside"]
             if fault["fault"] != "promote"
         ]
+        self.promoted = {f["life"]: f["t"] for f in self.notes["fault"] if f["fault"] == "promote"}
         self.lost: list[tuple[Life, int, Record]] = []  # Steps that a recovery did not keep.
         needed = [note for note in self.notes["recover"] if note["needed"]]
         for disaster, recovery in zip(self.notes["disaster"], needed, strict=False):

@@ -225,7 +225,8 @@ def idle_spells(history: History) -> Iterator[tuple[float, Life, float]]:
         start, end = life.records[0]["t"], life.records[-1]["t"]
         spans = [(f["t"], f["until"]) for f in life.harmed(start, end) + stalls if f["t"] < end]
         spans += [(r["t"], r["t"]) for r in life["commit"] if r["used"]] + [(end, end)]
-        spans += [(r["t"], r["t"]) for r in life["standing"]]
+        promoted = history.promoted.get(life.id, end)  # Until then a standby is meant to wait.
+        spans += [(r["t"], max(r["t"], promoted)) for r in life["standing"]]
         for first, last in sorted(spans):
             if first > start:
                 yield first - start, life, start
