@@ -124,3 +124,67 @@ shell that had started the supervisor ended. Clients have had their own sessions
 - It took the log's first 60 s of filling for a leak, and now leaves that minute out.
 - Its limit for memory, 25% and 16 MB, is coarse. It passes the second run, whose growth is plain in the
   samples. Read the "most growth" lines of a long run as well as the verdict.
+
+## Parts, jurors, data and operations
+
+The check was extended, again from the manual, to the promises made since `5155921`: nine more labels and 28 more
+plants. The client now hashes its whole state before every gradient, so the judge knows which gradients came from
+wrong bytes. Each run has 11 workers on one machine, each in a network namespace behind a rate limit, with no delay.
+Three or four runs shared 8 cores of a machine whose load was 14 to 75, so the times are pessimistic.
+
+| job | state | budget | link |
+| --- | --- | --- | --- |
+| budget | 32 MB in 23 parts, one of 9.6 MB | 8 MB | 400 Mbit/s |
+| large | 140 MB in 23 parts | none | 2 Gbit/s |
+| small | 0.5 MB, audited at every step | none | 400 Mbit/s |
+| gather | 16 MB in 23 parts, gathered updates | 8 MB | 200 Mbit/s |
+| stripes | 24 MB with no parts | 10 MB | 800 Mbit/s |
+
+### The first runs
+
+Twelve runs of 3 to 11 minutes, on `43841b8` (seed 101), `d498003` (201 to 203), `815fe95` (301 to 304) and `d5b4686`
+(401 to 403). Two of them ended early, by a fault of the supervisor's.
+
+| finding | first seen | outcome |
+| --- | --- | --- |
+| One flipped bit overwrote nine right copies, and every later checkpoint. A hung juror woke to break a tie and was dropped by that step. The only juror left had flipped after giving its root, and outvoted it and eight newcomers. | `d498003`, large | Changed in `c6cf6cc`, and not seen since, though it was rare. A sole juror still outvotes newcomers, as the manual now says. |
+| After `recover` under a budget, survivors with the right bytes pulled from the one new member, which could not cover the state. They spoiled their copies and never came back. Twice the run was then lost. | `d498003`, budget; later stripes | Fixed in `c6cf6cc`: they replay. |
+| The group waited 3, 7 and 18 s for a member in mid-repair. | `43841b8`, budget | Fixed in `92b4acd`. |
+| A joiner that was cut off took its silent donors for too small, and fell back for good. | `43841b8`, budget | Fixed. |
+| A gradient of a newcomer whose `apply` was wrong in one part was used, since that part had landed last. | `43841b8`, budget | Fixed: such a join ends with an audit. |
+| The warning of a stall flapped, 150 times in 1.3 s. | `43841b8`, budget | Changed. The judge reads no logs. |
+| `contributors` was empty after an outvote, and `WorkerClosed` in mid-repair left a partly loaded state. The manual said neither. | `43841b8`, `815fe95` | The first is in the manual now. The error's note says the second. |
+| A gap of 3.2 s, under a cut, a hung trainer and a second cut. | `815fe95`, large | Stands, like the earlier ones. |
+
+### The last run, on `5ede6db`
+
+Once each, with 440 s of faults and 35 s of calm. **No state, update, sample or checkpoint was wrong. The judge exits 1
+on three of the four.**
+
+| | budget | small | large | stripes |
+| --- | --- | --- | --- | --- |
+| seed | 501 | 502 | 503 | 504 |
+| steps; whole-state hashes | 2,015; 15,461 | 1,696; 13,419 | 1,087; 8,742 | 2,142; 17,009 |
+| joins and standbys; reloads; recoveries | 102; 39; 3 | 100; 43; 3 | 81; 44; 3 | 100; 41; 3 |
+| gradients not finite | 445 | 407 | 267 | 498 |
+| used gradients of a flipped state; longest spell | 11; 0.2 s | 0 | 19; 0.5 s | 11; 0.2 s |
+| checkpoints saved; pulls killed | 27; 16 | 37; 12 | 23; 15 | 31; 9 |
+| joins with no cut near: median, worst | 1.69, 16.2 s | 0.44, 1.18 s | 0.91, 3.25 s | 0.84, 2.28 s |
+| worst gap between steps | 2.52 s | 2.49 s | 2.69 s | 2.48 s |
+| labels broken | `5`, `exit`, `flat` | `live` | `5` | none |
+
+- `live`: a standby was promoted in the millisecond in which an audit outvoted it. It repaired itself, and never became
+  a member. The repair clears pending news, which probably held the promotion. Fourteen tries by hand missed the window.
+- `5`: 8 of 25 joins and 1 of 12 took over 2 s. Donors are paused and killed meanwhile, and under a budget a pull at one
+  step holds up rolling joins. The 16 s was spent behind the three pulls of one misbuilt joiner.
+- `exit`: Python discarded the `SystemExit` of the client's own SIGTERM handler, inside a weak reference's callback.
+- `flat`: one sidecar had 30 more descriptors and 24 more threads in its last samples. Its counts had risen and fallen
+  back several times before, so it was probably serving joins.
+
+### Where the check was wrong
+
+- Faults that fell due during a recovery all struck at its end, and killed the new run. They are now dropped.
+- Voters that were killed in turn were evicted in turn, and the group lived. They are now stopped first.
+- It counted a sample's failures by index, and a use in the next epoch hid them. It now counts by batch.
+- It held its own flipped bit against a refused joiner, a standby's wait for promotion against `live`, and joins
+  beside its own cuts against promise 5. It took a survivor's reload after `recover` for one with no cause.
