@@ -23,8 +23,8 @@ import numpy as np
 import psutil
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import checkpoint
 
 FORK = multiprocessing.get_context("fork")
 

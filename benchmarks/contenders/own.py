@@ -12,8 +12,8 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller, Server
 from swarmfill.transfer.blocks import BLOCK_BYTES
-from swarmfill.transfer.planner import EarliestFinish, Order, PlannerFactory, Reading
-from swarmfill.transfer.schedule import Line, water_fill
+from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
+from swarmfill.transfer.schedule.planner import EarliestFinish, Order, PlannerFactory, Reading
 
 FIRST_WINDOW_BYTES = 14_500
 BYTES_PER_STREAM = 200_000  # in flight; more streams than that only overflow a slow link

@@ -20,13 +20,13 @@ import pytest
 from click.testing import CliRunner
 
 import swarmfill
+from swarmfill.checkpoint import file_format
 from swarmfill.cli import main
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
-from swarmfill.worker import checkpoint_format
 
 ROOT = Path(__file__).parents[2]
 MANUAL = (ROOT / "docs/operations.md").read_text()
@@ -268,7 +268,7 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
         return json.loads(result.stdout)
 
     def step_in(path):
-        return checkpoint_format.check(checkpoint_format.open_file(path)).step
+        return file_format.check(file_format.open_file(path)).step
 
     site.issue(*"abcd")
     site.start("a")

@@ -5,10 +5,11 @@ import random
 import msgspec
 import pytest
 
-from swarmfill.group import bits, jury, sums
+from swarmfill.group import bits
 from swarmfill.group.events import Contribute, Flaw, Found, Verdict
-from swarmfill.group.records import Member, genesis
-from swarmfill.group.sums import Sum
+from swarmfill.group.log.records import Member, genesis
+from swarmfill.group.reduce import jury, sums
+from swarmfill.group.reduce.sums import Sum
 
 LENGTHS = {"a": 8, "b": 12, "c": 16}
 

@@ -6,9 +6,9 @@ import random
 import pytest
 import uvloop
 
-from swarmfill.group import connection
-from swarmfill.group.connection import Piece, Sealed
-from swarmfill.group.links import Hello, Links
+from swarmfill.group.io import connection
+from swarmfill.group.io.connection import Piece, Sealed
+from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.messages import Envelope, Probe
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials

@@ -5,7 +5,7 @@ import pytest
 import uvloop
 
 from swarmfill.group import events
-from swarmfill.group.links import Hello
+from swarmfill.group.io.links import Hello
 from swarmfill.net.link import Service, connect
 from tests.group.rig import Group
 

@@ -7,9 +7,9 @@ from collections import deque
 import pytest
 
 from swarmfill.group import events
+from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Send
 from swarmfill.group.node import Node
-from swarmfill.group.records import Member
 
 TICK_S = 0.02
 STEP_TICKS = 20

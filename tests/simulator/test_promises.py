@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from swarmfill.group import events
-from swarmfill.group.tree import FAN_OUT
+from swarmfill.group.reduce.tree import FAN_OUT
 from swarmfill.lab.simulator.model import Host, root_of
 from tests.simulator.staging import (
     contributors,

@@ -4,24 +4,27 @@ import msgspec
 import pytest
 
 from swarmfill.errors import JoinRefused, ProtocolError
-from swarmfill.group import events, jury, records, recovery, status, voters
+from swarmfill.group import events, status
+from swarmfill.group.catchup.learner import Failure
+from swarmfill.group.consensus import recovery, voters
+from swarmfill.group.consensus.paxos import Paxos
+from swarmfill.group.consensus.proposer import Leader
 from swarmfill.group.context import Context
-from swarmfill.group.follower import Failure
-from swarmfill.group.inquiry import Inquiry
-from swarmfill.group.leader import Leader
+from swarmfill.group.lifecycle import Petitioner
+from swarmfill.group.log import records
+from swarmfill.group.membership.eviction import Inquiry
+from swarmfill.group.membership.stragglers import TrainerWatch
 from swarmfill.group.messages import Envelope, Offer, Prepare, Promise, Send, Vote, Wish
 from swarmfill.group.node import Node
-from swarmfill.group.paxos import Paxos
-from swarmfill.group.petitioner import Petitioner
-from swarmfill.group.reduction import Round
+from swarmfill.group.reduce import jury
+from swarmfill.group.reduce.round import Round
+from swarmfill.group.reduce.sums import Sum
 from swarmfill.group.stalls import Stalls
-from swarmfill.group.sums import Sum
-from swarmfill.group.trainer import TrainerWatch
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.network import Weather
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.transfer.leases import LeaseTable
-from swarmfill.transfer.pinning import Pinning
+from swarmfill.transfer.fetch.quorum import Pinning
+from swarmfill.transfer.serve.leases import LeaseTable
 from swarmfill.worker.life import Life
 from tests.simulator.staging import contributors, group, hosts, run_briskly_until, take_steps, view
 

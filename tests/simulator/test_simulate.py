@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from swarmfill.cli import main
-from swarmfill.group.sums import Sum
+from swarmfill.group.reduce.sums import Sum
 
 
 def test_a_quick_set_of_seeds_keeps_every_promise():

@@ -2,9 +2,9 @@ import torch
 from safetensors.torch import load_file
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import Replica
-from swarmfill.worker import checkpoint
 
 
 def build(seed):

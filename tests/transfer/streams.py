@@ -8,7 +8,7 @@ import time
 from swarmfill import _native
 from swarmfill.net.link import Service
 from swarmfill.transfer import blocks
-from swarmfill.transfer.feed import Counters
+from swarmfill.transfer.fetch.streams import Counters
 
 STEP = 5
 

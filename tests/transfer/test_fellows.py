@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Server
-from swarmfill.transfer.outlook import Outlook
-from swarmfill.transfer.planner import EarliestFinish
+from swarmfill.transfer.schedule.estimates import Outlook
+from swarmfill.transfer.schedule.planner import EarliestFinish
 from tests.transfer.rig import blank, make_state, same
 from tests.transfer.streams import wait_until
 

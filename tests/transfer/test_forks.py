@@ -20,7 +20,7 @@ from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import local
+from swarmfill.transfer.snapshot import ipc
 from tests.transfer.rig import blank, make_state, same
 from tests.transfer.streams import Source, carry, counters, wait_until
 
@@ -68,7 +68,7 @@ def shared():
     """Both ends' mappings of one piece of shared memory."""
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with ours, theirs:
-        return [local.share(ours, local.SlotMade(0), 8 << 20, b"tail"), local.receive(theirs)[1]]
+        return [ipc.share(ours, ipc.SlotMade(0), 8 << 20, b"tail"), ipc.receive(theirs)[1]]
 
 
 def test_a_child_that_frees_shared_memory_keeps_its_own(shared):

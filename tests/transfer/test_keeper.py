@@ -11,8 +11,9 @@ import xxhash
 from swarmfill import _native, transfer
 from swarmfill.errors import JoinRefused
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import blocks, local
+from swarmfill.transfer import blocks
 from swarmfill.transfer.blocks import BLOCK_BYTES
+from swarmfill.transfer.snapshot import ipc
 from tests.transfer.rig import blank, make_state, resident_bytes, same
 
 STATE = make_state(5)
@@ -107,7 +108,7 @@ def test_no_copy_has_to_fault_its_pages_in(rig, monkeypatch, budget_bytes, grown
             cold.append(max(0, blocks.length(runs) * BLOCK_BYTES - resident_bytes(slot)))
         return freeze(memory, index, slot, runs, *rest)
 
-    monkeypatch.setattr(local, "prefault_later", lambda _: Future())
+    monkeypatch.setattr(ipc, "prefault_later", lambda _: Future())
     monkeypatch.setattr(_native, "Freeze", watched)
     members = rig.start(*[make_state(6) if grown else state] * 2, budget_bytes=budget_bytes)
     for member in members if grown else ():  # The size is not looked at on a third publication.
@@ -121,7 +122,7 @@ def test_a_donor_that_cannot_get_a_slots_memory_says_so(rig, monkeypatch):
     def refuse(_):
         raise RuntimeError("can't start new thread")
 
-    monkeypatch.setattr(local, "prefault_later", refuse)
+    monkeypatch.setattr(ipc, "prefault_later", refuse)
     members = rig.start(state := make_state(5, 24_000_000))
     with pytest.raises(JoinRefused, match="cannot get memory for a snapshot: can't start"):
         transfer.pull(blank(state), rig.credentials("j0"), [members[0].address], patience_s=0)

@@ -2,8 +2,8 @@
 
 import random
 
-from swarmfill.transfer import leases
-from swarmfill.transfer.leases import (
+from swarmfill.transfer.serve import leases
+from swarmfill.transfer.serve.leases import (
     Announce,
     Deny,
     Forget,

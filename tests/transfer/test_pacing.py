@@ -2,7 +2,7 @@ import math
 
 import pytest
 
-from swarmfill.transfer.pacing import Pacer, Path
+from swarmfill.transfer.serve.pacing import Pacer, Path
 
 NIC = 60e6
 

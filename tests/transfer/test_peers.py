@@ -20,7 +20,7 @@ from swarmfill.net.link import Service, connect
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import wire
 from swarmfill.transfer.blocks import BLOCK_BYTES
-from swarmfill.transfer.outlook import Outlook
+from swarmfill.transfer.schedule.estimates import Outlook
 from tests.transfer.rig import blank, make_state, same
 
 STATE = make_state(5, size=24_000_000)

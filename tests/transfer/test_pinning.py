@@ -3,8 +3,8 @@
 import itertools
 from collections import Counter
 
-from swarmfill.transfer import pinning as rules
-from swarmfill.transfer.pinning import Ask, Dial, Pinning
+from swarmfill.transfer.fetch import quorum as rules
+from swarmfill.transfer.fetch.quorum import Ask, Dial, Pinning
 from swarmfill.transfer.wire import Credit, Pinned, Refused, Root, Terms
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from swarmfill.transfer import blocks
 from swarmfill.transfer.blocks import BLOCK_BYTES
-from swarmfill.transfer.planner import EarliestFinish, Reading
+from swarmfill.transfer.schedule.planner import EarliestFinish, Reading
 
 BLOCKS = 1500
 TICK_S = 0.002

@@ -4,11 +4,12 @@ import random
 
 import pytest
 
-from swarmfill.transfer import local, provisions
 from swarmfill.transfer.blocks import BLOCK_BYTES
-from swarmfill.transfer.leases import Deny, Freeze, Grant, LeaseTable, Offer
-from swarmfill.transfer.provisions import KEEP_S, Provisions, plan_for
 from swarmfill.transfer.rolling import pool
+from swarmfill.transfer.serve import provisions
+from swarmfill.transfer.serve.leases import Deny, Freeze, Grant, LeaseTable, Offer
+from swarmfill.transfer.serve.provisions import KEEP_S, Provisions, plan_for
+from swarmfill.transfer.snapshot import ipc
 from swarmfill.transfer.wire import Hint, Terms
 
 GB = 10**9
@@ -46,7 +47,7 @@ def test_nothing_is_copied_into_a_slot_whose_pages_have_yet_to_come():
     assert [order.slot for order in donor.settle()] == [0]
     donor.table.hint(Hint(b"far", 5, True), 0)
     assert [each.snapshot.slot for each in donor.settle()] == [None]
-    assert donor.pin() == [local.Needed(), Offer("j", False)]
+    assert donor.pin() == [ipc.Needed(), Offer("j", False)]
     donor.pin(places=1)
     assert donor.provided() == [Offer("j", True)]
     assert of(Freeze, donor.pin(places=1, ring=("a",)))[0].snapshot.slot == 0
@@ -57,7 +58,7 @@ def test_a_cold_donor_votes_at_once_and_adds_a_copy_if_the_step_lasts(in_time):
     donor = Donor(GB)
     donor.table.pin("j", Terms(b"j"), 5, True, 0)
     donor.table.started(of(Freeze, donor.settle())[0].snapshot.serial, 0)
-    assert (actions := donor.settle())[0] == local.Needed()
+    assert (actions := donor.settle())[0] == ipc.Needed()
     assert [each.snapshot.slot for each in of(Grant, actions)] == [None]
     donor.table.publish(5 if in_time else 6)
     for freeze in of(Freeze, donor.provided()):
@@ -78,11 +79,11 @@ def test_a_burst_shares_the_first_slot_while_the_second_is_cold():
 
 def test_a_state_that_rolls_has_a_stripe_only_for_as_long_as_a_pull_needs_it():
     donor = Donor(3 * GB, pooled=True)
-    assert not donor.settle() and not of(local.Provide, donor.pin())
-    (order,) = of(local.Provide, donor.pin(places=10))
+    assert not donor.settle() and not of(ipc.Provide, donor.pin())
+    (order,) = of(ipc.Provide, donor.pin(places=10))
     assert 0.3 * GB <= order.size_bytes < 0.33 * GB
     donor.provided()
-    (order,) = of(local.Provide, donor.pin(places=2))
+    (order,) = of(ipc.Provide, donor.pin(places=2))
     assert 1.5 * GB <= order.size_bytes < 1.51 * GB
     donor.provided()
     donor.table.release("j")
@@ -103,7 +104,7 @@ def test_a_slot_waits_for_the_pool_to_drain_and_the_pool_for_the_slot_to_go():
     donor.drained = False
     assert donor.pin(places=10) == [Offer("j", False)] and donor.limit == 0
     donor.drained = True
-    assert of(local.Provide, donor.settle())[0].pool_limit_bytes == 0
+    assert of(ipc.Provide, donor.settle())[0].pool_limit_bytes == 0
     donor.provided()
     donor.table.release("j")
     donor.settle(1), donor.settle(2)
@@ -133,7 +134,7 @@ def test_slots_and_pool_never_have_more_than_the_budget():
                     resident[order.slot] = order.size_bytes
                     donor.provisions.provided(order.slot, None)
             for action in donor.settle(tick / 5):
-                if isinstance(action, local.Provide):
+                if isinstance(action, ipc.Provide):
                     due.append(action)
                     resident[action.slot] = max(resident.get(action.slot, 0), action.size_bytes)
                 elif isinstance(action, Freeze) and (slot := action.snapshot.slot) is not None:
@@ -147,4 +148,4 @@ def test_a_donor_that_cannot_get_the_memory_says_so_and_tries_again_for_the_next
     donor = Donor(GB)
     donor.pin()
     assert donor.provided(failure="no memory") == [Deny("j", "no memory")]
-    assert not donor.settle() and of(local.Provide, donor.pin())
+    assert not donor.settle() and of(ipc.Provide, donor.pin())

@@ -10,7 +10,7 @@ import pytest
 from swarmfill.transfer.rolling import pool
 from swarmfill.transfer.rolling.ledger import Ledger
 from swarmfill.transfer.rolling.planner import Offer, Planner
-from swarmfill.transfer.supply import Reading
+from swarmfill.transfer.schedule.donor_queue import Reading
 
 TICK_S = 0.004
 POOL_BYTES = 256 << 20

@@ -13,10 +13,11 @@ from swarmfill import _native
 from swarmfill.net.link import Service, connect
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, local, standalone, wire
+from swarmfill.transfer import Keeper, standalone, wire
 from swarmfill.transfer.rolling.bundles import Division
 from swarmfill.transfer.rolling.roller import Roller
 from swarmfill.transfer.rolling.server import Client, PartServer
+from swarmfill.transfer.snapshot import ipc
 from tests.transfer.rig import RUN, blank, make_state, same
 
 PARTS = {str(n): f"arrays.{n}" for n in range(24)}
@@ -132,16 +133,16 @@ class Unread:
 def test_a_keeper_that_does_not_read_for_a_while_still_gets_the_last_watch():
     async def flood(ours, theirs):
         server, link, last = PartServer(ours), Unread(), None
-        server.hear(local.Parted(), None)
-        server.hear(local.PoolMade(b"layout", 1, 1, False, ""), bytearray(1))
+        server.hear(ipc.Parted(), None)
+        server.hear(ipc.PoolMade(b"layout", 1, 1, False, ""), bytearray(1))
         server.open(Client(link, wire.Open(1, b"join", RUN, 0, None, False), None, None, None))
         for count in range(1, 2000):
             server.request(link, wire.Watch(1, b"layout", tuple(range(count))))
         async with asyncio.timeout(5):
-            while last != local.Watch(b"join", tuple(range(count))):
+            while last != ipc.Watch(b"join", tuple(range(count))):
                 await asyncio.sleep(0.001)
                 with contextlib.suppress(BlockingIOError):
-                    last, _ = local.receive(theirs)
+                    last, _ = ipc.receive(theirs)
 
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
     with ours, theirs:

@@ -7,9 +7,10 @@ import random
 import msgspec
 import pytest
 
-from swarmfill.transfer import blocks, leases, wire
+from swarmfill.transfer import blocks, wire
 from swarmfill.transfer.blocks import BLOCK_BYTES
-from swarmfill.transfer.pinning import FIRST_ANSWER_S, Dial, Pinning
+from swarmfill.transfer.fetch.quorum import FIRST_ANSWER_S, Dial, Pinning
+from swarmfill.transfer.serve import leases
 
 BLOCKS, SLOT_BLOCKS, DONORS = 60, 10, tuple("abcdefgh")
 SIZES = BLOCKS * BLOCK_BYTES, SLOT_BLOCKS * BLOCK_BYTES, SLOT_BLOCKS * BLOCK_BYTES

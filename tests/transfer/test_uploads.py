@@ -7,8 +7,8 @@ import pytest
 
 from swarmfill import _native
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import attempt
 from swarmfill.transfer.blocks import BLOCK_BYTES
+from swarmfill.transfer.fetch import attempt
 from tests.transfer.streams import Source, wait_until
 
 RIGHT = random.Random(1).randbytes(20 * BLOCK_BYTES + 5)

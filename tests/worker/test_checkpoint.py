@@ -8,11 +8,11 @@ import pytest
 from safetensors import safe_open
 
 import swarmfill
+from swarmfill import checkpoint
+from swarmfill.checkpoint.draft import Draft
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server
-from swarmfill.worker import checkpoint
-from swarmfill.worker.checkpoint_draft import Draft
 
 VERSION_1 = Path(__file__).parent / "data/version-1.safetensors"
 VERSION_2 = VERSION_1.with_stem("version-2")

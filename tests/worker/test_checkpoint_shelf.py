@@ -9,11 +9,11 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.finite import Worst, worst
+from swarmfill.checkpoint.shelf import place
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
-from swarmfill.worker import checkpoint_format as form
-from swarmfill.worker.checkpoint_finite import Worst, worst
-from swarmfill.worker.checkpoint_shelf import place
 
 THREE, ALONE = ("a", "b", "c"), ("a",)
 

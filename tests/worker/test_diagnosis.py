@@ -1,7 +1,7 @@
 import pytest
 
-from swarmfill.worker.admin_diagnosis import GBPS, Measured, Neighbor, Sample, diagnose
-from swarmfill.worker.admin_wire import Host
+from swarmfill.ops.diagnosis import GBPS, Measured, Neighbor, Sample, diagnose
+from swarmfill.ops.wire import Host
 
 TUNED = Host("bbr", 64 << 20, 64 << 20, 8)
 STATE_BYTES = 24_000_000_000

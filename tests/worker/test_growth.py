@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import checkpoint
 
 GRADIENT = np.ones(4)
 

@@ -15,7 +15,7 @@ import pytest
 
 import swarmfill
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import launcher, lifeline
+from swarmfill.worker.sidecar import launcher, lifeline
 
 pytestmark = pytest.mark.timeout(90)
 LARGE = np.ones(1 << 20, np.float32)

@@ -10,6 +10,7 @@ import pytest
 import uvloop
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.group import GroupStatus
 from swarmfill.group.status import Traffic
 from swarmfill.net import revocation
@@ -17,8 +18,7 @@ from swarmfill.net.authority import Authority, throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service
 from swarmfill.net.listener import Listener
-from swarmfill.worker import admin_trust, checkpoint
-from swarmfill.worker import admin_wire as wire
+from swarmfill.ops import trust, wire
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -90,7 +90,7 @@ def test_the_only_member_answers_its_own_revocation_first(run):
 
 
 def test_a_refusal_that_the_run_has_not_signed_ends_nobody(run, tmp_path, monkeypatch):
-    monkeypatch.setattr(admin_trust, "_LOOK_EVERY_S", 0.01)
+    monkeypatch.setattr(trust, "_LOOK_EVERY_S", 0.01)
     ours, mistaken = (Credentials.load(run.keys[name]) for name in "ab")
     mistaken.revocations.add([Authority.create(tmp_path / "other").revoke("a")])
 
@@ -98,7 +98,7 @@ def test_a_refusal_that_the_run_has_not_signed_ends_nobody(run, tmp_path, monkey
         with contextlib.closing(Listener("127.0.0.1:0", mistaken)) as listener:
             listener.handle(Service.STATUS, None)
             listener.start()
-            revoker = admin_trust.Revoker(ours, tuple)
+            revoker = trust.Revoker(ours, tuple)
             assert not await revoker.compare(f"127.0.0.1:{listener.port}")
             assert ours.revocations.alleged
             with pytest.raises(TimeoutError):
@@ -110,7 +110,7 @@ def test_a_refusal_that_the_run_has_not_signed_ends_nobody(run, tmp_path, monkey
 
 
 def test_a_newcomer_teaches_a_run_what_it_has_forgotten(run):
-    admin_trust.adopt(Credentials.load(run.keys["b"]), [run.authority.revoke("thief")])
+    trust.adopt(Credentials.load(run.keys["b"]), [run.authority.revoke("thief")])
     with run.found("a") as a, swarmfill.standby({}, id, run.config("b", a)):
         while not run.revoked_at(a):
             time.sleep(0.05)
@@ -119,24 +119,22 @@ def test_a_newcomer_teaches_a_run_what_it_has_forgotten(run):
 
 def test_an_exchange_leaves_every_survivor_with_every_revocation(run):
     operator = Credentials.load(run.keys["operator"])
-    admin_trust.adopt(operator, [run.authority.revoke("x")])
+    trust.adopt(operator, [run.authority.revoke("x")])
     with run.found("a") as a, run.found("b") as b:
         run.revoke("y", a)
         run.revoke("z", b)
         with run.found("c") as gone:
             pass
-        assert (
-            asyncio.run(admin_trust.exchange([a.address, gone.address, b.address], operator)) == 2
-        )
+        assert asyncio.run(trust.exchange([a.address, gone.address, b.address], operator)) == 2
         assert run.revoked_at(a) == run.revoked_at(b) == ("x", "y", "z")
 
 
 def test_an_expired_worker_trains_on_until_it_is_cut_off(run, monkeypatch):
-    monkeypatch.setattr(admin_trust, "_LOOK_EVERY_S", 0.001)
+    monkeypatch.setattr(trust, "_LOOK_EVERY_S", 0.001)
     credentials = Credentials.load(run.keys["a"])
 
     def watch(group):
-        ending = admin_trust.end_with_certificate(credentials, lambda: group)
+        ending = trust.end_with_certificate(credentials, lambda: group)
         asyncio.run(asyncio.wait_for(ending, 1.0))
 
     training = GroupStatus("a", Traffic(), member=True)

@@ -12,8 +12,8 @@ from rich.table import Table
 from swarmfill.cli.options import echo_json, json_option, parse_size, plain, talks_to_group
 from swarmfill.config import Config
 from swarmfill.net.credentials import Credentials
-from swarmfill.worker.admin_diagnosis import GBPS, Diagnosis, Measured, diagnose
-from swarmfill.worker.admin_probe import measure
+from swarmfill.ops.diagnosis import GBPS, Diagnosis, Measured, diagnose
+from swarmfill.ops.probe import measure
 
 
 @click.command()

@@ -12,10 +12,10 @@ from rich import progress as bars
 from rich.console import Console
 from rich.filesize import decimal
 
+from swarmfill import checkpoint
 from swarmfill.cli.options import echo_json, json_option, talks_to_group
 from swarmfill.config import Config
 from swarmfill.transfer import Progress
-from swarmfill.worker import checkpoint
 
 SAVED_BESIDE = 4
 

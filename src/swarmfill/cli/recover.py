@@ -9,9 +9,9 @@ import click
 from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
 from swarmfill.net.credentials import Credentials
-from swarmfill.worker import admin_wire as wire
-from swarmfill.worker.admin_survey import choose_origin, reserve, survey
-from swarmfill.worker.admin_trust import exchange
+from swarmfill.ops import wire
+from swarmfill.ops.survey import choose_origin, reserve, survey
+from swarmfill.ops.trust import exchange
 
 
 @click.command()

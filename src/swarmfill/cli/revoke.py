@@ -14,8 +14,8 @@ from swarmfill.errors import CredentialsError
 from swarmfill.net.authority import Authority, read_chain
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
-from swarmfill.worker import admin_wire as wire
-from swarmfill.worker.admin_trust import adopt
+from swarmfill.ops import wire
+from swarmfill.ops.trust import adopt
 
 _SPREAD_S = 60.0
 

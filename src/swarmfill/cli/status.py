@@ -18,8 +18,8 @@ from swarmfill.cli.options import echo_json, json_option, plain, talks_to_group
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.credentials import Credentials
-from swarmfill.worker.admin_trust import expiry_warning
-from swarmfill.worker.admin_wire import AskStatus, Status, ask, ask_first
+from swarmfill.ops.trust import expiry_warning
+from swarmfill.ops.wire import AskStatus, Status, ask, ask_first
 
 _PATIENCE_S = 3.0
 _WATCH_S = 1.0

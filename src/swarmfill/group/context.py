@@ -7,11 +7,11 @@ from typing import NamedTuple
 from swarmfill.group import bits
 from swarmfill.group.clock import Clock
 from swarmfill.group.events import Notice
-from swarmfill.group.log import Entry, Log
+from swarmfill.group.log.records import Member, Payload, Record, View
+from swarmfill.group.log.store import Entry, Log
+from swarmfill.group.membership.failure_detector import Peer, Peers
 from swarmfill.group.messages import Ballot, Body, Disconnect, Envelope, Noted, Send
-from swarmfill.group.peers import Peer, Peers
-from swarmfill.group.records import Member, Payload, Record, View
-from swarmfill.group.tree import Topology
+from swarmfill.group.reduce.tree import Topology
 
 Output = Send | Disconnect | Noted | Notice
 _LAG_STEPS = 2

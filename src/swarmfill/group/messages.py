@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 
 from swarmfill.group.events import Cause, Flaw
-from swarmfill.group.records import Count, Digest, Member, Payload, Record, Text, View
+from swarmfill.group.log.records import Count, Digest, Member, Payload, Record, Text, View
 
 Ballot = tuple[Count, Text]
 """A number and the name of its owner. Number 0 belongs to the proposer that the view names."""

@@ -11,23 +11,25 @@ from collections.abc import Collection
 import msgspec
 
 from swarmfill.errors import SwarmfillError
-from swarmfill.group import events, messages, records, recovery
-from swarmfill.group.agreement import AgreementFactory
-from swarmfill.group.beats import Beats
+from swarmfill.group import events, messages
+from swarmfill.group.catchup.learner import Failure, Follower
+from swarmfill.group.catchup.pace import CLOSE_STEPS
+from swarmfill.group.catchup.sender import feed
+from swarmfill.group.consensus import recovery
+from swarmfill.group.consensus.acceptor import Replica
+from swarmfill.group.consensus.agreement import AgreementFactory
+from swarmfill.group.consensus.paxos import Paxos
 from swarmfill.group.context import Context, Output
-from swarmfill.group.delivery import Delivery
-from swarmfill.group.feed import feed
-from swarmfill.group.follower import Failure, Follower
-from swarmfill.group.log import CAP_BYTES, Entry
+from swarmfill.group.lifecycle import PETITION_HOPS, Petitioner
+from swarmfill.group.log import records
+from swarmfill.group.log.delivery import Delivery
+from swarmfill.group.log.records import Member, Payload, View
+from swarmfill.group.log.store import CAP_BYTES, Entry
+from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.membership.heartbeats import Beats
+from swarmfill.group.membership.stragglers import TrainerWatch
 from swarmfill.group.messages import Disconnect, Envelope, Moved, Petition
-from swarmfill.group.pace import CLOSE_STEPS
-from swarmfill.group.paxos import Paxos
-from swarmfill.group.peers import Peer
-from swarmfill.group.petitioner import PETITION_HOPS, Petitioner
-from swarmfill.group.records import Member, Payload, View
-from swarmfill.group.relay import route
-from swarmfill.group.replica import Replica
-from swarmfill.group.trainer import TrainerWatch
+from swarmfill.group.reduce.broadcast import route
 
 TICK_S = 0.1
 _FOUNDER_BACKLOG_BYTES = 128 << 20

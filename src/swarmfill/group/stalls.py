@@ -5,10 +5,10 @@ from __future__ import annotations
 from collections import deque
 
 from swarmfill.group import bits
+from swarmfill.group.consensus.acceptor import Replica
 from swarmfill.group.context import Context
 from swarmfill.group.events import Cause, Stalled
-from swarmfill.group.peers import Peer
-from swarmfill.group.replica import Replica
+from swarmfill.group.membership.failure_detector import Peer
 
 _STALL_S = 1.5
 """How long a cause lasts, after the silence that showed it, before it is said."""

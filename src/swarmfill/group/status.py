@@ -4,9 +4,9 @@ from __future__ import annotations
 
 import msgspec
 
+from swarmfill.group.consensus.recovery import Survivor
 from swarmfill.group.events import Cause, Stalled
 from swarmfill.group.node import Node
-from swarmfill.group.recovery import Survivor
 
 _WAKING = Stalled(
     "this worker has just woken, and what it shows may be old. It has yet to hear from the group",

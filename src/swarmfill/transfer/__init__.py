@@ -1,10 +1,10 @@
 """Serves a state at a step, and pulls it from many peers at once. Usable without a group."""
 
 from swarmfill.transfer.blocks import root_of
-from swarmfill.transfer.donor import Directory, Donor, DonorStatistics
-from swarmfill.transfer.keeper import Keeper
-from swarmfill.transfer.puller import Puller
+from swarmfill.transfer.fetch.puller import Puller
 from swarmfill.transfer.report import Progress, Pulled, Source
+from swarmfill.transfer.serve.donor import Directory, Donor, DonorStatistics
+from swarmfill.transfer.snapshot.keeper import Keeper
 from swarmfill.transfer.standalone import Server, pull
 
 __all__ = [

@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
-from swarmfill.transfer.feed import Feed
+from swarmfill.transfer.fetch.streams import Feed
 
 
 @dataclass(frozen=True)

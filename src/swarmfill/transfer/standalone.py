@@ -15,10 +15,10 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.state.layout import State
 from swarmfill.transfer.background import Background
-from swarmfill.transfer.donor import Directory, Donor, DonorStatistics
-from swarmfill.transfer.keeper import Keeper
-from swarmfill.transfer.puller import PATIENCE_S, Puller
+from swarmfill.transfer.fetch.puller import PATIENCE_S, Puller
 from swarmfill.transfer.report import Progress, Pulled
+from swarmfill.transfer.serve.donor import Directory, Donor, DonorStatistics
+from swarmfill.transfer.snapshot.keeper import Keeper
 
 AnyState = State | dict[Any, Any] | list[Any]
 AnyCredentials = Credentials | Path | str

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
+from swarmfill import checkpoint
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
@@ -15,7 +16,7 @@ from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
-from swarmfill.worker import checkpoint, effects, gradients
+from swarmfill.worker import effects, gradients
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 

@@ -16,13 +16,14 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Keeper, Progress, Puller
-from swarmfill.worker import effects, pipe
+from swarmfill.worker import effects
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.hasher import Hasher
-from swarmfill.worker.launcher import Launcher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.results import JoinReport, Statistics, Update
 from swarmfill.worker.rolling import Rolling
+from swarmfill.worker.sidecar import pipe
+from swarmfill.worker.sidecar.launcher import Launcher
 
 T = TypeVar("T")
 

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill.group import events
-from swarmfill.group.leader import MAX_MEMBERS
+from swarmfill.group.consensus.proposer import MAX_MEMBERS
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 _LARGEST = float(np.finfo(np.float32).max) / MAX_MEMBERS

@@ -6,7 +6,7 @@ import time
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from swarmfill.group.leader import AUDIT_SHARE
+from swarmfill.group.consensus.proposer import AUDIT_SHARE
 from swarmfill.state.layout import Capture, State
 from swarmfill.transfer import root_of
 

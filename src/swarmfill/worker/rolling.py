@@ -10,7 +10,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Progress
-from swarmfill.transfer.puller import OnPinned
+from swarmfill.transfer.fetch.puller import OnPinned
 from swarmfill.transfer.rolling.bundles import worth_rolling
 from swarmfill.transfer.rolling.fetcher import Restart, Unrollable
 from swarmfill.transfer.rolling.roller import Roller

@@ -7,8 +7,8 @@ from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
 from swarmfill.group import events
-from swarmfill.group.records import View
-from swarmfill.group.recovery import Survivor
+from swarmfill.group.consensus.recovery import Survivor
+from swarmfill.group.log.records import View
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.part_checker import PartChecker
 from swarmfill.lab.simulator.violation import Violation

@@ -14,7 +14,8 @@ from swarmfill.group import status
 from swarmfill.group.events import Freezing
 from swarmfill.lab.simulator.model import Blocks, root_of
 from swarmfill.net import frames
-from swarmfill.transfer import leases, wire
+from swarmfill.transfer import wire
+from swarmfill.transfer.serve import leases
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.sidecar import Sidecar

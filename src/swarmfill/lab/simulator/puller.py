@@ -12,8 +12,8 @@ from swarmfill.lab.simulator.donor import Answer, Session
 from swarmfill.lab.simulator.model import Blocks, root_of
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer import wire
-from swarmfill.transfer.pinning import Dial, Pinning
-from swarmfill.transfer.puller import MAX_RETRIES, PATIENCE_S
+from swarmfill.transfer.fetch.puller import MAX_RETRIES, PATIENCE_S
+from swarmfill.transfer.fetch.quorum import Dial, Pinning
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.sidecar import Sidecar

@@ -10,14 +10,14 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.part_donor import Answer, Copy
 from swarmfill.lab.simulator.part_link import PartLink
 from swarmfill.transfer import wire
-from swarmfill.transfer.pinning import FIRST_ANSWER_S
-from swarmfill.transfer.puller import PATIENCE_S
+from swarmfill.transfer.fetch.puller import PATIENCE_S
+from swarmfill.transfer.fetch.quorum import FIRST_ANSWER_S
 from swarmfill.transfer.rolling import check
 from swarmfill.transfer.rolling.bundles import COMMON
 from swarmfill.transfer.rolling.check import Check, Faults, Outlook, Remedy
 from swarmfill.transfer.rolling.ledger import Job, Ledger
 from swarmfill.transfer.rolling.planner import Offer, Planner
-from swarmfill.transfer.supply import Reading
+from swarmfill.transfer.schedule.donor_queue import Reading
 from swarmfill.worker import effects
 
 if TYPE_CHECKING:

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from swarmfill.group import events, status
+from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Disconnect, Noted, Send
 from swarmfill.group.node import TICK_S, Node
-from swarmfill.group.records import Member
 from swarmfill.lab.simulator.donor import Donor
 from swarmfill.lab.simulator.model import GRADIENT, Host
 from swarmfill.lab.simulator.network import Link

@@ -14,10 +14,10 @@ from swarmfill.lab.simulator.roller import TICK_S, Roller, Task
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer import wire
-from swarmfill.transfer.leases import Phase
 from swarmfill.transfer.rolling.bundles import COMMON
 from swarmfill.transfer.rolling.check import Faults, Remedy
 from swarmfill.transfer.rolling.setbacks import Setbacks
+from swarmfill.transfer.serve.leases import Phase
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
 

@@ -8,7 +8,7 @@ import random
 from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import NotReproducible, SwarmfillError
-from swarmfill.group import recovery
+from swarmfill.group.consensus import recovery
 from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.network import Network

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
-from swarmfill.transfer.pinning import LAST_VOTE_S, VOTE_WAIT_S
+from swarmfill.transfer.fetch.quorum import LAST_VOTE_S, VOTE_WAIT_S
 from swarmfill.transfer.rolling.bundles import COMMON
 from swarmfill.transfer.rolling.ledger import Ledger
 from swarmfill.transfer.wire import Credit

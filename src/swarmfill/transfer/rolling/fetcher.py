@@ -13,11 +13,10 @@ from swarmfill.errors import JoinRefused, ProtocolError
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Description
 from swarmfill.transfer import wire
-from swarmfill.transfer.feed import stop_later
-from swarmfill.transfer.filler import MAX_BAD_BLOCKS
-from swarmfill.transfer.outlook import Outlook as Pace
-from swarmfill.transfer.pinning import FIRST_ANSWER_S, NEIGHBOR_WAIT_S, VOTE_WAIT_S
-from swarmfill.transfer.puller import LINGER_S, PATIENCE_S
+from swarmfill.transfer.fetch.filler import MAX_BAD_BLOCKS
+from swarmfill.transfer.fetch.puller import LINGER_S, PATIENCE_S
+from swarmfill.transfer.fetch.quorum import FIRST_ANSWER_S, NEIGHBOR_WAIT_S, VOTE_WAIT_S
+from swarmfill.transfer.fetch.streams import stop_later
 from swarmfill.transfer.report import Progress, Pulled, sources_of
 from swarmfill.transfer.rolling.bundles import COMMON, Division
 from swarmfill.transfer.rolling.check import Check, Faults, Outlook
@@ -25,6 +24,7 @@ from swarmfill.transfer.rolling.landing import Landing
 from swarmfill.transfer.rolling.ledger import Job, Ledger
 from swarmfill.transfer.rolling.planner import Offer, Plan, Planner
 from swarmfill.transfer.rolling.roster import Member, Roster
+from swarmfill.transfer.schedule.estimates import Outlook as Pace
 
 _TICK_S = (0.002, 0.01)
 """The least and the most. Ticks are short at the start and at the end."""

@@ -17,8 +17,8 @@ from typing import NamedTuple
 
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.schedule import Line, water_fill
-from swarmfill.transfer.supply import Reading, Supply
+from swarmfill.transfer.schedule.donor_queue import Reading, Supply
+from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
 from swarmfill.transfer.wire import UNLIMITED_BYTES
 
 COVER_S = 0.1

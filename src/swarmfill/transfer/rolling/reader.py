@@ -20,9 +20,10 @@ import msgspec
 from swarmfill import _native
 from swarmfill.state.layout import Capture, Description
 from swarmfill.state.parts import Parts
-from swarmfill.transfer import blocks, local
+from swarmfill.transfer import blocks
 from swarmfill.transfer.rolling import bundles, pool
 from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
+from swarmfill.transfer.snapshot import ipc
 
 log = logging.getLogger(__name__)
 
@@ -53,9 +54,9 @@ class PartReader:
         self._lock, self._opening = threading.Condition(), threading.Lock()
         self._step: _Step | None = None
         self._ending = self._closed = self._prepare_due = False
-        self._orders: dict[int, local.Copy | local.Outline] = {}
+        self._orders: dict[int, ipc.Copy | ipc.Outline] = {}
         self._interruptions: dict[int, int] = {}
-        self._watch = local.Watch(b"", ())
+        self._watch = ipc.Watch(b"", ())
         self._hashes_interrupted = 0
         self._reads: set[_Read] = set()
         self._division: Division | None = None
@@ -66,7 +67,7 @@ class PartReader:
         ]
         for thread in self._threads:
             thread.start()
-        local.send(channel, local.Parted())
+        ipc.send(channel, ipc.Parted())
 
     def publish(self, step: int, capture: Capture, prepare: bool) -> None:
         with self._lock:
@@ -92,12 +93,12 @@ class PartReader:
         self.stop()
         self._drop_all()  # A read that was interrupted has queued itself again.
 
-    def hear(self, message: local.Copy | local.Outline | local.Watch | local.Drop) -> None:
+    def hear(self, message: ipc.Copy | ipc.Outline | ipc.Watch | ipc.Drop) -> None:
         with self._lock:
-            if isinstance(message, local.Watch):
+            if isinstance(message, ipc.Watch):
                 self._watch = message
                 self._hashes_interrupted *= bool(message.bundles)
-            elif isinstance(message, local.Drop):
+            elif isinstance(message, ipc.Drop):
                 self._drop(message.serial)
             else:
                 self._orders[message.serial] = message
@@ -116,16 +117,16 @@ class PartReader:
         """Every order is answered once, and only then is its room in the pool given to another."""
         self._interruptions.pop(serial, None)
         if self._orders.pop(serial, None):
-            local.send(self._channel, local.Uncopied(serial))
+            ipc.send(self._channel, ipc.Uncopied(serial))
 
     def _drop_all(self) -> None:
         with self._lock:
             for serial in list(self._orders):
                 self._drop(serial)
 
-    def _exact(self) -> list[local.Copy]:
+    def _exact(self) -> list[ipc.Copy]:
         step = self._step.number if self._step else -1
-        orders = (each for each in self._orders.values() if isinstance(each, local.Copy))
+        orders = (each for each in self._orders.values() if isinstance(each, ipc.Copy))
         return [each for each in orders if each.item.exact and each.item.step == step]
 
     # The two threads.
@@ -142,7 +143,7 @@ class PartReader:
                 found[1]()
             except Exception as error:
                 log.exception("Could not read the state")
-                local.send(self._channel, local.Unreadable(str(error)[:400]))
+                ipc.send(self._channel, ipc.Unreadable(str(error)[:400]))
             with self._lock:
                 self._reads.remove(found[0])
                 del found  # It holds the step's buffers.
@@ -150,11 +151,11 @@ class PartReader:
 
     def _next_copy(self, step: _Step) -> tuple[_Read, Callable[[], None]] | None:
         for order in list(self._orders.values()):
-            if isinstance(order, local.Copy) and order.item.exact and order.item.step < step.number:
+            if isinstance(order, ipc.Copy) and order.item.exact and order.item.step < step.number:
                 self._drop(order.serial)
         waiting = () if self._ending else self._orders.values()
         for order in (*self._exact(), *waiting):
-            exact = isinstance(order, local.Copy) and order.item.exact
+            exact = isinstance(order, ipc.Copy) and order.item.exact
             if order.step <= step.number:
                 del self._orders[order.serial]
                 patient = self._interruptions.get(order.serial, 0) < _INTERRUPTIONS
@@ -195,10 +196,10 @@ class PartReader:
         largest = max(each.nbytes for each in division.bundles)
         usual, most = pool.sizes(division.nbytes, largest, self._budget_bytes)
         ready = bundles.worth_rolling(division.nbytes, self._budget_bytes) and not division.obstacle
-        made = local.PoolMade(division.digest, usual, most, ready, division.obstacle)
-        self.pool, self._division = local.share(self._channel, made, most), division
+        made = ipc.PoolMade(division.digest, usual, most, ready, division.obstacle)
+        self.pool, self._division = ipc.share(self._channel, made, most), division
         if ready:
-            local.prefault_later(memoryview(self.pool)[:usual])
+            ipc.prefault_later(memoryview(self.pool)[:usual])
         return division
 
     @contextlib.contextmanager
@@ -223,12 +224,12 @@ class PartReader:
             return
         self._hashes_interrupted *= not read.yields
         layout = self._open(step)[1].digest
-        local.send(self._channel, local.Rooted(step.number, layout, roots))
+        ipc.send(self._channel, ipc.Rooted(step.number, layout, roots))
 
-    def _serve(self, order: local.Copy | local.Outline, step: _Step, read: _Read) -> None:
-        answer: local.Copied | local.Uncopied | None = local.Uncopied(order.serial)
+    def _serve(self, order: ipc.Copy | ipc.Outline, step: _Step, read: _Read) -> None:
+        answer: ipc.Copied | ipc.Uncopied | None = ipc.Uncopied(order.serial)
         try:
-            if isinstance(order, local.Outline):
+            if isinstance(order, ipc.Outline):
                 self._outline(order, step)
                 answer = None
             elif order.layout == self._open(step)[1].digest:
@@ -236,33 +237,31 @@ class PartReader:
         finally:
             if answer:
                 self._interruptions.pop(order.serial, None)
-                local.send(self._channel, answer)
+                ipc.send(self._channel, answer)
 
-    def _outline(self, order: local.Outline, step: _Step) -> None:
+    def _outline(self, order: ipc.Outline, step: _Step) -> None:
         description, division, buffers = self._open(step)
         packed = zlib.compress(msgspec.msgpack.encode(description), 1)
         size = 0 if division.obstacle else division.bundles[COMMON].nbytes
         content = b"".join([packed, *division.window(buffers, COMMON, 0, size)])
-        outlined = local.Outlined(order.serial, step.number, division.digest, len(packed))
-        local.share(self._channel, outlined, 0, content)
+        outlined = ipc.Outlined(order.serial, step.number, division.digest, len(packed))
+        ipc.share(self._channel, outlined, 0, content)
 
-    def _copy(
-        self, order: local.Copy, step: _Step, read: _Read
-    ) -> local.Copied | local.Uncopied | None:
+    def _copy(self, order: ipc.Copy, step: _Step, read: _Read) -> ipc.Copied | ipc.Uncopied | None:
         """None if it was interrupted, and is queued again."""
         _, division, buffers = self._open(step)
         item, size = order.item, order.item.stop - order.item.start
         if item.bundle >= len(division.bundles) or item.stop > division.bundles[item.bundle].nbytes:
-            return local.Uncopied(order.serial)
+            return ipc.Uncopied(order.serial)
         if item.root and self._roots([item.bundle], step, read) == {item.bundle: item.root}:
-            return local.Copied(order.serial, step.number, same=True)
+            return ipc.Copied(order.serial, step.number, same=True)
         index, slot = pool.views(memoryview(self.pool or b""), order.offset, size)
         memory = _native.Memory(division.window(buffers, item.bundle, item.start, item.stop))
         freeze = _native.Freeze(memory, index, slot, [(0, blocks.block_count(size))])
         most = _COPY_THREADS if read.yields else blocks.thread_count(size)
         with self._running(read, freeze):
             if freeze.run(max(1, min(most, blocks.cores(), size // _BYTES_PER_THREAD))):
-                return local.Copied(order.serial, step.number, same=False)
+                return ipc.Copied(order.serial, step.number, same=False)
         with self._lock:
             self._interruptions[order.serial] = self._interruptions.get(order.serial, 0) + 1
             self._orders = {order.serial: order} | self._orders

@@ -13,7 +13,7 @@ from swarmfill.state.layout import Description, State
 from swarmfill.state.parts import PartLoad, Parts
 from swarmfill.transfer import wire
 from swarmfill.transfer.background import Background
-from swarmfill.transfer.puller import OnPinned
+from swarmfill.transfer.fetch.puller import OnPinned
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
 from swarmfill.transfer.rolling.check import Faults, Outlook, Remedy

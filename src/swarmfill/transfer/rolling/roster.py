@@ -10,10 +10,10 @@ from collections.abc import Callable, Sequence
 from swarmfill.errors import CredentialsError
 from swarmfill.net.credentials import Credentials
 from swarmfill.transfer import wire
-from swarmfill.transfer.feed import Feed, stream_share
-from swarmfill.transfer.peer import Peer
-from swarmfill.transfer.pinning import NEIGHBOR_WAIT_S
-from swarmfill.transfer.puller import DISCOVERED_DONORS
+from swarmfill.transfer.fetch.peer import Peer
+from swarmfill.transfer.fetch.puller import DISCOVERED_DONORS
+from swarmfill.transfer.fetch.quorum import NEIGHBOR_WAIT_S
+from swarmfill.transfer.fetch.streams import Feed, stream_share
 from swarmfill.transfer.rolling import check
 
 _WITNESSES = 3

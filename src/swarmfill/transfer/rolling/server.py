@@ -17,10 +17,11 @@ import msgspec
 from swarmfill import _native
 from swarmfill.errors import ProtocolError
 from swarmfill.net.link import Link
-from swarmfill.transfer import local, wire
+from swarmfill.transfer import wire
 from swarmfill.transfer.rolling import pool
 from swarmfill.transfer.rolling.bundles import MAX_BUNDLES
-from swarmfill.transfer.session import MAX_UNSENT_BYTES
+from swarmfill.transfer.serve.session import MAX_UNSENT_BYTES
+from swarmfill.transfer.snapshot import ipc
 
 _AT_KEEPER = 64
 """Orders at once. The rest wait here, where they can still be put in a fair order."""
@@ -77,14 +78,14 @@ class PartServer:
         self.clients: dict[Link, Client] = {}
         self.closed_bytes = 0
         self._leaving: list[Client] = []
-        self._made: local.PoolMade | None = None
+        self._made: ipc.PoolMade | None = None
         self._pool, self._memory = pool.Pool(0, 0), memoryview(b"")
         self._position: tuple[int, bool] | None = None
-        self._roots = local.Rooted(-1, b"", {})
+        self._roots = ipc.Rooted(-1, b"", {})
         self._watch: frozenset[int] = frozenset()
         self._waiting: list[_Job] = []
         self._at_keeper: dict[int, _Job | Client] = {}
-        self._outbox: deque[local.ToReader] = deque()
+        self._outbox: deque[ipc.ToReader] = deque()
         self._writable = select.poll()
         self._writable.register(channel, select.POLLOUT)
         self._serials = itertools.count()
@@ -113,7 +114,7 @@ class PartServer:
                 self._recall(client, ticket)
             for serial, asker in self._at_keeper.items():
                 if asker is client:
-                    self._outbox.append(local.Drop(serial))
+                    self._outbox.append(ipc.Drop(serial))
             self._settle()
 
     def request(self, link: Link, request: wire.Order | wire.Watch | wire.Outline) -> None:
@@ -147,7 +148,7 @@ class PartServer:
         if client.held is None:
             client.held, serial = [], next(self._serials)
             self._at_keeper[serial] = client
-            self._outbox.append(local.Copy(serial, client.request.join, b"", _NOTHING, 0))
+            self._outbox.append(ipc.Copy(serial, client.request.join, b"", _NOTHING, 0))
         if len(client.held) >= _MAX_HELD:
             raise ProtocolError("it asks faster than it is answered")
         client.held.append(request)
@@ -180,7 +181,7 @@ class PartServer:
         if not client.described:
             client.described, serial = True, next(self._serials)
             self._at_keeper[serial] = client
-            self._outbox.append(local.Outline(serial, client.request.join, client.request.min_step))
+            self._outbox.append(ipc.Outline(serial, client.request.join, client.request.min_step))
             self._settle()
 
     def _order(self, client: Client, outlet: _native.Outlet, order: wire.Order) -> None:
@@ -200,7 +201,7 @@ class PartServer:
         if (job := client.jobs.get(ticket)) and not job.recalled:
             job.recalled = True
             if job.serial is not None:
-                self._outbox.append(local.Drop(job.serial))
+                self._outbox.append(ipc.Drop(job.serial))
             elif job.room and client.outlet:
                 client.outlet.recall(ticket)
             else:
@@ -213,32 +214,32 @@ class PartServer:
         """None: the state is withdrawn. Not `steady`: others may have applied the next step."""
         self._position = None if step is None else (step, steady)
         if step is None:
-            self._roots = local.Rooted(-1, b"", {})
+            self._roots = ipc.Rooted(-1, b"", {})
         for client in list(self.clients.values()):
             if step is None:
                 self.refuse(client, "it has withdrawn its state")
             else:
                 self._introduce(client)
 
-    def hear(self, message: local.FromReader, memory: mmap.mmap | None) -> None:
+    def hear(self, message: ipc.FromReader, memory: mmap.mmap | None) -> None:
         match message:
-            case local.Parted():
+            case ipc.Parted():
                 self.parted = True
-            case local.PoolMade() if memory:
+            case ipc.PoolMade() if memory:
                 self._replace_pool(message, memory)
-            case local.Unreadable(reason):
+            case ipc.Unreadable(reason):
                 for client in list(self.clients.values()):
                     self.refuse(client, f"it cannot read its state: {reason}")
-            case local.Rooted():
+            case ipc.Rooted():
                 known = self._roots.roots if self._roots.step == message.step else {}
-                self._roots = local.Rooted(message.step, message.layout, known | message.roots)
+                self._roots = ipc.Rooted(message.step, message.layout, known | message.roots)
                 for client in self.clients.values():
                     self._tell_roots(client, message, client.watched)
-            case local.Copied() | local.Uncopied() | local.Outlined():
+            case ipc.Copied() | ipc.Uncopied() | ipc.Outlined():
                 asker = self._at_keeper.pop(message.serial, None)
                 if isinstance(asker, _Job):
-                    self._copied(asker, message if isinstance(message, local.Copied) else None)
-                elif asker and memory and isinstance(message, local.Outlined):
+                    self._copied(asker, message if isinstance(message, ipc.Copied) else None)
+                elif asker and memory and isinstance(message, ipc.Outlined):
                     told = message.step, message.layout, message.description_bytes
                     asker.unsent_limit_bytes += len(memory)
                     asker.link.send(wire.Outlined(asker.request.attempt, *told), memory[:])
@@ -246,19 +247,19 @@ class PartServer:
                     self._obey_held(asker)
         self._settle()
 
-    def _replace_pool(self, made: local.PoolMade, memory: mmap.mmap) -> None:
+    def _replace_pool(self, made: ipc.PoolMade, memory: mmap.mmap) -> None:
         self._made, self._memory = made, memoryview(memory)
         old, self._pool = self._pool, pool.Pool(made.usual_bytes, made.most_bytes)
         self._pool.limit_bytes = old.limit_bytes
         if made.ready:
-            local.prefault_later(self._memory[: made.usual_bytes])
+            ipc.prefault_later(self._memory[: made.usual_bytes])
         for client in list(self.clients.values()):
             if client.layout:
                 self.refuse(client, "its layout has changed", other_layout=True)
             else:
                 self._introduce(client)
 
-    def _copied(self, job: _Job, copied: local.Copied | None) -> None:
+    def _copied(self, job: _Job, copied: ipc.Copied | None) -> None:
         client, ticket, job.serial = job.client, job.item.ticket, None
         if not job.recalled:
             step, same = (copied.step, copied.same) if copied else (None, False)
@@ -269,7 +270,7 @@ class PartServer:
             self._finish(job)
 
     def _tell_roots(
-        self, client: Client, rooted: local.Rooted, of: frozenset[int] | set[int]
+        self, client: Client, rooted: ipc.Rooted, of: frozenset[int] | set[int]
     ) -> None:
         if roots := {bundle: root for bundle, root in rooted.roots.items() if bundle in of}:
             client.link.send(wire.Roots(client.request.attempt, rooted.step, rooted.layout, roots))
@@ -303,7 +304,7 @@ class PartServer:
         watch = frozenset().union(*(each.watched for each in watchers))
         if self._flush() and watch != self._watch:
             self._watch, join = watch, watchers[0].request.join if watchers else b""
-            self._outbox.append(local.Watch(join, tuple(sorted(watch))))
+            self._outbox.append(ipc.Watch(join, tuple(sorted(watch))))
         busy = self._leaving or any(client.jobs for client in self.clients.values())
         if (not self._flush() or busy) and not self._timer:
             self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
@@ -311,7 +312,7 @@ class PartServer:
     def _flush(self) -> bool:
         """Whether all is sent. The channel never blocks, and would lose what it had no room for."""
         while self._outbox and self._writable.poll(0):
-            local.send(self._channel, self._outbox.popleft())
+            ipc.send(self._channel, self._outbox.popleft())
         return not self._outbox
 
     def _tick(self) -> None:
@@ -349,7 +350,7 @@ class PartServer:
             held[owner] += job.size
             job.room, job.serial = (self._pool, offset), next(self._serials)
             self._at_keeper[job.serial] = job
-            copy = local.Copy(job.serial, job.client.request.join, layout, job.item, offset)
+            copy = ipc.Copy(job.serial, job.client.request.join, layout, job.item, offset)
             self._outbox.append(copy)
 
 

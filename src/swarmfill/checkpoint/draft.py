@@ -1,0 +1,140 @@
+"""The file that a pull fills, which takes the checkpoint's name only once it is whole."""
+
+from __future__ import annotations
+
+import fcntl
+import mmap
+import os
+import shutil
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NoReturn
+
+from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.shelf import Placed, place
+from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.net.revocation import Revocation
+from swarmfill.state.layout import Description
+from swarmfill.transfer import Pulled
+
+_PAGE_BYTES = 4096
+
+
+class Draft:
+    """A `State` that takes any layout, in `PATH.partial`. A failed pull leaves that to resume."""
+
+    def __init__(self, path: Path, resume: bool) -> None:
+        self._target = path.resolve()
+        if self._target.exists() and not self._target.is_file():
+            raise ConfigError(f"{path} is not a regular file. Name the checkpoint's file.")
+        self._path = self._target.with_name(self._target.name + ".partial")
+        self._resume = resume
+        self._description = Description((), b"", b"")
+        self._map: mmap.mmap
+        try:
+            self._file = open(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o666), "r+b")  # noqa: SIM115
+        except OSError as error:
+            raise ConfigError(f"Cannot write beside {path}: {error.strerror}.") from None
+        try:
+            fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            # The lock's last holder may have just renamed this very file.
+            if not os.path.samestat(os.fstat(self._file.fileno()), self._path.stat()):
+                raise BlockingIOError
+        except (BlockingIOError, FileNotFoundError):
+            self._file.close()
+            raise ConfigError(f"Another pull is writing {path}.") from None
+        if resume and not self._size() and self._target.exists():
+            self._reserve(self._target.stat().st_size)
+            with self._target.open("rb") as last:
+                shutil.copyfileobj(last, self._file, 1 << 20)
+            self._file.flush()
+
+    def close(self) -> None:
+        if not self._file.closed and not self._size():
+            self._path.unlink(missing_ok=True)
+        self._release()
+
+    def capture(self) -> NoReturn:
+        raise TypeError("a checkpoint that is being pulled has no step to serve")
+
+    def load(self, description: Description) -> Draft:
+        self._description = description
+        room = self._size() - description.nbytes - form.LENGTH.size
+        declared = os.pread(self._file.fileno(), form.LENGTH.size, 0)
+        if not (self._resume and room > 0 and declared == form.LENGTH.pack(room)):
+            room = _room_for(form.header(form.Contents(description, 0, b"", b"")))
+        self._resume = True  # A retry at a newer step keeps what has arrived.
+        self._map_with(room)
+        return self
+
+    def buffers(self) -> list[memoryview]:
+        return form.views(memoryview(self._map), self._description.tensors)
+
+    def finish(self, description: Description) -> None:
+        self._description = description
+
+    def publish(self, pulled: Pulled, revocations: Sequence[Revocation]) -> Placed:
+        contents = form.Contents(
+            self._description,
+            pulled.step,
+            pulled.run,
+            pulled.root,
+            pulled.witnesses,
+            tuple(revocations),
+        )
+        text = form.header(contents)
+        (room,) = form.LENGTH.unpack_from(self._map)
+        if len(text) > room:  # The values have grown since the room was set aside.
+            more = _room_for(text)
+            self._map_with(more)
+            start = form.LENGTH.size
+            self._map.move(start + more, start + room, self._description.nbytes)
+        form.seal(memoryview(self._map), text)
+        self._map.flush()
+        try:
+            placed = place(self._path, self._target)
+        except OSError as error:
+            raise SwarmfillError(
+                f"Cannot put the checkpoint in place: {error}. No earlier one was lost. If "
+                f"{self._path} is there, it is whole: rename it."
+            ) from None
+        self._release()
+        return placed
+
+    def _release(self) -> None:
+        if not self._file.closed:
+            fcntl.flock(self._file, fcntl.LOCK_UN)  # A mapping would keep the lock alive.
+            self._file.close()
+
+    def _size(self) -> int:
+        return os.fstat(self._file.fileno()).st_size
+
+    def _map_with(self, room: int) -> None:
+        size = form.LENGTH.size + room + self._description.nbytes
+        self._reserve(size)
+        self._map = mmap.mmap(self._file.fileno(), size)
+        self._map[: form.LENGTH.size + 1] = form.LENGTH.pack(room) + b"\0"  # No reader opens this.
+
+    def _reserve(self, size: int) -> None:
+        """On a full disk, a write to a mapping with no blocks behind it would kill the process."""
+        try:
+            self._file.truncate(min(size, self._size()))
+            os.posix_fallocate(self._file.fileno(), 0, size)
+        except OSError as error:
+            self._path.unlink()
+            self._release()
+            kept = f" {self._target} is unchanged." if self._target.exists() else ""
+            raise SwarmfillError(
+                f"Cannot set aside {size:,} bytes in {self._path.parent}: {error.strerror}.{kept}"
+            ) from None
+
+
+def _room_for(header: bytes) -> int:
+    """With some to spare, and so that the data begins on a page."""
+    room = (len(header) // _PAGE_BYTES + 2) * _PAGE_BYTES - form.LENGTH.size
+    if room > form.MAX_HEADER_BYTES:
+        raise SwarmfillError(
+            f"The tensors' names, values and seeded state take {room:,} bytes, and a safetensors "
+            f"header holds {form.MAX_HEADER_BYTES:,}."
+        )
+    return room

@@ -1,0 +1,1 @@
+"""How a learner, or a member that fell behind, gets the decided records."""

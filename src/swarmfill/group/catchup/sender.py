@@ -1,0 +1,50 @@
+"""Sends decided records to whoever asks, never more than a small window ahead of its beats."""
+
+from __future__ import annotations
+
+from swarmfill.group.context import Context
+from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.messages import Decided, Start, TooOld
+
+_WINDOW_BYTES = 4 << 20
+_WINDOW_RECORDS = 512
+_WINDOW_S = 0.5
+"""Beats queue behind the records, and tell the learner how far behind it is."""
+_LEAST_RECORDS = 2
+_FIRST_BYTES = 64 << 10
+"""A backlog goes out in slow start, since its first record has no age to hold the rest back by."""
+
+
+def feed(context: Context, peer: Peer) -> None:
+    log, stance, now = context.log, peer.stance, context.clock.now
+    pending = peer.unacknowledged
+    earned_bytes = 0
+    while pending and pending[0][0] <= stance.index:
+        earned_bytes += 2 * pending.popleft()[1]
+    if pending and peer.echo >= pending[0][2]:
+        pending.clear()  # It was lost.
+    if not pending and (
+        stance.step < log.base.step if stance.index < 0 else stance.index < log.base.index
+    ):
+        if peer.due(TooOld, stance.index, now):
+            context.send(peer, TooOld(stance.index, stance.step))
+        return
+    if not pending and stance.index < 0:
+        view = log.view_at(stance.step)
+        if view is None:
+            return  # A pin may be of a step that has yet to be decided here.
+        context.send(peer, Start(view))
+        pending.append((view.index, 0, now))
+    pending_bytes = sum(size for _, size, _ in pending)
+    backlog_bytes = max(_FIRST_BYTES, pending_bytes + earned_bytes)
+    while entry := log.after(pending[-1][0] if pending else stance.index):
+        pending_bytes += len(entry.payload)
+        if len(pending) >= _LEAST_RECORDS and (
+            pending_bytes > _WINDOW_BYTES
+            or (pending_bytes > backlog_bytes and entry.record.index < log.view.index)
+            or len(pending) >= _WINDOW_RECORDS
+            or now - pending[0][2] > _WINDOW_S + peer.rtt_s
+        ):
+            return
+        context.send(peer, Decided(entry.record), entry.payload)
+        pending.append((entry.record.index, len(entry.payload), now))

@@ -1,0 +1,184 @@
+"""A worker's part in deciding records, once it has a view."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Callable
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group import bits
+from swarmfill.group.consensus.agreement import AgreementFactory
+from swarmfill.group.consensus.proposer import Leader
+from swarmfill.group.context import Context, Proposal
+from swarmfill.group.io.link_quality import Survey
+from swarmfill.group.io.warming import warm, warm_downstream
+from swarmfill.group.log import records
+from swarmfill.group.log.records import Payload, Record, View
+from swarmfill.group.log.store import Entry
+from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.membership.stragglers import TrainerWatch
+from swarmfill.group.messages import Decided, Offer, Part, Petition
+from swarmfill.group.reduce.broadcast import relay
+from swarmfill.group.reduce.round import Round
+
+
+class Replica:
+    def __init__(
+        self,
+        context: Context,
+        trainer: TrainerWatch,
+        agreement: AgreementFactory,
+        on_entry: Callable[[Entry], None],
+    ) -> None:
+        self._context, self._trainer, self._on_entry = context, trainer, on_entry
+        self.agreement = agreement(context, self._hold)
+        self.survey = Survey(context)
+        self.round = Round(context, trainer, opening=True)
+        self.office: Leader | None = None
+        """Set while this worker leads."""
+        self.proposal: Proposal | None = None
+        self._early: dict[tuple[str, bool], tuple[int, Part, Payload]] = {}
+        """Parts from members that heard of the last step first."""
+        self._update_bytes = 0
+
+    @property
+    def leader(self) -> str:
+        return self.agreement.ballot[1]
+
+    def upstream(self) -> str | None:
+        """Whom proposals come from, if anybody."""
+        context, leader = self._context, self.leader
+        if leader == context.me.name:
+            return None
+        return context.parent() or (leader if context.trusts(leader) else None)
+
+    def take_part(self, peer: Peer, part: Part, payload: Payload) -> None:
+        context = self._context
+        if part.round > self.round.number:
+            if peer.name in context.view.members:
+                self._early[peer.name, part.direct] = (peer.incarnation, part, payload)
+        elif part.round == self.round.number:
+            self._admit_part(peer.name, peer.incarnation, part, payload)
+
+    def take_offer(self, offer: Offer, payload: Payload) -> None:
+        self.learn(offer.record.previous)
+        view = self._context.view
+        if offer.record.index == view.index + 1 and not (
+            self.proposal and self.proposal.ballot >= offer.ballot
+        ):
+            after = records.advance(view, offer.record, payload)
+            self._hold(Proposal(offer.ballot, offer.record, payload, after))
+
+    def take_decided(self, decided: Decided, payload: Payload) -> None:
+        self.learn(decided.record.previous)
+        view = self._context.view
+        if decided.record.index == view.index + 1:
+            self._append(decided.record, payload, records.advance(view, decided.record, payload))
+
+    def take_petition(self, petition: Petition) -> bool:
+        """False unless this worker leads."""
+        if office := self._office():
+            office.petition(petition)
+        return office is not None
+
+    def learn(self, head: bytes | None) -> bool:
+        """The record with this hash is decided. True if it is the proposal held here."""
+        proposal = self.proposal
+        if proposal is None or proposal.view.head != head:
+            return False
+        self._relay(proposal)
+        self._append(proposal.record, proposal.payload, proposal.view)
+        return True
+
+    def poll(self, leaving: bool) -> None:
+        self.survey.poll()
+        while self._decide_one(leaving):
+            pass
+
+    def _decide_one(self, leaving: bool) -> bool:
+        context, agreement = self._context, self.agreement
+        view = context.view
+        for peer in context.peers.table.values():
+            stance = peer.stance
+            if stance.index == view.index:
+                agreement.observe(stance.ballot)
+            elif stance.index == view.index + 1 and self.learn(stance.head):
+                return True
+            if peer.gossip.pace_s and stance.round == view.round:
+                self.round.pace_s = self.round.pace_s or peer.gossip.pace_s
+        if not context.member:
+            self.office = None
+            return False
+        agreement.poll()
+        self.round.poll(self.leader, leaving)
+        if office := self._office():
+            office.inquiry.poll(self.round.collection)
+            self.round.set_pace(list(office.inquiry.direct))
+            if agreement.may_propose() and (draft := office.next_record(self.round)):
+                agreement.propose(*draft)
+                self._relay(self.proposal)
+                agreement.poll()
+        self._relay(self.proposal)
+        return self.learn(agreement.chosen())
+
+    def _office(self) -> Leader | None:
+        if not self._context.member or self.leader != self._context.me.name:
+            self.office = None
+        elif self.office is None:
+            self.office = Leader(self._context, self.survey)
+        return self.office
+
+    def _hold(self, proposal: Proposal) -> None:
+        self.proposal = proposal
+        self.agreement.hold(proposal)
+
+    def _relay(self, proposal: Proposal | None) -> None:
+        context = self._context
+        if not context.member:
+            return
+        direct: list[str] = []
+        if self.office:
+            direct = [name for name in self.office.inquiry.direct if name in context.view.ranked]
+            direct += [name for name in context.view.voters if name not in context.view.ranked]
+        if proposal:
+            relay(context, proposal, direct)
+        else:
+            warm_downstream(context, (*direct, *context.children()), self._update_bytes)
+
+    def _admit_part(self, name: str, incarnation: int, part: Part, payload: Payload) -> None:
+        """The commit gate: only a member with a rank can put anything into a round."""
+        view = self._context.view
+        if view.has(name, incarnation) and name in view.ranked:
+            self.round.receive(name, part, payload)
+
+    def _append(self, record: Record, payload: Payload, view: View) -> None:
+        context, me = self._context, self._context.me
+        used = False
+        if record.update:
+            self._update_bytes = len(payload)
+            contributors = bits.unpack(record.update.contributors, len(context.view.slots))
+            own = self.round.entered and not self.round.superseded
+            used = own and bool(contributors & context.topology.mask(me.name))
+        member = view.has(me.name, me.incarnation)
+        entry = Entry(record, payload, view, context.clock.now, member, used)
+        context.append(entry)
+        self.proposal = None
+        self.agreement.open()
+        if record.survey and context.member:
+            self.survey.begin(self._update_bytes)
+        elif context.member and (not context.ranked or (record.update and self.survey.brisk)):
+            warm(context, self._update_bytes)
+        self._on_entry(entry)
+        if view.round != self.round.number:
+            self._next_round(opening=record.update is None)
+
+    def _next_round(self, opening: bool) -> None:
+        self.round = Round(self._context, self._trainer, opening)
+        self._trainer.restart()
+        early, self._early = self._early, {}
+        for (name, direct), (incarnation, part, payload) in early.items():
+            if part.round == self.round.number:
+                with contextlib.suppress(ProtocolError):  # Its sender is not the current one.
+                    self._admit_part(name, incarnation, part, payload)
+            elif part.round > self.round.number and name in self._context.view.members:
+                self._early[name, direct] = (incarnation, part, payload)

@@ -1,0 +1,274 @@
+"""What the leader puts in the next record, and when."""
+
+from __future__ import annotations
+
+import math
+from typing import NamedTuple
+
+from swarmfill.group import bits
+from swarmfill.group.consensus import voters
+from swarmfill.group.context import Context
+from swarmfill.group.io.link_quality import Schedule, Survey
+from swarmfill.group.log.records import Member, Payload, Record, Update, digest
+from swarmfill.group.membership.eviction import Inquiry
+from swarmfill.group.messages import Petition, Wish
+from swarmfill.group.reduce import jury
+from swarmfill.group.reduce.round import Round
+from swarmfill.group.reduce.sums import Sum
+
+MAX_MEMBERS = 4096
+_PETITION_S = 1.5
+"""A petition that is not repeated lapses, so that a dead joiner is neither admitted nor ranked."""
+_RIDE_S = 0.6
+"""How long a change that is not urgent waits for a step to carry it."""
+_REGAINED_S = 0.5
+"""After a majority is back, how long the rest get to be heard too."""
+AUDIT_SHARE = 0.02
+"""Of the time, the most that the slowest member spends on routine audits."""
+
+
+class _Request(NamedTuple):
+    petition: Petition
+    first_at: float
+    last_at: float
+
+
+class Leader:
+    def __init__(self, context: Context, survey: Survey) -> None:
+        self._context, self._survey = context, survey
+        self._surveys = Schedule(context.clock.now)
+        self.inquiry = Inquiry(context)
+        self._requests: dict[str, _Request] = {}
+        self._audited_at = context.clock.now
+        self._quorate_since: float | None = -math.inf
+        self._jury_needed = False
+        self.undecided = ""
+        """Why the step waits, although everybody who is awaited has answered."""
+
+    def petition(self, petition: Petition) -> None:
+        name, now = petition.member.name, self._context.clock.now
+        earlier = self._requests.get(name)
+        if not self._open(petition) or (not earlier and len(self._requests) >= MAX_MEMBERS):
+            return
+        if earlier and earlier.petition.member == petition.member:
+            if earlier.petition.wish > petition.wish:
+                return
+            if earlier.petition.wish == petition.wish:
+                self._requests[name] = _Request(petition, earlier.first_at, now)
+                return
+        self._requests[name] = _Request(petition, now, now)
+
+    def next_record(self, round: Round) -> tuple[Record, Payload] | None:
+        context = self._context
+        view, now = context.view, context.clock.now
+        self._requests = {
+            name: request
+            for name, request in self._requests.items()
+            if now - request.last_at < _PETITION_S and self._open(request.petition)
+        }
+        ruling = self._rule(round)
+        stepping = ruling is not None
+        urgent = view.proposer != context.me.name
+        # Such a record could pass only once the missing are back, and it would then be wrong.
+        self._quorate_since = self._quorate_since or now if context.quorate() else None
+        settled = now - (self._quorate_since or now) > _REGAINED_S
+        evicted = self.inquiry.evictable() if settled else []
+        if not (stepping or urgent or evicted or self._requests):
+            return None
+
+        removed = self._removals(evicted, stepping, round.collection.contributors)
+        admitted = self._admissions(removed)
+        gone = {*removed, *(member.name for member in admitted)}
+        members = {name: member for name, member in view.members.items() if name not in gone}
+        members |= {member.name: member for member in admitted}
+        staying = {name: step for name, step in view.ranked.items() if name not in gone}
+        ranked: tuple[str, ...] = ()
+        if not view.started:
+            ranked = tuple(members) if len(members) >= view.founding_size else ()
+        elif stepping or not staying:
+            alive = self._wishing(Wish.RANK)
+            ranked = tuple(name for name in alive if name not in gone and context.confirms(name))
+        if not (stepping or urgent or gone or ranked):
+            return None
+
+        unproven = self._unproven(ruling, members, admitted)
+        update: Update | None = None
+        payload: Payload = b""
+        if ruling:
+            update, payload = self._reduce(round, ruling, unproven, (*staying, *ranked))
+        seasoned = {name for name, step in staying.items() if step <= view.step} - {*unproven}
+        slow = self._survey.slow() if stepping else view.slow
+        slow = tuple(name for name in slow if name in staying)
+        next_voters, proposer = self._seats(
+            members, seasoned if view.started else set(ranked), gone, slow, stepping
+        )
+        new_voters = not set(next_voters) <= set(view.voters)
+        survey = stepping and self._surveys.due(now, self._survey.began, new_voters)
+        record = Record(
+            index=view.index + 1,
+            previous=view.head,
+            voters=next_voters,
+            proposer=proposer,
+            update=update,
+            admitted=admitted,
+            removed=removed,
+            evicted=tuple(evicted),
+            ranked=ranked,
+            slow=slow,
+            survey=survey and len(next_voters) > 1,
+            verdict=ruling.verdict if ruling else None,
+            unproven=unproven,
+        )
+        return record, payload
+
+    def _open(self, petition: Petition) -> bool:
+        """Whether it could be granted now."""
+        view, member = self._context.view, petition.member
+        holder = view.members.get(member.name)
+        if petition.wish == Wish.ADMIT:
+            if self._context.far_behind(petition.index) or self._undone(petition):
+                return False
+            return holder is None or (holder != member and holder.incarnation == petition.replaces)
+        return holder == member and not (petition.wish == Wish.RANK and member.name in view.ranked)
+
+    def _undone(self, petition: Petition) -> bool:
+        """A late copy must not bring back a worker that has since been admitted and removed."""
+        index = petition.index
+        while entry := self._context.log.after(index):
+            if petition.member in entry.record.admitted:
+                return True
+            index += 1
+        return False
+
+    def _wishing(self, wish: Wish) -> list[str]:
+        return [name for name, request in self._requests.items() if request.petition.wish == wish]
+
+    def _complete(self, round: Round) -> bool:
+        context, collection = self._context, round.collection
+        awaited = context.active & ~collection.covered
+        for name in self.inquiry.given_up:
+            if name in context.view.ranked:
+                awaited &= ~context.topology.mask(name)
+        return bool(collection.contributors) and not awaited
+
+    def _rule(self, round: Round) -> jury.Ruling | None:
+        """What the step is made of, once that can be said."""
+        context, collection, self.undecided = self._context, round.collection, ""
+        if not self._complete(round):
+            return None
+        ruling = jury.rule(context.view, context.jury, collection.total())
+        if isinstance(ruling, jury.Ruling):
+            return ruling
+        self._jury_needed = ruling.contested
+        names = (context.view.slots[rank] for rank in bits.ranks(ruling.awaited))
+        self.undecided = (
+            f"the members that have answered cannot tell {ruling.question}. Training goes on when "
+            f"another answers or is stopped. Waiting for: {', '.join(names)}"
+        )
+        return None
+
+    def _unproven(
+        self, ruling: jury.Ruling | None, members: dict[str, Member], admitted: tuple[Member, ...]
+    ) -> tuple[str, ...]:
+        """Once the last juror has gone, the senior member that trains takes its place."""
+        view = self._context.view
+        names = dict.fromkeys(view.unproven)
+        if ruling:
+            rank = self._context.topology.rank
+            names = {n: None for n in names if n not in rank or not ruling.seated >> rank[n] & 1}
+            names |= dict.fromkeys(view.slots[rank] for rank in bits.ranks(ruling.outvoted))
+        names |= dict.fromkeys(member.name for member in admitted)
+        unproven = tuple(name for name in names if name in members)
+        if unproven and len(unproven) == len(members):
+            heir = min(unproven, key=lambda n: (n not in view.ranked, n in self._context.absentees))
+            return tuple(name for name in unproven if name != heir)
+        return unproven
+
+    def _reduce(
+        self, round: Round, ruling: jury.Ruling, unproven: tuple[str, ...], ranked: tuple[str, ...]
+    ) -> tuple[Update, Payload]:
+        context, total = self._context, round.collection.total()
+        weight, sizes, payload = total.total(ruling.kind)
+        doubted = any(not self._is_proven(name, total) for name in unproven if name in ranked)
+        due = (context.clock.now - self._audited_at) * AUDIT_SHARE >= total.hash_s
+        if audit := due or doubted or (context.view.audited and not ruling.verdict):
+            self._audited_at = context.clock.now
+        update = Update(
+            contributors=bits.pack(ruling.used),
+            weight=weight,
+            sizes=sizes,
+            digest=digest(payload),
+            length=ruling.length,
+            audit=audit,
+            unused=bits.pack(total.contributors & ~ruling.used),
+            rejected=bits.pack(ruling.rejected),
+            nonfinite=bits.pack(ruling.nonfinite),
+            declared=bits.pack(ruling.declared),
+        )
+        return update, payload
+
+    def _is_proven(self, name: str, total: Sum) -> bool:
+        """Its `apply` has matched, so its first gradient needs no audit of its own."""
+        if name in self._context.view.ranked:
+            known = name in self._context.view.unproven  # Otherwise it has just been outvoted.
+            return known and bool(total.proven & self._context.topology.mask(name))
+        return name in self._requests and self._requests[name].petition.proven
+
+    def _removals(self, evicted: list[str], stepping: bool, offered: int) -> tuple[str, ...]:
+        """A leaver with children goes with a step if one comes soon, and relays until then."""
+        context = self._context
+        leavers = self._wishing(Wish.LEAVE)
+        resigning = [name for name in self._wishing(Wish.RESIGN) if self._hangs(name, offered)]
+        going = {*evicted, *leavers, *resigning}
+        jurors = context.view.ranked.keys() - context.view.unproven
+        if (self.undecided and self._jury_needed) or (
+            jurors or context.view.ranked.keys()
+        ) <= going:
+            return tuple(dict.fromkeys((*evicted, *leavers)))
+
+        def may_go(name: str) -> bool:
+            waited_s = context.clock.now - self._requests[name].first_at
+            return stepping or waited_s > _RIDE_S or not context.topology.children(name)
+
+        return tuple(dict.fromkeys((*evicted, *filter(may_go, (*leavers, *resigning)))))
+
+    def _hangs(self, name: str, offered: int) -> bool:
+        """A trainer that has offered a gradient since its petition is back, and keeps its seat."""
+        context, view = self._context, self._context.view
+        if name not in view.ranked:
+            return True
+        stepped_since = self._requests[name].petition.index < view.round
+        back = stepped_since and name not in context.absentees
+        return not (back or offered & context.topology.mask(name))
+
+    def _admissions(self, removed: tuple[str, ...]) -> tuple[Member, ...]:
+        """The first step is taken by exactly the founding number of members."""
+        view = self._context.view
+        room = (MAX_MEMBERS if view.started else view.founding_size) - len(view.members)
+        room += len(removed)
+        admitted = []
+        for name in self._wishing(Wish.ADMIT):
+            needs = name not in view.members or name in removed
+            if room >= needs:
+                room -= needs
+                admitted.append(self._requests[name].petition.member)
+        return tuple(admitted)
+
+    def _seats(
+        self,
+        members: dict[str, Member],
+        seasoned: set[str],
+        gone: set[str],
+        slow: tuple[str, ...],
+        stepping: bool,
+    ) -> tuple[tuple[str, ...], str]:
+        """The next voters and proposer."""
+        context = self._context
+        current = tuple(name for name in context.view.voters if name not in gone)
+        suspects = {*self.inquiry.suspects, *self._wishing(Wish.LEAVE)}
+        chosen = voters.choose(members, seasoned, current, suspects, context.me.name)
+        chosen = tuple(sorted(chosen, key=lambda name: name in slow))  # The order of succession.
+        wanted = stepping and (self.inquiry.mediator() or self._survey.better_leader())
+        wanted = wanted or context.me.name
+        fit = sorted(chosen, key=lambda name: (name in suspects, name in slow, name != wanted))
+        return chosen, fit[0] if fit else ""

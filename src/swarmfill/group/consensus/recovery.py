@@ -1,0 +1,144 @@
+"""Restarts a run that has lost its majority, without destroying a better copy of its state."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from swarmfill.errors import SwarmfillError
+from swarmfill.group.context import Context
+from swarmfill.group.events import Cause
+from swarmfill.group.log.records import Former, View
+from swarmfill.group.messages import Envelope, Moved, Send
+
+STOPPED_FOR_GOOD: tuple[Cause, ...] = ("majority", "ended")
+_SUMMON_S = 10.0
+_RESERVATION_S = 30.0
+_KEPT_FORMERS = 8
+_IN_FLIGHT_STEPS = 2
+"""A survivor may have heard of this many steps that the others never did."""
+
+
+class Survivor(NamedTuple):
+    name: str
+    run: str
+    member: bool
+    juror: bool
+    cause: Cause
+    step: int
+    """Of its last record."""
+    held: tuple[int, bytes] | None
+    """The step that its trainer holds verified, and that state's root as it is now."""
+
+
+class Origin(NamedTuple):
+    name: str
+    agreeing: tuple[str, ...]
+    """Those with the same state, the origin included."""
+    differing: tuple[str, ...]
+    """Those with other bytes at the same step."""
+
+
+def require_stopped(survivors: Sequence[Survivor]) -> None:
+    for each in survivors:
+        if (each.member or each.held) and each.cause not in STOPPED_FOR_GOOD:
+            raise SwarmfillError(
+                f"The run is alive: {each.name} is at step {each.step} and has not lost the "
+                "majority. Nothing was changed."
+            )
+    runs = {each.run: each.name for each in survivors if each.member or each.held}
+    if len(runs) > 1:
+        raise SwarmfillError(
+            f"{' and '.join(runs.values())} are in different runs. Stop the workers of the one "
+            "that you give up, and try again. Nothing was changed."
+        )
+
+
+def choose(survivors: Sequence[Survivor], wanted: str | None = None) -> Origin:
+    """The newest state, as most jurors hold it. The same survivors always give the same origin."""
+    require_stopped(survivors)
+    camps: dict[tuple[int, bytes], list[Survivor]] = {}
+    for each in sorted(survivors, key=lambda each: (-each.step, not each.juror, each.name)):
+        if each.held:
+            camps.setdefault(each.held, []).append(each)
+    wanted = wanted or camps[_best(camps)][0].name
+    held = next((each.held for each in survivors if each.name == wanted), None)
+    if held is None:
+        raise SwarmfillError(f"{wanted} did not answer with a verified state. Nothing was changed.")
+    rivals = (camp for other, camp in camps.items() if other[0] == held[0] and other != held)
+    return Origin(
+        wanted,
+        tuple(each.name for each in camps[held]),
+        tuple(each.name for camp in rivals for each in camp),
+    )
+
+
+def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
+    if not camps:
+        raise SwarmfillError(
+            "None of the workers that answered holds a verified state. Give the address of a "
+            "member or a standby, or found a new run from a checkpoint."
+        )
+
+    def standing(held: tuple[int, bytes]) -> tuple[int, int, int]:
+        return held[0], sum(each.juror for each in camps[held]), len(camps[held])
+
+    best, *others = sorted(camps, key=standing, reverse=True)
+    tied = bool(others) and standing(others[0]) == standing(best)
+    lone = len(camps[best]) == 1 and any(
+        len(camps[each]) > 1 for each in others if each[0] < best[0]
+    )
+    if tied or lone:
+        listed = "; ".join(
+            f"{', '.join(each.name for each in camps[held])} at step {held[0]}"
+            for held in (best, *others)
+        )
+        trouble = "differ, and none has a majority" if tied else "cannot confirm the newest"
+        raise SwarmfillError(
+            f"The survivors' states {trouble}: {listed}. Choose one with `--from NAME`. Nothing "
+            "was changed."
+        )
+    return best
+
+
+def formers(view: View) -> tuple[Former, ...]:
+    """For the run that succeeds this one."""
+    return (*view.formers, Former(view.run, view.step))[-_KEPT_FORMERS:]
+
+
+class Succession:
+    """One worker's part in a recovery: it backs one origin, and calls the old run's survivors."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._backed = (b"", "", 0.0)
+        self._summoned: dict[str, tuple[Former, float]] = {}
+
+    def reserve(self, origin: str) -> None:
+        """Operators reserve the survivors in the order of their names, so only one gets all."""
+        context = self._context
+        run, backed, until = self._backed
+        if run == context.run and backed != origin and context.clock.now < until:
+            raise SwarmfillError(f"Another recovery, from {backed}, is under way.")
+        self._backed = (context.run, origin, context.clock.now + _RESERVATION_S)
+
+    def summon(self, address: str, run: bytes) -> None:
+        """Whoever still speaks of a former run is told of this one, however late it wakes."""
+        context = self._context
+        for former in context.view.formers:
+            if former.run == run and address != context.me.address:
+                self._summoned[address] = (former, context.clock.now + _SUMMON_S)
+
+    def arrived(self, address: str) -> None:
+        self._summoned.pop(address, None)
+
+    def call(self) -> None:
+        context, now = self._context, self._context.clock.now
+        self._summoned = {
+            at: each for at, each in self._summoned.items() if now < each[1] and context.member
+        }
+        for address, (former, _) in self._summoned.items():
+            step = min(former.step + _IN_FLIGHT_STEPS, context.view.step)
+            moved = Moved(context.run, step, context.view.formers[-1].step)
+            envelope = Envelope(former.run, context.me.incarnation, moved)
+            context.outputs.append(Send(address, envelope, b""))

@@ -1,0 +1,57 @@
+"""Who votes on the next record."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+from swarmfill.group.log.records import Member
+
+MAX_VOTERS = 9
+
+
+def choose(
+    members: Mapping[str, Member],
+    seasoned: Collection[str],
+    current: tuple[str, ...],
+    suspects: Collection[str],
+    first: str,
+) -> tuple[str, ...]:
+    """An odd number of seasoned members, spread over the regions, and as before if possible.
+
+    Fresh members vote only when nobody else is left. `first` is kept if it is eligible at all.
+    """
+    pool = eligible(members, seasoned, current, suspects)
+    count = seats(len(pool))
+    sizes = Counter(member.region for member in members.values())
+    taken: Counter[str] = Counter()
+    turns = {}
+    for name in sorted(pool, key=lambda n: (n in suspects, n != first, n not in current)):
+        region = members[name].region
+        # Regions take turns, the largest first, so no smaller one gets half of the seats.
+        turns[name] = (name in suspects, taken[region], -sizes[region], name not in current)
+        taken[region] += 1
+    chosen = sorted(turns, key=turns.__getitem__)[:count]
+    if first in pool and first not in chosen and count == 1:
+        chosen = [first]
+    return tuple(sorted(chosen, key=lambda name: (name not in current, pool.index(name))))
+
+
+def eligible(
+    members: Mapping[str, Member],
+    seasoned: Collection[str],
+    current: tuple[str, ...],
+    suspects: Collection[str],
+) -> list[str]:
+    """A suspect keeps its seat until it is evicted, but is never given one."""
+    pool = [
+        name for name in members if name in current or (name in seasoned and name not in suspects)
+    ]
+    if all(name in suspects for name in pool):
+        return [name for name in members if name not in suspects] or list(members)
+    return pool
+
+
+def seats(candidates: int) -> int:
+    """An even number survives no more deaths than one fewer does, and has more to suffer."""
+    return min(MAX_VOTERS, candidates - 1 + candidates % 2) if candidates else 0

@@ -1,0 +1,233 @@
+"""One connection to each peer, dialled on demand and used in both directions."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import os
+import time
+from collections import deque
+from collections.abc import Coroutine
+from typing import Protocol
+
+import msgspec
+
+from swarmfill.errors import ConfigError, ProtocolError
+from swarmfill.group.io.connection import MAX_LANES, Connection
+from swarmfill.group.log.records import Payload, Text
+from swarmfill.group.messages import Envelope, Message
+from swarmfill.group.status import Traffic
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import HANDSHAKE_S, Link, Service, TurnedAway, connect, report_failure
+
+log = logging.getLogger(__name__)
+
+_SYN_S = 3.9
+"""The kernel backs off between tries, so a host that is back is found sooner by a new dial."""
+_WAITING_MESSAGES = 64
+_CROSSED_S = 2.0
+"""Two links made within this time of each other were dialled from both ends at once."""
+_IDLE_S = 20.0
+_REMEMBERED_REFUSALS = 1000
+
+
+class Hello(Message, frozen=True):
+    """Each side's first message."""
+
+    address: Text
+    token: int
+    """The sender's name for this connection. For a lane, the receiver's name for its own."""
+    lane: bool = False
+
+
+_HELLO = msgspec.msgpack.Decoder(Hello)
+
+
+class Receiver(Protocol):
+    def on_message(self, address: str, name: str, message: Envelope, payload: Payload) -> None:
+        """A `ProtocolError` drops the link."""
+
+    def on_disconnected(self, address: str, refused: bool) -> None: ...
+
+    def on_introduced(self, dialled: str, advertised: str) -> None: ...
+
+
+class Links:
+    def __init__(self, credentials: Credentials, address: str, receiver: Receiver) -> None:
+        self._credentials, self._address, self._receiver = credentials, address, receiver
+        self._open: dict[str, list[Connection]] = {}
+        self._by_token: dict[int, Connection] = {}
+        self._waiting: dict[str, deque[tuple[Envelope, Payload]]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._turned_away: deque[str] = deque(maxlen=_REMEMBERED_REFUSALS)
+        self._closed = False
+        self.traffic = Traffic()
+
+    def send(self, address: str, envelope: Envelope, payload: Payload) -> None:
+        """Best effort: the protocol repairs any loss."""
+        if self._closed:
+            return
+        if connections := self._open.get(address):
+            connection, lanes = connections[0], connections[0].lanes_wanted
+            connection.send(envelope, payload)
+            self.traffic.messages_sent += 1
+            for _ in range(lanes, connection.lanes_wanted):
+                self._spawn(self._dial_lane(connection))
+            return
+        if address not in self._waiting:
+            self._waiting[address] = deque(maxlen=_WAITING_MESSAGES)
+            self._spawn(self._dial(address))
+        self._waiting[address].append((envelope, payload))
+
+    def drop(self, address: str) -> None:
+        for connection in self._open.get(address, ()):
+            connection.abort()
+
+    def survey(self) -> list[tuple[str, float]]:
+        """The address and round trip of each peer whose bytes have arrived since the last call."""
+        heard, now, traffic = [], time.monotonic(), self.traffic
+        traffic.links = 0
+        for address, connections in self._open.items():
+            links = [link for connection in connections for link in connection.links]
+            traffic.links += len(links)
+            for connection in connections:
+                sent_bytes, received_bytes = connection.count()
+                traffic.bytes_sent += sent_bytes
+                traffic.bytes_received += received_bytes
+                if received_bytes:
+                    heard.append((address, connection.link.rtt_s))
+            if all(now - link.last_heard > _IDLE_S for link in links):
+                self.drop(address)
+        return heard
+
+    def close(self) -> None:
+        self._closed = True
+        for connection in self._by_token.values():
+            connection.close()
+        for task in self._tasks:
+            task.cancel()
+
+    async def accept(self, link: Link) -> None:
+        async with asyncio.timeout(HANDSHAKE_S):
+            hello, _ = await link.receive(_HELLO)
+        if self._closed:
+            return
+        if hello.lane:
+            owner = self._by_token.get(hello.token)
+            if owner and owner.link.peer == link.peer and len(owner.inbound) < MAX_LANES:
+                link.send(hello)
+                await owner.serve_lane(link)
+            return
+        if holder := self._holder(hello.address, link.peer.name):
+            log.warning(
+                "%s advertises %s, which is %s's address.", link.peer.name, hello.address, holder
+            )
+            return
+        for earlier in list(self._open.get(hello.address, ())):
+            # A peer dials only when it has no link, so an old one is dead at its end.
+            if time.monotonic() - earlier.opened_at > _CROSSED_S:
+                earlier.abort()
+                self._remove(earlier)
+        await self._serve(Connection(link, hello.address), hello)
+
+    def _holder(self, address: str, claimant: str) -> str | None:
+        """Another worker that is alive at this address, and must not be displaced."""
+        if address == self._address:
+            return self._credentials.name
+        for connection in self._open.get(address, ()):
+            link = connection.link
+            if link.peer.name != claimant and time.monotonic() - link.last_heard < _CROSSED_S:
+                return link.peer.name
+        return None
+
+    def _spawn(self, job: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(job)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        task.add_done_callback(report_failure)
+
+    async def _dial(self, address: str) -> None:
+        try:
+            async with asyncio.timeout(_SYN_S) as limit:
+                link = await connect(
+                    address, Service.GROUP, self._credentials, lambda *_: limit.reschedule(None)
+                )
+        except (OSError, ConfigError) as error:
+            log.debug("Cannot reach %s: %r", address, error)
+            if isinstance(error, TurnedAway) and address not in self._turned_away:
+                log.warning("No link can be made. %s", error)
+                self._turned_away.append(address)
+            self._waiting.pop(address, None)
+            if address not in self._open:
+                refused = isinstance(error, ConnectionRefusedError | TurnedAway)
+                self._receiver.on_disconnected(address, refused)
+            return
+        await self._serve(Connection(link, address), None)
+
+    async def _dial_lane(self, connection: Connection) -> None:
+        """If it cannot be made, the connection does without."""
+        lane = None
+        try:
+            lane = await connect(connection.address, Service.GROUP, self._credentials)
+            lane.send(Hello(self._address, connection.token, lane=True))
+            async with asyncio.timeout(HANDSHAKE_S):
+                await lane.receive(_HELLO)
+            if not connection.link.closed:
+                connection.outbound.append(lane)
+                await lane.receive(_HELLO)  # Nothing more comes, except its end.
+        except (OSError, ConfigError, ProtocolError) as error:
+            log.debug("A lane to %s has ended: %r", connection.address, error)
+        finally:
+            if lane in connection.outbound:
+                connection.close()
+            elif lane:
+                lane.abort()
+
+    def _add(self, connection: Connection) -> None:
+        self._open.setdefault(connection.address, []).append(connection)
+        for envelope, payload in self._waiting.pop(connection.address, ()):
+            self.send(connection.address, envelope, payload)
+
+    def _remove(self, connection: Connection) -> bool:
+        """True if it was the one in use for sending."""
+        connections = self._open.get(connection.address, [])
+        in_use = bool(connections) and connections[0] is connection
+        if connection in connections:
+            connections.remove(connection)
+        if not connections:
+            self._open.pop(connection.address, None)
+        return in_use
+
+    async def _serve(self, connection: Connection, hello: Hello | None) -> None:
+        link, refused, token = connection.link, False, int.from_bytes(os.urandom(7))
+        self._by_token[token] = connection
+        try:
+            link.send(Hello(self._address, token))
+            connection.token = hello.token if hello else 0
+            self._add(connection)
+            if hello is None:
+                self._greeted(connection, (await link.receive(_HELLO))[0])
+            while True:
+                message, payload = await connection.receive()
+                self.traffic.messages_received += 1
+                self._receiver.on_message(connection.address, link.peer.name, message, payload)
+                del message, payload  # An update must not outlive its step here.
+        except ProtocolError as error:
+            log.warning("Dropped the link to %s: %s", link.peer.name, error)
+        except OSError as error:
+            log.debug("The link to %s has ended: %r", link.peer.name, error)
+            refused = isinstance(error, TurnedAway)
+        finally:
+            del self._by_token[token]
+            if not self._closed:
+                connection.abort()
+                if self._remove(connection):
+                    self._receiver.on_disconnected(connection.address, refused)
+
+    def _greeted(self, connection: Connection, hello: Hello) -> None:
+        connection.token = hello.token
+        if hello.address != connection.address:
+            self._remove(connection)
+            self._receiver.on_introduced(connection.address, hello.address)
+            connection.address = hello.address
+            self._add(connection)

@@ -1,0 +1,136 @@
+"""Hands the log to the trainer, in order and no faster than it applies."""
+
+from __future__ import annotations
+
+from collections import deque
+from typing import cast
+
+import msgspec
+
+from swarmfill.group import bits
+from swarmfill.group.context import Context
+from swarmfill.group.events import Rejected, Standing, Stepped
+from swarmfill.group.log.records import Update, View
+from swarmfill.group.log.store import Entry
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
+
+_UPDATE_OVERHEAD_BYTES = 1024
+"""Counted for each update, so that a backlog of empty ones is bounded too."""
+
+
+class Delivery:
+    def __init__(self, context: Context, step: int, backlog_bytes: int) -> None:
+        self._context = context
+        self.step = self.applied = step
+        self._cap_bytes = backlog_bytes
+        self._backlog: deque[tuple[int, int]] = deque()
+        self._backlog_bytes = 0
+        self._view: View | None = None
+        self._standing: Standing | None = None
+        self.member = False
+        self._turn = 0
+
+    @property
+    def current(self) -> bool:
+        return self._view is not None and self._view.index == self._context.view.index
+
+    def acknowledge(self, step: int) -> None:
+        self.applied = step
+        while self._backlog and self._backlog[0][0] <= step:
+            self._backlog_bytes -= self._backlog.popleft()[1]
+
+    def take_turn(self, turn: int) -> None:
+        if self._view and turn != self._turn:
+            self._turn = turn
+            self._announce(self._view)
+
+    def poll(self) -> str | None:
+        """Returns why delivery cannot go on, if it cannot."""
+        log, me = self._context.log, self._context.me
+        if self._view is None:
+            self._view = log.view_at(self.step)
+            if self._view is None:
+                too_old = self.step < log.base.step
+                return f"the updates after step {self.step} are no longer kept" if too_old else None
+            self.member = self._view.has(me.name, me.incarnation)
+            self._announce(self._view)
+        while entry := log.after(self._view.index):
+            size = len(entry.payload) + _UPDATE_OVERHEAD_BYTES
+            if entry.record.update:
+                if self._backlog and self._backlog_bytes + size > self._cap_bytes:
+                    break
+                self._backlog.append((entry.view.step, size))
+                self._backlog_bytes += size
+            self._deliver(self._view, entry)
+            self._view, self.step = entry.view, entry.view.step
+        if self._view.index < log.base.index:
+            return (
+                f"the trainer is at step {self.applied} and the group at {log.view.step}, and the "
+                f"updates between are over the backlog's cap of {self._cap_bytes:,} bytes"
+            )
+        return None
+
+    def _deliver(self, before: View, entry: Entry) -> None:
+        outputs, update = self._context.outputs, entry.record.update
+        if update:
+            self._check_rejection(before, update)
+        self.member = entry.member
+        self._announce(entry.view)
+        if entry.record.verdict:
+            outputs.append(entry.record.verdict)
+        if update:
+            outputs.append(_stepped(before.slots, update, entry))
+
+    def _check_rejection(self, before: View, update: Update) -> None:
+        rank = self._standing.rank if self._standing else None
+        if rank is not None and bits.unpack(update.rejected, len(before.slots)) >> rank & 1:
+            reason = (
+                f"the run's gradients have {(update.length or 0) // 4:,} values, and this one does "
+                "not. The length changes only when most members change it in the same step"
+                if before.reduction == "mean"
+                else f"a step gathers at most {MAX_PAYLOAD_BYTES:,} bytes from all members "
+                "together, and the longest contributions are left out until the rest fit"
+            )
+            self._context.outputs.append(Rejected(before.step, reason))
+
+    def _announce(self, view: View) -> None:
+        name = self._context.me.name
+        standing = Standing(
+            run=view.run,
+            step=view.step,
+            reduction=view.reduction,
+            started=view.started,
+            member=self.member,
+            rank=view.slots.index(name) if self.member and name in view.ranked else None,
+            size=len(view.slots),
+            members=len(view.members),
+            shortfall_rank=0 if self.member else self._turn,
+            audited=view.audited,
+        )
+        if (
+            not self._standing
+            or msgspec.structs.replace(self._standing, step=view.step) != standing
+        ):
+            self._context.outputs.append(standing)
+        self._standing = standing
+
+
+def _stepped(slots: tuple[str, ...], update: Update, entry: Entry) -> Stepped:
+    def ranks(packed: bytes) -> tuple[int, ...]:
+        mask = bits.unpack(packed, len(slots))
+        return tuple(range(len(slots)) if mask.bit_count() == len(slots) else bits.ranks(mask))
+
+    used = ranks(update.contributors)
+    return Stepped(
+        step=entry.view.step,
+        contributors=slots if len(used) == len(slots) else tuple(slots[rank] for rank in used),
+        used=entry.used,
+        weight=update.weight,
+        payload=cast(bytes, entry.payload),  # It is only ever read as a buffer.
+        sizes=update.sizes,
+        ranks=used,
+        size=len(slots),
+        length=update.length or 0,
+        nonfinite={slots[rank]: rank for rank in ranks(update.nonfinite)},
+        declared=tuple(slots[rank] for rank in ranks(update.declared)),
+    )

@@ -1,0 +1,260 @@
+"""The history is a chain of records. A view is the group as the records so far have left it."""
+
+from __future__ import annotations
+
+import math
+from typing import Annotated
+
+import msgspec
+import xxhash
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group import bits
+from swarmfill.group.events import Found, Reduction, Verdict
+from swarmfill.group.reduce import tree
+
+SEASONING_STEPS = 4
+"""How long a joiner keeps up before it may vote."""
+
+_OUTCASTS = 32
+
+Payload = bytes | memoryview
+"""A large one stays in the memory that it was received or summed in."""
+Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+Text = Annotated[str, msgspec.Meta(max_length=1024)]
+Digest = Annotated[bytes, msgspec.Meta(max_length=64)]
+
+
+class Member(msgspec.Struct, frozen=True, array_like=True):
+    """One life of a worker. A restarted or evicted worker has a new incarnation and no past."""
+
+    name: Text
+    incarnation: int
+    address: Text
+    region: Text
+
+
+class Former(msgspec.Struct, frozen=True, array_like=True):
+    """A run that was recovered, and the step from which."""
+
+    run: Digest
+    step: Count
+
+
+class Update(msgspec.Struct, frozen=True, array_like=True):
+    """Describes a step's payload. Ranks are those of the view before it."""
+
+    contributors: bytes
+    weight: float
+    sizes: tuple[Count, ...]
+    digest: Digest
+    length: Count | None
+    """The bytes in the run's gradients from now on."""
+    audit: bool = False
+    """The step that it leads to is audited."""
+    unused: bytes = b""
+    """Ranks that gave something, and are not contributors. The next three are among them."""
+    rejected: bytes = b""
+    """Their length is not the run's, or does not fit a gather."""
+    nonfinite: bytes = b""
+    declared: bytes = b""
+
+    def absent(self, size: int) -> int:
+        """The ranks that gave nothing."""
+        gave = bits.unpack(self.contributors, size) | bits.unpack(self.unused, size)
+        return (1 << size) - 1 & ~gave
+
+
+class Record(msgspec.Struct, frozen=True, array_like=True):
+    index: Count
+    previous: Digest
+    voters: tuple[str, ...]
+    """Who decides the next record."""
+    proposer: str
+    update: Update | None = None
+    admitted: tuple[Member, ...] = ()
+    removed: tuple[str, ...] = ()
+    evicted: tuple[str, ...] = ()
+    """Those of `removed` that did not ask to go."""
+    ranked: tuple[str, ...] = ()
+    slow: tuple[str, ...] = ()
+    """Members behind slow links, which relay for nobody."""
+    survey: bool = False
+    verdict: Verdict | None = None
+    unproven: tuple[str, ...] = ()
+
+
+class View(msgspec.Struct, frozen=True):
+    """Never changed in place, so that views share whatever a record left alone."""
+
+    run: Digest
+    index: Count
+    head: Digest
+    step: Count
+    reduction: Reduction
+    founding_size: Count
+    state_bytes: Count
+    started: bool
+    members: dict[str, Member]
+    voters: tuple[str, ...]
+    proposer: str
+    round: Count = 0
+    """The index of the record that fixed `slots` and `trees`. They hold until the next step."""
+    slots: tuple[str, ...] = ()
+    """Names by rank. A member that went during the round keeps its slot, but is not `ranked`."""
+    ranked: dict[str, int] = {}
+    """For each member with a rank, the step from which it may vote."""
+    trees: tree.Trees = {}
+    fan_out: Annotated[int, msgspec.Meta(ge=2, le=tree.FAN_OUT)] = tree.FAN_OUT
+    slow: tuple[str, ...] = ()
+    outcasts: tuple[Member, ...] = ()
+    """The last few evicted. Everybody that they know may have left by the time they wake."""
+    audited: bool = False
+    """Contributions on this step carry the root of their state."""
+    unproven: tuple[str, ...] = ()
+    """Members that are not jurors, and so have no say in what the state is. A member is a juror
+    once its `apply` has matched the group's and its gradient was used, until it is outvoted."""
+    length: Count | None = None
+    """The bytes in the run's gradients."""
+    formers: tuple[Former, ...] = ()
+
+    @property
+    def majority(self) -> int:
+        return len(self.voters) // 2 + 1
+
+    def has(self, name: str, incarnation: int) -> bool:
+        member = self.members.get(name)
+        return member is not None and member.incarnation == incarnation
+
+
+def digest(data: Payload) -> bytes:
+    """Members are trusted not to lie, so this only has to catch accidents."""
+    return xxhash.xxh3_128_digest(data)
+
+
+def genesis(founder: Member, found: Found) -> View:
+    run = digest(msgspec.msgpack.encode((founder, found)))
+    view = View(
+        run=run,
+        index=0,
+        head=run,
+        step=found.step,
+        reduction=found.reduction,
+        founding_size=found.size,
+        state_bytes=found.state_bytes,
+        started=False,
+        members={founder.name: founder},
+        voters=(founder.name,),
+        proposer=founder.name,
+    )
+    return view if found.size > 1 else _start_round(view, (founder.name,))
+
+
+def advance(view: View, record: Record, payload: Payload) -> View:
+    """The view after `record`. Raises `ProtocolError` if it cannot follow `view`."""
+    if (record.index, record.previous) != (view.index + 1, view.head):
+        raise ProtocolError(f"record {record.index} does not continue this history")
+    members, ranked = view.members, view.ranked
+    if record.removed or record.admitted:
+        gone = {*record.removed, *(member.name for member in record.admitted)}
+        members = {name: member for name, member in members.items() if name not in gone}
+        members |= {member.name: member for member in record.admitted}
+        ranked = {name: step for name, step in ranked.items() if name not in gone}
+    after = msgspec.structs.replace(
+        view,
+        index=record.index,
+        head=digest(msgspec.msgpack.encode(record)),
+        step=view.step + (record.update is not None),
+        members=members,
+        ranked=ranked,
+        voters=record.voters,
+        proposer=record.proposer,
+        slow=record.slow,
+        outcasts=_outcasts(view, record),
+        unproven=record.unproven,
+        audited=record.update.audit if record.update else view.audited,
+        length=record.update.length if record.update else view.length,
+    )
+    _check_roles(after)
+    if any(name in ranked or name not in members for name in record.ranked):
+        raise ProtocolError("a record ranks a stranger, or a member twice")
+    if record.update:
+        _check_update(view, record.update, payload)
+    elif payload or (record.ranked and ranked):
+        raise ProtocolError("a record between steps has a payload or changes ranks")
+    if record.update and (fan_out := tree.fan_out_for(len(payload), view.fan_out)) != view.fan_out:
+        after = msgspec.structs.replace(after, fan_out=fan_out)
+    if record.update or record.ranked:
+        # New edges are cold, so the trees are left alone until the missing are back or evicted.
+        absent = record.update.absent(len(view.slots)) if record.update else 0
+        settled = not any(view.slots[rank] in ranked for rank in bits.ranks(absent))
+        after = _start_round(after, record.ranked, settled)
+    return after
+
+
+def check(view: View) -> None:
+    """Raises `ProtocolError` unless a view from the wire is consistent."""
+    _check_roles(view)
+    placed = sorted(name for names in view.trees.values() for name in names)
+    if (
+        any(name != member.name for name, member in view.members.items())
+        or placed != sorted(set(view.slots))
+        or len(placed) != len(view.slots)
+        or not all(view.trees.values())
+        or not view.ranked.keys() <= view.members.keys() & set(view.slots)
+    ):
+        raise ProtocolError("a view's members, ranks and trees disagree")
+
+
+def usable_weight(weight: float) -> bool:
+    """Positive and finite, also as a float32 and when a million are added up."""
+    return 1e-30 <= weight <= 1e30
+
+
+def _start_round(view: View, newcomers: tuple[str, ...], settled: bool = True) -> View:
+    ranked, slots = view.ranked, view.slots
+    if newcomers or len(ranked) != len(slots):
+        seasoned_at = view.step + (SEASONING_STEPS if view.started else 0)
+        ranked = ranked | dict.fromkeys(newcomers, seasoned_at)
+        slots = tuple(ranked)
+    trees = view.trees
+    if slots is not view.slots:
+        trees = tree.refill(trees, {name: view.members[name].region for name in slots})
+    if settled:
+        trees = tree.promote(trees, view.proposer, view.voters, view.slow, view.fan_out)
+    return msgspec.structs.replace(
+        view, started=True, round=view.index, ranked=ranked, slots=slots, trees=trees
+    )
+
+
+def _outcasts(view: View, record: Record) -> tuple[Member, ...]:
+    back = {member.address for member in record.admitted}
+    new = (view.members[name] for name in record.evicted if name in view.members)
+    return tuple(each for each in (*view.outcasts, *new) if each.address not in back)[-_OUTCASTS:]
+
+
+def _check_roles(view: View) -> None:
+    ended = not view.members and not view.voters
+    if not ended and (
+        view.proposer not in view.voters
+        or len(set(view.voters)) != len(view.voters)
+        or any(name not in view.members for name in view.voters)
+    ):
+        raise ProtocolError("the voters are not distinct members with the proposer among them")
+    if any(name not in view.members for name in view.unproven):
+        raise ProtocolError("a stranger is said to be no juror")
+
+
+def _check_update(view: View, update: Update, payload: Payload) -> None:
+    count = bits.unpack(update.contributors, len(view.slots)).bit_count()
+    for ranks in (update.unused, update.rejected, update.nonfinite, update.declared):
+        bits.unpack(ranks, len(view.slots))
+    if view.reduction == "gather":
+        fits = len(update.sizes) == count and sum(update.sizes) == len(payload)
+    else:
+        fits = not update.sizes and len(payload) == (update.length if count else 0)
+    weighed = 0 < update.weight < math.inf if count else update.weight == 0
+    if not (
+        fits and weighed and (update.length or 0) % 4 == 0 and digest(payload) == update.digest
+    ):
+        raise ProtocolError("an update does not match its record")

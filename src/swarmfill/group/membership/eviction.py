@@ -1,0 +1,129 @@
+"""The leader's search for members that the trees have lost.
+
+A silent member is skipped once the leader has tried it directly. It is evicted only later, when
+other members have failed to reach it too.
+"""
+
+from __future__ import annotations
+
+from swarmfill.group import bits
+from swarmfill.group.context import Context
+from swarmfill.group.log.records import Member
+from swarmfill.group.reduce.round import Collection
+
+_WITNESSES = 2
+_GRACE_S = 1.0
+"""Between skipping a member and evicting it."""
+_MEDIATE_S = 2.5
+_CALL_S = 600.0
+_CALL_TURN_S = 1.0
+
+
+class Inquiry:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._opened: dict[str, float] = {}
+        """Members that have not answered, and since when."""
+        self.watched: dict[str, None] = {}
+        self.direct: dict[str, None] = {}
+        """Members that deal with the leader, not with a parent."""
+        self.given_up: list[str] = []
+        self.witnesses: list[str] = []
+        self._calling: dict[Member, float] = {}
+
+    @property
+    def suspects(self) -> tuple[str, ...]:
+        return tuple(self._opened)
+
+    def poll(self, collection: Collection) -> None:
+        context = self._context
+        view, topology, now = context.view, context.topology, context.clock.now
+        direct = dict.fromkeys(name for name in topology.heads if name in view.ranked)
+        watched = dict.fromkeys(context.core)
+        if len(view.ranked) != len(view.members):
+            watched |= dict.fromkeys(name for name in view.members if name not in view.ranked)
+        for rank in bits.ranks(((1 << len(view.slots)) - 1) & ~context.active):
+            direct |= dict.fromkeys(self._children(view.slots[rank]))
+        lost = [name for name in self._opened if name in view.members]
+        lost += [name for name in (*watched, *direct) if not context.trusts(name)]
+        for peer in context.peers.table.values():
+            if peer.stance.missing and context.is_member(peer) and context.peers.hears(peer):
+                lost += [name for name in peer.stance.missing if name in view.members]
+        for rank in bits.ranks(collection.closed & context.active & ~collection.covered):
+            lost.append(name := view.slots[rank])
+            parent = topology.parent(name)
+            if parent and collection.covered & topology.mask(parent):
+                direct[name] = None
+        # A whole subtree is tried at once, so that a lost region costs one wait and not several.
+        scope = {
+            name: None
+            for root in dict.fromkeys(lost)
+            for name in (topology.subtree(root) if root in view.ranked else (root,))
+            if name == root or name in view.ranked
+        }
+        self._opened = {
+            name: self._opened.get(name, now) for name in scope if not context.confirms(name)
+        }
+        self.given_up = self._unanswered(context.peers.answer_s()) if self._opened else []
+        self.given_up += [
+            name for name in (*scope, *direct) if name in view.ranked and context.lagging(name)
+        ]
+        for name in (*self.given_up, *self._opened):
+            if name in self.given_up or not context.trusts(name):
+                direct |= dict.fromkeys(self._children(name))
+        self.witnesses = self._pick_witnesses() if self._opened else []
+        self.direct = direct
+        self.watched = watched | direct | scope | dict.fromkeys(self.witnesses)
+
+    def outcast(self) -> str | None:
+        """The address of an evicted worker to call now, so that it can find the group again."""
+        context, now = self._context, self._context.clock.now
+        self._calling = {m: self._calling.get(m, now + _CALL_S) for m in context.view.outcasts}
+        due = [member for member, until in self._calling.items() if until > now]
+        if not due:
+            return None
+        member = due[int(now / _CALL_TURN_S) % len(due)]
+        if context.peers.gone(member):
+            self._calling[member] = now
+        return member.address
+
+    def evictable(self) -> list[str]:
+        context = self._context
+        if not self._opened:
+            return []
+        unanswered = self._unanswered(context.peers.answer_s() + _GRACE_S)
+        return [name for name in unanswered if self._corroborated(name)]
+
+    def mediator(self) -> str | None:
+        """A witness that has long been reaching every member that this worker cannot."""
+        context = self._context
+        if not self._opened or context.clock.now - max(self._opened.values()) < _MEDIATE_S:
+            return None
+        stances = ((name, context.peer(name).stance) for name in self.witnesses)
+        return next((name for name, stance in stances if not stance.failed), None)
+
+    def _corroborated(self, name: str) -> bool:
+        """With no witness, every other member is a suspect, and the vote decides who goes on."""
+        return all(name in self._context.peer(each).stance.failed for each in self.witnesses)
+
+    def _unanswered(self, wait_s: float) -> list[str]:
+        context = self._context
+        return [
+            name
+            for name, since in self._opened.items()
+            if context.clock.now - since > wait_s or context.peers.gone(context.view.members[name])
+        ]
+
+    def _pick_witnesses(self) -> list[str]:
+        context, picked = self._context, list[str]()
+        for name in (*context.view.voters, *context.view.members):
+            if name != context.me.name and name not in self._opened and name not in picked:
+                if context.trusts(name):
+                    picked.append(name)
+                if len(picked) == _WITNESSES:
+                    break
+        return picked
+
+    def _children(self, name: str) -> list[str]:
+        context = self._context
+        return [child for child in context.topology.children(name) if child in context.view.ranked]

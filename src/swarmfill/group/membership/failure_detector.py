@@ -1,0 +1,174 @@
+"""Whom this worker hears, and what it has already told each of them."""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+from collections.abc import Iterable
+
+from swarmfill.group.clock import Clock
+from swarmfill.group.log.records import Member
+from swarmfill.group.messages import Beat, Gossip, Stance
+
+BEAT_S = 0.2
+SILENCE_S = 0.7
+"""Plus two round trips, and more on a machine that lags."""
+_SETTLED_S = 1.5
+_DEAF_S = 0.4
+_REDIAL_S = 3.0
+_FORGET_S = 8.0
+
+_NO_STANCE, _NO_GOSSIP = Stance(), Gossip()
+
+
+class Peer:
+    """Whoever is at one address."""
+
+    def __init__(self, address: str, now: float) -> None:
+        self.address = address
+        self.rtt_s = self.least_rtt_s = 0.0
+        self.watched_since: float | None = None
+        self.used_at = self.dialled_at = now
+        self.redial_s = _REDIAL_S
+        self.heard_at = -math.inf
+        self.meet("", 0, now)
+
+    def meet(self, name: str, incarnation: int, now: float) -> None:
+        """Another worker or incarnation is there now. An empty name: nobody has answered yet."""
+        self.name, self.incarnation, self.met_at = name, incarnation, now
+        self.warmed = 0
+        self.refused = False
+        self.broken = False
+        """Its link has failed since it was last heard."""
+        self.deaf_since: float | None = None
+        self.stance, self.gossip = _NO_STANCE, _NO_GOSSIP
+        self.beat_at = self.echo = 0.0
+        self.told: Stance | None = None
+        self.told_at = -math.inf
+        self.sent: dict[object, tuple[object, float]] = {}
+        self.unacknowledged: deque[tuple[int, int, float]] = deque()
+        """The index, size and time of each record fed to it."""
+
+    def take(self, beat: Beat, now: float) -> bool:
+        """Says whether the beat holds anything that should be acted on at once."""
+        if beat.at <= self.beat_at:
+            return False
+        news = beat.stance != self.stance
+        self.beat_at, self.echo = beat.at, beat.echo
+        self.stance, self.gossip = beat.stance, beat.gossip
+        self.deaf_since = (self.deaf_since or now) if beat.gossip.deaf else None
+        return news
+
+    def due(self, kind: object, tag: object, now: float, lacking: bool = True) -> bool:
+        """Whether to send: this was never sent, or the peer is `lacking` it after it should have
+        arrived. Notes that it is sent."""
+        last = self.sent.get(kind)
+        if last and last[0] == tag and not (lacking and self.echo >= last[1]):
+            return False
+        self.sent[kind] = (tag, now)
+        return True
+
+
+class Peers:
+    """The failure detector. Silence counts only against a peer that is being watched."""
+
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self.table: dict[str, Peer] = {}
+        self._watched: dict[str, None] = {}
+
+    def at(self, address: str) -> Peer:
+        peer = self.table.get(address)
+        if peer is None:
+            peer = self.table[address] = Peer(address, self._clock.now)
+        return peer
+
+    def expect(self, member: Member) -> None:
+        """What is known of an earlier worker at a new member's address is not held against it."""
+        peer = self.table.get(member.address)
+        if peer and (peer.name, peer.incarnation) != (member.name, member.incarnation):
+            peer.meet("", 0, self._clock.now)
+            peer.watched_since = peer.watched_since and self._clock.now
+
+    def watch(self, addresses: Iterable[str]) -> None:
+        """Replaces the set of watched peers."""
+        watched = dict.fromkeys(addresses)
+        for address in self._watched:
+            if address not in watched and address in self.table:
+                self.table[address].watched_since = None
+        for address in watched:
+            peer = self.at(address)
+            if peer.watched_since is None:
+                peer.watched_since = self._clock.now
+        self._watched = watched
+
+    def hears(self, peer: Peer) -> bool:
+        """Bytes have arrived lately."""
+        return self._clock.now - peer.heard_at <= self._patience_s(peer)
+
+    def silent(self, peer: Peer) -> bool:
+        since = peer.watched_since
+        return (
+            since is not None
+            and self._clock.now - (since if since > peer.heard_at else peer.heard_at)
+            > SILENCE_S + 2 * peer.rtt_s + self._clock.allowance_s
+        )
+
+    def reachable(self, peer: Peer) -> bool:
+        """No sign that either direction has failed."""
+        deaf = peer.deaf_since is not None and self._clock.now - peer.deaf_since > _DEAF_S
+        return not (peer.refused or deaf or self.silent(peer))
+
+    def trusts(self, member: Member) -> bool:
+        peer = self.table.get(member.address)
+        return peer is None or (self.reachable(peer) and not self._replaced(peer, member))
+
+    def confirms(self, member: Member) -> bool:
+        """Stronger than trust: it has really been heard."""
+        peer = self.table.get(member.address)
+        return peer is not None and peer.name != "" and self.hears(peer) and self.trusts(member)
+
+    def gone(self, member: Member) -> bool:
+        """Its host says that it is not there, so there is no silence to wait out."""
+        peer = self.table.get(member.address)
+        return peer is not None and (peer.refused or self._replaced(peer, member))
+
+    def answer_s(self) -> float:
+        """How long a live member may take to answer over a new connection."""
+        # A failure brings a burst of new links, whose first round trips are mostly queueing.
+        before = self._clock.now - _SETTLED_S
+        settled = (peer.least_rtt_s for peer in self.table.values() if peer.met_at < before)
+        farthest_s = max(settled, default=0.0)
+        return 0.5 + 3 * farthest_s + self._clock.allowance_s
+
+    def sweep(self) -> list[str]:
+        """Forgets what is stale, and returns the links to drop.
+
+        TCP backs off for a long time across a cut, so a silent link is replaced by a new one.
+        """
+        now, dropped = self._clock.now, []
+        for peer in list(self.table.values()):
+            if self.hears(peer):
+                peer.dialled_at = peer.used_at = now
+                peer.redial_s = _REDIAL_S
+            elif peer.watched_since is None:
+                peer.stance, peer.gossip, peer.deaf_since = _NO_STANCE, _NO_GOSSIP, None
+                peer.refused = False
+                if now - peer.used_at > _FORGET_S:
+                    dropped.append(self.table.pop(peer.address).address)
+            else:
+                peer.used_at = now
+                if now - max(peer.dialled_at, peer.watched_since) > peer.redial_s:
+                    # The next link gets longer, in case the silence was only a long queue.
+                    peer.dialled_at, peer.redial_s = now, min(2 * peer.redial_s, 4 * _REDIAL_S)
+                    dropped.append(peer.address)
+        return dropped
+
+    def _patience_s(self, peer: Peer) -> float:
+        return SILENCE_S + 2 * peer.rtt_s + self._clock.allowance_s
+
+    @staticmethod
+    def _replaced(peer: Peer, member: Member) -> bool:
+        return peer.name != "" and (
+            peer.incarnation != member.incarnation or peer.name != member.name
+        )

@@ -1,0 +1,175 @@
+"""Whom a worker watches, and what its beats tell each peer."""
+
+from __future__ import annotations
+
+from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.consensus.acceptor import Replica
+from swarmfill.group.context import Context
+from swarmfill.group.membership.failure_detector import BEAT_S, Peer
+from swarmfill.group.messages import NO_BALLOT, Beat, Gossip, Stance
+from swarmfill.group.stalls import Stalls
+
+_SCOUTS = 2
+_SCOUT_S = 1.5
+
+
+class Beats:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.stalls = Stalls(context)
+
+    def idle(self, step: int, source: str | None) -> None:
+        """For a worker with no view, which can only ask for one, and say who it is now."""
+        self.stalls.end()
+        peers = self._context.peers
+        peers.watch([source] if source else [])
+        for peer in self._audience():
+            asking = peer.address == source
+            self._send(peer, Stance(step=step, watching=asking, feed=asking), None)
+
+    def poll(self, replica: Replica, follower: Follower, caught_up: bool, leaving: bool) -> None:
+        context = self._context
+        view, office, upstream = context.view, replica.office, replica.upstream()
+        attached = context.ranked or context.voter
+        probes = self._probes()
+        lost = self._watch(replica, follower, upstream, probes, leaving)
+        quorate = not (lost or context.voter) or context.quorate()
+        self.stalls.poll(
+            replica, quorate, self._informant(upstream if attached else None, follower)
+        )
+        missing = self._missing()
+        parent = context.topology.parent(context.me.name)
+        orphan = attached and upstream is not None and upstream != parent
+        up = view.members[upstream].address if upstream else None
+        now = context.clock.now
+        for peer in self._audience():
+            name, is_up = peer.name, peer.address == up
+            asked = probes.get(peer.address, ())
+            stance = Stance(
+                index=view.index,
+                head=view.head,
+                step=view.step,
+                round=view.round,
+                ballot=replica.agreement.ballot,
+                watching=peer.watched_since is not None,
+                feed=peer.address == follower.source,
+                adopt=orphan and is_up,
+                want=office is not None and name in office.inquiry.direct,
+                probe=office.inquiry.suspects
+                if office and name in office.inquiry.witnesses
+                else (),
+                failed=tuple(each for each in asked if not context.trusts(each)) if asked else (),
+                missing=missing if is_up or peer.stance.want else (),
+                quorate=quorate,
+                stalled=self.stalls.current.reason,
+                cause=self.stalls.current.cause,
+            )
+            if stance != peer.told or now - peer.told_at >= BEAT_S:
+                self._send(peer, stance, self._gossip(replica, peer, is_up, caught_up))
+
+    def _gossip(self, replica: Replica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
+        context = self._context
+        upward = is_up or peer.stance.want
+        costs = tuple(replica.survey.costs.values())
+        costs = costs if upward or peer.name == replica.leader else ()
+        ready = int(caught_up)
+        if context.ranked:
+            ready = replica.round.ready() if upward else 0
+        return Gossip(
+            deaf=context.peers.silent(peer),
+            holds=replica.proposal.ballot if replica.proposal else NO_BALLOT,
+            receipt=replica.round.receipt(peer.name),
+            merged=replica.round.merged(peer.name),
+            ready=ready,
+            pace_s=replica.round.pace_s,
+            survey=replica.survey.index if costs else -1,
+            costs=costs,
+            turn=self._turn(peer) if replica.office and not context.is_member(peer) else 0,
+        )
+
+    def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:
+        context, now = self._context, self._context.clock.now
+        if gossip is None:
+            if stance == peer.told and now - peer.told_at < BEAT_S:
+                return
+            gossip = Gossip(deaf=context.peers.silent(peer))
+        peer.told, peer.told_at = stance, now
+        context.send(peer, Beat(now, peer.beat_at, stance, gossip))
+
+    def _audience(self) -> list[Peer]:
+        peers = self._context.peers
+        return [
+            peer
+            for peer in peers.table.values()
+            if peer.watched_since is not None or (peer.stance.watching and peers.hears(peer))
+        ]
+
+    def _watch(
+        self,
+        replica: Replica,
+        follower: Follower,
+        upstream: str | None,
+        probes: dict[str, tuple[str, ...]],
+        leaving: bool,
+    ) -> bool:
+        """Returns whether this worker has lost its way to the leader."""
+        context, me = self._context, self._context.me.name
+        view = context.view
+        names = [*context.children(), *(name for asked in probes.values() for name in asked)]
+        parent = context.topology.parent(me) if context.ranked else None
+        if parent and parent in view.ranked:
+            names.append(parent)
+        if upstream != parent or not parent:
+            names.append(replica.leader)
+        lost = upstream is None and replica.office is None
+        if context.voter:
+            names += context.core
+        elif lost or (context.member and me in context.core) or (leaving and not context.member):
+            names += view.voters
+        if replica.office:
+            names += replica.office.inquiry.watched
+        if (lost or self.stalls.inquorate_since) and view.members:
+            # The voters that it knows may all have left since, so it also tries the rest in turn.
+            everyone, turn = list(view.members), int(context.clock.now / _SCOUT_S) * _SCOUTS
+            names += [everyone[(turn + each) % len(everyone)] for each in range(_SCOUTS)]
+        members = view.members
+        addresses = [members[name].address for name in names if name != me and name in members]
+        outcast = replica.office.inquiry.outcast() if replica.office and view.outcasts else None
+        context.peers.watch([*addresses, *filter(None, (follower.source, outcast))])
+        return lost
+
+    def _probes(self) -> dict[str, tuple[str, ...]]:
+        context = self._context
+        return {
+            peer.address: tuple(name for name in peer.stance.probe if name in context.view.members)
+            for peer in context.peers.table.values()
+            if peer.stance.probe and context.is_member(peer) and context.peers.hears(peer)
+        }
+
+    def _missing(self) -> tuple[str, ...]:
+        context, missing = self._context, list[str]()
+        for child in context.children():
+            if context.trusts(child):
+                missing += [
+                    n for n in context.peer(child).stance.missing if n in context.view.ranked
+                ]
+            else:
+                missing.append(child)
+        return tuple(dict.fromkeys(missing))
+
+    def _turn(self, learner: Peer) -> int:
+        """Learners that have caught up come first, and then the longest known."""
+        context = self._context
+        place = (not learner.gossip.ready, learner.met_at)
+        return sum(
+            (not peer.gossip.ready, peer.met_at) < place
+            for peer in self._audience()
+            if peer.stance.watching and context.peers.hears(peer) and not context.is_member(peer)
+        )
+
+    def _informant(self, upstream: str | None, follower: Follower) -> Peer | None:
+        context = self._context
+        if upstream:
+            return context.peer(upstream)
+        source = context.peers.at(follower.source) if follower.source else None
+        return source if source and not context.voter and context.is_member(source) else None

@@ -1,0 +1,1 @@
+"""How contributions become one update, and how it reaches everyone."""

@@ -1,0 +1,58 @@
+"""Passes proposals and notes along the trees."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+from swarmfill.group.context import Context, Proposal
+from swarmfill.group.log.records import Payload
+from swarmfill.group.messages import Note, Noted, Offer
+
+
+def relay(context: Context, proposal: Proposal, direct: Iterable[str]) -> None:
+    """To the children, to members that have lost their parents, and to `direct`.
+
+    So everybody holds a proposal by the time that it is chosen.
+    """
+    view, now = context.view, context.clock.now
+    adopted = (
+        peer.name
+        for peer in context.peers.table.values()
+        if peer.stance.adopt and context.is_member(peer)
+    )
+    tag = (proposal.record.index, proposal.ballot)
+    # The far members come first: their copies take longest.
+    for name in dict.fromkeys((*direct, *context.children(), *adopted)):
+        if name in (context.me.name, proposal.ballot[1]):
+            continue
+        peer = context.peer(name)
+        # Whoever is further behind asks for records at its own pace, so nothing queues up here.
+        if peer.stance.index >= 0 and peer.stance.step < view.step - 1:
+            continue
+        level = peer.stance.index == view.index
+        if peer.stance.index > view.index or (level and peer.gossip.holds >= proposal.ballot):
+            continue
+        if context.trusts(name) and peer.due(Offer, tag, now, lacking=level):
+            context.send(peer, Offer(proposal.ballot, proposal.record), proposal.payload)
+
+
+def route(context: Context, note: Note, payload: Payload, upstream: str | None) -> None:
+    """Best effort, and only over open links: a note has to beat the next step's update."""
+    by_hop: dict[str, list[str]] = {}
+    for target in dict.fromkeys(note.targets):
+        if target == context.me.name:
+            context.outputs.append(Noted(bytes(payload)))
+        elif note.hops and (hop := _towards(context, target) or upstream):
+            by_hop.setdefault(hop, []).append(target)
+    for hop, targets in by_hop.items():
+        context.send(context.peer(hop), Note(tuple(targets), note.hops - 1), payload)
+
+
+def _towards(context: Context, target: str) -> str | None:
+    """The target, or else its nearest ancestor, if this worker hears one."""
+    name: str | None = target
+    while name and name != context.me.name:
+        if name in context.view.members and context.confirms(name):
+            return name
+        name = context.topology.parent(name)
+    return None

@@ -1,0 +1,170 @@
+"""One round of contributions, from the trainers up the trees to the leader.
+
+A member seals one sum for a round, made of its children's sealed sums. So any two sums are nested
+or disjoint, however they were rerouted, and the leader can always combine what reaches it.
+"""
+
+from __future__ import annotations
+
+import msgspec
+
+from swarmfill.group.context import Context
+from swarmfill.group.events import Reduction
+from swarmfill.group.log.records import Payload
+from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.membership.stragglers import TrainerWatch
+from swarmfill.group.messages import Part, Receipt
+from swarmfill.group.reduce.sums import Sum
+
+_MINORITY_WAIT_S = 30.0
+"""With fewer than half of the trainers finished, the rest get this long before their deadline."""
+
+
+class Collection:
+    """The disjoint sums that have reached the leader."""
+
+    def __init__(self, reduction: Reduction) -> None:
+        self._reduction = reduction
+        self._sums: list[Sum] = []
+        self._total: Sum | None = None
+        self.contributors = self.covered = 0
+        self.closed = 0
+        """Ranks below a member that has sealed. They can now arrive only directly."""
+
+    def add(self, new: Sum, subtree: int) -> None:
+        self.closed |= subtree
+        self.covered |= new.skipped
+        rest = [held for held in self._sums if held.contributors & ~new.contributors]
+        if new.contributors and not any(held.overlaps(new) for held in rest):
+            self._sums, self._total = [*rest, new], None
+            self.contributors |= new.contributors
+            self.covered |= new.contributors
+
+    def total(self) -> Sum:
+        if self._total is None:
+            self._total = Sum(self._reduction)
+            for part in self._sums:
+                self._total.add(part, keep=True)
+            self._total.shed()
+        return self._total
+
+
+class Round:
+    def __init__(self, context: Context, trainer: TrainerWatch, opening: bool) -> None:
+        self._context, self._trainer, self._opening = context, trainer, opening
+        self.number = context.view.round
+        self.collection = Collection(context.view.reduction)
+        self.pace_s = 0.0
+        self.entered = False
+        """This worker's gradient is in the round."""
+        self.superseded = False
+        """The trainer has since offered another, which came too late to replace it."""
+        self._began = context.clock.now
+        self._first_ready_s: float | None = None
+        self._subtotal = Sum(context.view.reduction)
+        self._arrived: set[str] = set()
+        self._sealed: tuple[Part, Payload] | None = None
+        self._late: tuple[Part, Payload] | None = None
+        """Its gradient, if that came after it had sealed a skip."""
+        self._collected: set[bool] = set()
+
+    def receive(self, name: str, part: Part, payload: Payload) -> None:
+        view, topology = self._context.view, self._context.topology
+        total = Sum.decode(view.reduction, len(view.slots), part, payload)
+        if part.direct:
+            self.collection.add(total, sum(map(topology.mask, topology.subtree(name))))
+        elif not self._sealed and topology.parent(name) == self._context.me.name:
+            self._subtotal.add(total, keep=False)
+            self._arrived.add(name)
+
+    def poll(self, leader: str, excused: bool) -> None:
+        """With `excused`, this worker's trainer is not waited for."""
+        context = self._context
+        if not context.ranked:
+            return
+        if not self.entered:
+            self._enter()
+        if not self._sealed:
+            if not self.entered and self.pace_s:
+                self._trainer.judge(self.pace_s, context.view.state_bytes, self._opening)
+            excused = excused or self._trainer.absent or self._trainer.repairing
+            if not (self.entered or excused) or any(map(self._awaits, context.children())):
+                return
+            if not self.entered:
+                self._subtotal.skipped |= context.topology.mask(context.me.name)
+            self._sealed = self._subtotal.encode(self.number)
+            self._subtotal = Sum(context.view.reduction)
+        parent = context.parent()
+        if parent:
+            self._send(context.peer(parent), self._sealed, Receipt.SKIP, direct=False)
+        if self._late:
+            self._send_direct(leader, self._late, Receipt.GRADIENT)
+        if not parent or leader == context.me.name or context.peer(leader).stance.want:
+            self._send_direct(leader, self._sealed, Receipt.SKIP)
+
+    def receipt(self, name: str) -> Receipt:
+        rank = self._context.topology.rank.get(name)
+        if rank is not None and self.collection.covered >> rank & 1:
+            return Receipt.GRADIENT if self.collection.contributors >> rank & 1 else Receipt.SKIP
+        return Receipt.NOTHING
+
+    def merged(self, child: str) -> bool:
+        """As a parent, it has no more use for the child's part."""
+        return child in self._arrived or self._sealed is not None
+
+    def ready(self) -> int:
+        """Trainers at or below this worker that have finished."""
+        return self.entered + sum(map(self._ready_at, self._context.children()))
+
+    def set_pace(self, direct: list[str]) -> None:
+        """For the leader: starts the stragglers' deadlines once the group is waiting for them."""
+        context = self._context
+        if self.pace_s:
+            return
+        ready = sum(self._ready_at(name) for name in direct if name != context.me.name)
+        ready += 0 if context.parent() else self.ready()
+        ready = max(ready, self.collection.contributors.bit_count())
+        if ready:
+            elapsed_s = context.clock.now - self._began
+            self._first_ready_s = self._first_ready_s or elapsed_s
+            overdue = elapsed_s > _MINORITY_WAIT_S + 10 * self._first_ready_s
+            if 2 * ready >= len(context.view.ranked) or overdue:
+                self.pace_s = self._first_ready_s if overdue else elapsed_s
+
+    def _ready_at(self, name: str) -> int:
+        peer = self._context.peer(name)
+        return peer.gossip.ready if peer.stance.round == self.number else 0
+
+    def _enter(self) -> None:
+        context, contribution = self._context, self._trainer.contribution
+        if contribution is None or contribution.step != context.view.step:
+            return
+        self.entered = True
+        own = Sum.of(context.view.reduction, context.topology.rank[context.me.name], contribution)
+        if self._sealed:
+            self._late = own.encode(self.number)
+        else:
+            self._subtotal.add(own, keep=True)
+
+    def _awaits(self, child: str) -> bool:
+        context = self._context
+        return (
+            child not in self._arrived and context.relies_on(child) and not context.lagging(child)
+        )
+
+    def _send_direct(self, leader: str, sealed: tuple[Part, Payload], enough: Receipt) -> None:
+        context, late = self._context, sealed is self._late
+        if leader != context.me.name:
+            if context.trusts(leader):
+                self._send(context.peer(leader), sealed, enough, direct=True)
+        elif late not in self._collected:
+            self._collected.add(late)
+            self.receive(leader, msgspec.structs.replace(sealed[0], direct=True), sealed[1])
+
+    def _send(
+        self, peer: Peer, sealed: tuple[Part, Payload], enough: Receipt, direct: bool
+    ) -> None:
+        held = peer.gossip.receipt >= enough if direct else peer.gossip.merged
+        lacking = peer.stance.round == self.number and not held
+        if peer.due((Part, enough, direct), self.number, self._context.clock.now, lacking):
+            self._context.send(peer, msgspec.structs.replace(sealed[0], direct=direct), sealed[1])

@@ -1,0 +1,208 @@
+"""Partial reductions, each with the set of ranks that it holds."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, NamedTuple
+
+import msgspec
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group import bits
+from swarmfill.group.events import Contribute, Flaw, Reduction
+from swarmfill.group.log.records import Payload
+from swarmfill.group.messages import Kind, Lot, Part
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
+
+if TYPE_CHECKING:
+    from numpy import float32
+    from numpy.typing import NDArray
+
+
+class _Piece(NamedTuple):
+    weight: float
+    data: Payload
+
+
+@dataclass
+class _Lot:
+    contributors: int
+    pieces: dict[int, _Piece]
+    """For a gather, each rank's bytes. For a mean, the one sum, under any key. Empty if flawed."""
+
+    def ordered(self) -> list[_Piece]:
+        return [self.pieces[rank] for rank in sorted(self.pieces)]
+
+
+class Total(NamedTuple):
+    weight: float
+    sizes: tuple[int, ...]
+    payload: Payload
+
+
+class Sum:
+    """Contributions of different kinds are summed apart, and the leader chooses among them."""
+
+    def __init__(self, reduction: Reduction, skipped: int = 0) -> None:
+        self._mean = reduction == "mean"
+        self._lots: dict[Kind, _Lot] = {}
+        self.contributors = 0
+        self.skipped = skipped
+        """Ranks that said not to wait for them."""
+        self.proven = 0
+        """Ranks whose `apply` has matched the group's."""
+        self.applied = 0
+        """Ranks whose states have been through their own `apply`."""
+        self.hash_s = 0.0
+        """How long the slowest contributor takes to hash its state."""
+
+    @classmethod
+    def of(cls, reduction: Reduction, rank: int, contribution: Contribute) -> Sum:
+        total, payload, flaw = cls(reduction), contribution.payload, contribution.flaw
+        total.proven, total.hash_s = contribution.proven << rank, contribution.hash_s
+        total.applied = contribution.applied << rank
+        piece: Payload = payload
+        if total._mean and contribution.weight != 1:
+            piece = _scaled(payload, contribution.weight)
+        length = contribution.length if flaw else len(payload)
+        kind = Kind(contribution.root, length if total._mean else 0, flaw)
+        pieces = {} if flaw else {rank: _Piece(float(contribution.weight), piece)}
+        total._put(kind, _Lot(1 << rank, pieces))
+        return total
+
+    @classmethod
+    def decode(cls, reduction: Reduction, size: int, part: Part, payload: Payload) -> Sum:
+        total, offset = cls(reduction, bits.unpack(part.skipped, size)), 0
+        total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
+        total.applied = bits.unpack(part.applied, size)
+        if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
+            raise ProtocolError("a part's sizes do not add up to its payload")
+        for lot in part.lots:
+            contributors = bits.unpack(lot.contributors, size)
+            if contributors & total.contributors or not total._fits(lot, contributors.bit_count()):
+                raise ProtocolError("a part's contributors, weight or sizes are impossible")
+            pieces: dict[int, _Piece] = {}
+            ranks = bits.ranks(contributors)
+            for rank, weight, length in zip(ranks, lot.weights, lot.sizes, strict=False):
+                pieces[rank] = _Piece(weight, memoryview(payload)[offset : offset + length])
+                offset += length
+            total._put(lot.kind, _Lot(contributors, pieces))
+        return total
+
+    def overlaps(self, other: Sum) -> bool:
+        return bool(self.contributors & other.contributors)
+
+    def add(self, other: Sum, keep: bool) -> None:
+        """Ignores an overlapping sum, or a gradient would count twice.
+
+        Unless it is to `keep` `other` as it was, it adds in that one's memory.
+        """
+        if not self.overlaps(other):
+            self.skipped |= other.skipped
+            self.proven |= other.proven
+            self.applied |= other.applied
+            self.hash_s = max(self.hash_s, other.hash_s)
+            for kind, lot in other._lots.items():
+                pieces = {
+                    rank: _Piece(weight, _frozen(data) if keep else data)
+                    for rank, (weight, data) in lot.pieces.items()
+                }
+                self._put(kind, _Lot(lot.contributors, pieces))
+
+    def encode(self, round: int) -> tuple[Part, Payload]:
+        self.shed()
+        lots, data = [], list[Payload]()
+        for kind, lot in self._lots.items():
+            pieces = lot.ordered()
+            weights, sizes = tuple(p.weight for p in pieces), tuple(len(p.data) for p in pieces)
+            lots.append(Lot(kind, bits.pack(lot.contributors), weights, sizes))
+            data += (piece.data for piece in pieces)
+        skipped, proven, applied = map(bits.pack, (self.skipped, self.proven, self.applied))
+        return Part(round, False, skipped, tuple(lots), proven, self.hash_s, applied), _joined(data)
+
+    def kinds(self) -> dict[Kind, int]:
+        """The ranks that gave each kind of contribution."""
+        return {kind: lot.contributors for kind, lot in self._lots.items()}
+
+    def total(self, kind: Kind | None) -> Total:
+        pieces = self._lots[kind].ordered() if kind else []
+        sizes = () if self._mean else tuple(len(piece.data) for piece in pieces)
+        weight = math.fsum(piece.weight for piece in pieces)
+        return Total(weight, sizes, _joined([piece.data for piece in pieces]))
+
+    def shed(self) -> None:
+        """Drops values until the rest fit one message: a gather's longest, or the rarest mean."""
+        pieces = [
+            (-lot.contributors.bit_count() if self._mean else len(piece.data), kind, rank)
+            for kind, lot in self._lots.items()
+            for rank, piece in lot.pieces.items()
+        ]
+        room = MAX_PAYLOAD_BYTES
+        for _, kind, rank in sorted(pieces, key=lambda each: each[0]):
+            lot = self._lots[kind]
+            room -= len(lot.pieces[rank].data)
+            if room < 0:
+                dropped = lot.contributors if self._mean else 1 << rank
+                del lot.pieces[rank]
+                lot.contributors &= ~dropped
+                if not lot.contributors:
+                    del self._lots[kind]
+                self._put(msgspec.structs.replace(kind, flaw=Flaw.OVERSIZE), _Lot(dropped, {}))
+
+    def _fits(self, lot: Lot, contributors: int) -> bool:
+        count = 0 if lot.kind.flaw else 1 if self._mean else contributors
+        return (
+            contributors > 0
+            and len(lot.sizes) == len(lot.weights) == count
+            and all(0 < weight <= 1e30 * contributors for weight in lot.weights)
+            and (lot.kind.length or 0) % 4 == 0
+            and (not self._mean or all(size == lot.kind.length for size in lot.sizes))
+        )
+
+    def _put(self, kind: Kind, lot: _Lot) -> None:
+        self.contributors |= lot.contributors
+        held = self._lots.setdefault(kind, lot)
+        if held is lot:
+            return
+        held.contributors |= lot.contributors
+        if self._mean and not kind.flaw:
+            weights, data = zip(*held.pieces.values(), *lot.pieces.values(), strict=True)
+            held.pieces = {0: _Piece(math.fsum(weights), _added(*data))}
+        else:
+            held.pieces |= lot.pieces
+
+
+def _joined(pieces: list[Payload]) -> Payload:
+    large = len(pieces) == 1 and len(pieces[0]) > 1 << 20
+    return _frozen(pieces[0]) if large else b"".join(pieces)
+
+
+def _frozen(piece: Payload) -> Payload:
+    return memoryview(piece).toreadonly()
+
+
+# numpy is imported on first use: the sidecar's start is on a join's critical path.
+
+
+def _floats(data: Payload) -> NDArray[float32]:
+    import numpy
+
+    return numpy.frombuffer(data, numpy.float32)
+
+
+def _scaled(data: Payload, weight: float) -> Payload:
+    import numpy
+
+    with numpy.errstate(all="ignore"):
+        return (_floats(data) * numpy.float32(weight)).view(numpy.uint8).data
+
+
+def _added(*pair: Payload) -> Payload:
+    """In place in whichever is writable, which only memory that a sum owns is."""
+    import numpy
+
+    total, more = sorted(map(_floats, pair), key=lambda floats: not floats.flags.writeable)
+    with numpy.errstate(all="ignore"):
+        result = numpy.add(total, more, out=total if total.flags.writeable else None)
+    return result.view(numpy.uint8).data

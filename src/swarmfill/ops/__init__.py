@@ -1,0 +1,1 @@
+"""What operators ask of a run: status, metrics, diagnosis, recovery and revocation."""

@@ -1,0 +1,151 @@
+"""From measured links to a predicted join, and to what limits it. No I/O."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+from swarmfill.ops.wire import Host
+from swarmfill.transfer.fetch.streams import stream_count
+
+Limit = Literal["round trips", "processor", "shared link", "kernel buffers", "links"]
+
+GBPS = 125e6
+"""In bytes a second."""
+_ADMISSION_ROUND_TRIPS = 3
+"""After the transfer: a member's digest, the request, and the vote."""
+_SIDECAR_START_S = 0.2
+_STEADY_S = 0.05
+_STEADY_ROUND_TRIPS = 20
+_FAR_S = 0.01
+
+
+@dataclass(frozen=True)
+class Sample:
+    """The first part of one pull."""
+
+    curve: tuple[tuple[float, int], ...]
+    """Seconds since the call, and bytes verified by then."""
+    state_bytes: int
+    cores: float
+    """How many this process kept busy."""
+
+    @property
+    def bytes_per_s(self) -> float:
+        """Past slow start, and short of the tail, in which most links have nothing left to do."""
+        points = [point for point in self.curve if point[1] <= 0.95 * self.state_bytes]
+        if len(points) < 3:
+            return max(self.curve[-1][1], 1) / self.curve[-1][0]
+        (from_s, from_bytes), (to_s, to_bytes) = points[len(points) // 3], points[-1]
+        return max(to_bytes - from_bytes, 1) / (to_s - from_s)
+
+    def transfer_s(self, size_bytes: int) -> float:
+        for at_s, verified_bytes in self.curve:
+            if verified_bytes >= size_bytes:
+                return at_s
+        return at_s + (size_bytes - verified_bytes) / self.bytes_per_s
+
+
+@dataclass(frozen=True)
+class Neighbor:
+    name: str
+    address: str
+    rtt_s: float
+    host: Host
+    alone: Sample
+
+    @property
+    def steady(self) -> bool:
+        """False if the sample ended too soon to fill the link, which is then faster than seen."""
+        return self.alone.curve[-1][0] > max(_STEADY_S, _STEADY_ROUND_TRIPS * self.rtt_s)
+
+
+@dataclass(frozen=True)
+class Measured:
+    host: Host
+    neighbors: tuple[Neighbor, ...]
+    together: Sample
+    failures: Mapping[str, str]
+
+
+@dataclass(frozen=True)
+class Diagnosis:
+    state_bytes: int
+    gbps: float
+    transfer_s: float
+    join_s: float
+    """Without the time that `apply` takes to replay the steps that pass meanwhile."""
+    limit: Limit
+    explanation: str
+    advice: tuple[str, ...]
+
+
+def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
+    together = measured.together
+    transfer_s = together.transfer_s(state_bytes)
+    far_s = max(neighbor.rtt_s for neighbor in measured.neighbors)
+    join_s = max(transfer_s, _SIDECAR_START_S) + _ADMISSION_ROUND_TRIPS * far_s
+    limit, explanation = _limit(measured, state_bytes, join_s)
+    advice = tuple(_advice(measured, state_bytes, join_s))
+    gbps = together.bytes_per_s / GBPS
+    return Diagnosis(state_bytes, gbps, transfer_s, join_s, limit, explanation, advice)
+
+
+def _limit(measured: Measured, state_bytes: int, join_s: float) -> tuple[Limit, str]:
+    together, rate = measured.together, measured.together.bytes_per_s
+    offered = sum(neighbor.alone.bytes_per_s for neighbor in measured.neighbors)
+    capped = [each for each in measured.neighbors if _fills_its_buffers(each, measured.host)]
+    if state_bytes / rate < join_s / 2:
+        return "round trips", "Most of the time goes to starting up, slow start and admission."
+    if together.cores > 0.7 * measured.host.cores:
+        return "processor", (
+            f"Receiving kept {together.cores:.1f} of the {measured.host.cores} cores here busy."
+        )
+    if rate < 0.6 * offered and all(neighbor.steady for neighbor in measured.neighbors):
+        return "shared link", (
+            f"One at a time the neighbors add up to {offered / GBPS:.3g} Gbps, but together they "
+            f"give {rate / GBPS:.3g}. They share something, most likely this machine's own link."
+        )
+    if sum(neighbor.alone.bytes_per_s for neighbor in capped) > offered / 2:
+        return "kernel buffers", (
+            "The fastest links carry all that their TCP buffers can hold. Updates have only one "
+            "stream, so catching up may take many times longer than this prediction."
+        )
+    return "links", "Each neighbor gives what it can. More or faster ones would help."
+
+
+def _fills_its_buffers(neighbor: Neighbor, here: Host) -> bool:
+    """The kernel counts its bookkeeping against a buffer, and that takes most of a small one."""
+    buffer_bytes = min(neighbor.host.send_buffer_bytes, here.receive_buffer_bytes)
+    usable_bytes = buffer_bytes * (0.5 if buffer_bytes >= 1 << 20 else 0.15)
+    streams = stream_count(neighbor.rtt_s, neighbor.alone.state_bytes)
+    return neighbor.alone.bytes_per_s * neighbor.rtt_s / streams > usable_bytes > 0
+
+
+def _advice(measured: Measured, state_bytes: int, join_s: float) -> Iterator[str]:
+    here = measured.host
+    for neighbor in measured.neighbors:
+        there = neighbor.host
+        if _fills_its_buffers(neighbor, here):
+            sender = there.send_buffer_bytes <= here.receive_buffer_bytes
+            setting, where = ("wmem", neighbor.name) if sender else ("rmem", "this machine")
+            size = max(4 * min(there.send_buffer_bytes, here.receive_buffer_bytes), 64 << 20)
+            yield (
+                f"TCP buffers hold back {neighbor.name}. On {where}, run "
+                f"sysctl -w net.ipv4.tcp_{setting}='4096 131072 {size}'"
+            )
+        if there.congestion_control != "bbr" and neighbor.rtt_s > _FAR_S:
+            yield (
+                f"{neighbor.name} sends with {there.congestion_control}, which slows down sharply "
+                "when a far link loses packets. There, run "
+                "sysctl -w net.ipv4.tcp_congestion_control=bbr"
+            )
+    sampled_bytes = measured.together.curve[-1][1]
+    if state_bytes > sampled_bytes and not all(each.steady for each in measured.neighbors):
+        yield "The samples were too short to fill every link, so the real join may be faster."
+    if join_s > 2:
+        yield (
+            f"A 2 s join needs over {state_bytes / 2 / GBPS:.3g} Gbps. A standby fetches the state "
+            "ahead of need, and then joins in under a second."
+        )

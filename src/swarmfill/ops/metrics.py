@@ -1,0 +1,136 @@
+"""A worker's status as Prometheus metrics."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import socket
+import threading
+from collections.abc import Callable, Iterator
+from socketserver import BaseServer, ThreadingMixIn
+from typing import Any
+from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
+
+from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from swarmfill.net import address as addresses
+from swarmfill.ops.wire import PATIENCE_S, Status
+
+log = logging.getLogger(__name__)
+
+MAX_CONNECTIONS = 16
+
+
+class _Handler(WSGIRequestHandler):
+    timeout = PATIENCE_S
+
+    def log_message(self, format: str, *args: Any) -> None:
+        log.debug(format, *args)
+
+
+class _Server(ThreadingMixIn, WSGIServer):
+    """Anyone may connect, so beyond `MAX_CONNECTIONS` the oldest is dropped.
+
+    Prometheus's own server keeps a thread and a descriptor for each, without limit.
+    """
+
+    daemon_threads = True
+    request_queue_size = 128
+
+    def __init__(self, address: str) -> None:
+        found = socket.getaddrinfo(*addresses.parse(address), type=socket.SOCK_STREAM)
+        self.address_family = found[0][0]
+        self._open: list[socket.socket] = []  # Oldest first.
+        self._changed = threading.Condition()
+        super().__init__(addresses.parse(address), _Handler)
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        with self._changed:
+            while len(self._open) >= MAX_CONNECTIONS:
+                with contextlib.suppress(OSError):
+                    self._open[0].shutdown(socket.SHUT_RDWR)
+                self._changed.wait()
+            self._open.append(request)
+        super().process_request(request, client_address)
+
+    def close_request(self, request: Any) -> None:
+        with self._changed:
+            request.close()
+            self._open.remove(request)
+            self._changed.notify()
+
+    def handle_error(self, request: Any, client_address: Any) -> None:
+        log.debug("A scrape from %s failed", client_address, exc_info=True)
+
+
+async def serve(address: str, status: Callable[[], Status]) -> None:
+    """Until cancelled. Scrapes have threads of their own, and visit the loop only for `status`."""
+    loop = asyncio.get_running_loop()
+
+    async def read() -> Status:
+        return status()
+
+    class Scrape(Collector):
+        def collect(self) -> Iterator[Metric]:
+            return families(asyncio.run_coroutine_threadsafe(read(), loop).result(PATIENCE_S))
+
+    registry = CollectorRegistry()
+    registry.register(Scrape())
+    ProcessCollector(registry=registry)
+    server = _Server(address)
+    server.set_app(make_wsgi_app(registry))
+    threading.Thread(target=server.serve_forever, name="swarmfill-metrics", daemon=True).start()
+    try:
+        await asyncio.Event().wait()
+    finally:
+        # `shutdown` waits for the server's next poll, and a worker that leaves should not.
+        threading.Thread(target=_stop, args=[server], daemon=True).start()
+
+
+def _stop(server: BaseServer) -> None:
+    server.shutdown()
+    server.server_close()
+
+
+def families(status: Status) -> Iterator[Metric]:
+    group, donor, traffic = status.group, status.donor, status.group.traffic
+    figure = status.trainer.get
+    gauges: list[tuple[str, float | None, str]] = [
+        ("step", group.step, "The last step decided, as far as this worker knows."),
+        ("trainer_step", figure("step"), "The step that this worker's state is at."),
+        ("member", group.member, "1 if this worker is a member."),
+        ("members", len(group.members), "Members of the group."),
+        ("voters", sum(each.voter for each in group.members), "Members that vote."),
+        ("lagging", sum(each.lagging for each in group.members), "Members that are late."),
+        ("joins", len(donor.joins), "Joins and pulls that this worker is serving."),
+        ("snapshots", len(donor.snapshots), "Snapshots held."),
+        ("streams", donor.streams, "Open streams that carry state."),
+        ("links", traffic.links, "Open links that carry steps."),
+        ("log_bytes", group.log_bytes, "Updates kept for those who catch up."),
+        ("max_pause_seconds", figure("max_pause_s"), "The longest that a join held this trainer."),
+        ("join_seconds", figure("join_s"), "How long this worker's own join took."),
+        ("revocations", len(status.revoked), "Revoked names that this worker knows of."),
+        ("certificate_expiry_timestamp_seconds", status.expires_at_s, "When its certificate ends."),
+    ]
+    counters: list[tuple[str, float | None, str]] = [
+        ("reloads", figure("reloads"), "Times that this worker had to pull the state again."),
+        ("state_sent_bytes", donor.sent_bytes, "State sent to joiners."),
+        ("group_sent_bytes", traffic.bytes_sent, "Bytes sent for steps and agreement."),
+        ("group_received_bytes", traffic.bytes_received, "Bytes received for the same."),
+        ("group_sent_messages", traffic.messages_sent, "Messages sent for steps and agreement."),
+        ("group_received_messages", traffic.messages_received, "Messages received for the same."),
+    ]
+    for family, rows in ((GaugeMetricFamily, gauges), (CounterMetricFamily, counters)):
+        for name, value, meaning in rows:
+            if value is not None:
+                yield family(f"swarmfill_{name}", meaning, float(value))
+    stalled = GaugeMetricFamily(
+        "swarmfill_stalled", "1 while steps have stopped, and why.", labels=["cause"]
+    )
+    stalled.add_metric([group.stall_cause] if group.stalled else [], float(bool(group.stalled)))
+    yield stalled
+    labels = {"name": status.name, "run": group.run}
+    yield InfoMetricFamily("swarmfill_worker", "Who this is, and in which run.", labels)

@@ -1,0 +1,62 @@
+"""Asks a whole group how it is, and whether its survivors agree."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping, Sequence
+
+from swarmfill.group.consensus import recovery
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.revocation import covers
+from swarmfill.ops.wire import AskStatus, Reserve, Status, ask, ask_all
+
+_EXAMINATION_S = 300.0
+"""Hashing a large state on a slow device takes this long at the very most."""
+
+
+async def survey(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
+    """Everyone who answers, by address: those given, and every member that any of them names.
+
+    The revoked are left out. With most of the votes, they may be training on among themselves.
+    """
+    revoked: set[str] = set()
+    found: dict[str, Status] = {}
+    asked: set[str] = set()
+    waiting = list(addresses)
+    while waiting:
+        answers, errors = await ask_all(waiting, credentials, AskStatus(), Status)
+        if not found and not answers:
+            raise errors[waiting[0]]
+        asked.update(waiting)
+        found |= answers
+        revoked.update(*(status.revoked for status in answers.values()))
+        waiting = [
+            each.address
+            for status in answers.values()
+            for each in status.group.members
+            if each.address not in asked and not covers(revoked, each.name)
+        ]
+    return {address: each for address, each in found.items() if not covers(revoked, each.name)}
+
+
+async def choose_origin(
+    found: Mapping[str, Status], credentials: Credentials, wanted: str | None
+) -> recovery.Origin:
+    """Has every survivor hash its state, unless the run is alive. Raises `SwarmfillError`."""
+    recovery.require_stopped(_survivors(found))
+    question = AskStatus(examine=True)
+    examined, _ = await ask_all(found, credentials, question, Status, _EXAMINATION_S)
+    return recovery.choose(_survivors({**found, **examined}), wanted)
+
+
+async def reserve(found: Mapping[str, Status], credentials: Credentials, origin: str) -> None:
+    """In the order of their names, so that of two operators the second is refused at once."""
+    for address in sorted(found, key=lambda address: found[address].name):
+        await ask(address, credentials, Reserve(origin), Status)
+
+
+def _survivors(found: Mapping[str, Status]) -> list[recovery.Survivor]:
+    """One for each worker, by however many addresses it answered."""
+    return [
+        each.group.survivor(each.held)
+        for each in {status.name: status for status in found.values()}.values()
+    ]

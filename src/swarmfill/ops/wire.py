@@ -1,0 +1,164 @@
+"""What operators and other workers ask of a worker, and how to ask."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from typing import TypeVar
+
+import msgspec
+
+from swarmfill.errors import ProtocolError, SwarmfillError
+from swarmfill.group import GroupStatus
+from swarmfill.net.credentials import Credentials
+from swarmfill.net.link import Service, connect
+from swarmfill.net.revocation import Revocation
+from swarmfill.transfer.serve.donor import DonorStatistics
+
+PATIENCE_S = 10.0
+_AT_ONCE = 64
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    """One request and one answer to a connection."""
+
+
+class AskStatus(Message, frozen=True):
+    """Answered by `Status`."""
+
+    examine: bool = False
+    """Hash the state first."""
+
+
+class Reserve(Message, frozen=True):
+    """Back a recovery from this worker and no other, for a while."""
+
+    origin: str
+
+
+class Recover(Message, frozen=True):
+    """Start a new run from your own history, if you are still stopped in `run`."""
+
+    run: str
+    survivors: tuple[str, ...]
+
+
+class Share(Message, frozen=True):
+    """Offers revocations, and asks for the other side's unless they match `digest`."""
+
+    digest: bytes
+    entries: tuple[Revocation, ...] = ()
+    spread: bool = False
+    """Pass them to every member before answering."""
+
+
+class Host(msgspec.Struct, frozen=True):
+    """The kernel's settings that can hold back a stream. Zero or empty where it does not tell."""
+
+    congestion_control: str
+    send_buffer_bytes: int
+    receive_buffer_bytes: int
+    cores: int
+
+
+class Status(Message, frozen=True):
+    name: str
+    expires_at_s: float
+    revoked: tuple[str, ...]
+    group: GroupStatus
+    donor: DonorStatistics
+    trainer: dict[str, float]
+    host: Host
+    joining: tuple[str, ...]
+    """Joiners, standbys and checkpoint pulls that this worker serves or knows of."""
+    held: tuple[int, bytes] | None = None
+    """If it was examined and holds a verified state: its step and root."""
+
+
+class Shared(Message, frozen=True):
+    entries: tuple[Revocation, ...]
+    told: int = 0
+    unreached: tuple[str, ...] = ()
+
+
+class Refused(Message, frozen=True):
+    reason: str
+
+
+Request = AskStatus | Reserve | Recover | Share
+REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
+_ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Status | Shared | Refused)
+Answer = TypeVar("Answer", Status, Shared)
+
+
+class NoAnswer(SwarmfillError):
+    """A worker could not be reached, or would not do what was asked."""
+
+
+async def ask(
+    address: str,
+    credentials: Credentials,
+    request: Request,
+    kind: type[Answer],
+    patience_s: float = PATIENCE_S,
+) -> Answer:
+    """Raises `NoAnswer`, or `CredentialsError` if the two ends do not accept each other."""
+    try:
+        async with asyncio.timeout(patience_s):
+            with contextlib.closing(await connect(address, Service.STATUS, credentials)) as link:
+                link.send(request)
+                answer, _ = await link.receive(_ANSWERS)
+    except SwarmfillError:
+        raise
+    except TimeoutError:
+        raise NoAnswer(f"{address} did not answer within {patience_s:g} s.") from None
+    except ConnectionRefusedError:
+        raise NoAnswer(f"No worker listens at {address}.") from None
+    except OSError as error:
+        raise NoAnswer(f"Cannot reach {address}: {error}.") from None
+    if isinstance(answer, Refused):
+        raise NoAnswer(f"{address} refused: {answer.reason}")
+    if not isinstance(answer, kind):
+        raise ProtocolError(f"{address} answered another question.")
+    return answer
+
+
+async def ask_first(
+    addresses: Iterable[str],
+    credentials: Credentials,
+    request: Request,
+    kind: type[Answer],
+    patience_s: float = PATIENCE_S,
+) -> Answer:
+    """Tries each address in turn. If none answers, raises the first one's error."""
+    errors: list[SwarmfillError] = []
+    for address in addresses:
+        try:
+            return await ask(address, credentials, request, kind, patience_s)
+        except SwarmfillError as error:
+            errors.append(error)
+    raise errors[0] if errors else NoAnswer("There is nobody to ask.")
+
+
+async def ask_all(
+    addresses: Iterable[str],
+    credentials: Credentials,
+    request: Request,
+    kind: type[Answer],
+    patience_s: float = PATIENCE_S,
+) -> tuple[dict[str, Answer], dict[str, SwarmfillError]]:
+    """The answers and the errors, by address."""
+    answers: dict[str, Answer] = {}
+    errors: dict[str, SwarmfillError] = {}
+    waiting = iter(dict.fromkeys(addresses))
+
+    async def work() -> None:
+        for address in waiting:
+            try:
+                answers[address] = await ask(address, credentials, request, kind, patience_s)
+            except SwarmfillError as error:
+                errors[address] = error
+
+    await asyncio.gather(*(work() for _ in range(_AT_ONCE)))
+    return answers, errors

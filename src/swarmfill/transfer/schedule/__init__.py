@@ -1,0 +1,1 @@
+"""Which donor sends what, from live rates. All of it is pure."""

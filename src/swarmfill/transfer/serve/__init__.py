@@ -1,0 +1,1 @@
+"""The sidecar's half of a donor, which answers joiners."""

@@ -1,0 +1,212 @@
+"""The trainer's handle on its sidecar process."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import queue
+import socket
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import Future
+from pathlib import Path
+
+import msgspec
+
+from swarmfill.config import Config
+from swarmfill.errors import SwarmfillError, WorkerClosed
+from swarmfill.group import events
+from swarmfill.net import address as addresses
+from swarmfill.net import frames, revocation
+from swarmfill.net.listener import bind
+from swarmfill.worker import effects
+from swarmfill.worker.sidecar import lifeline, pipe
+
+_EXIT_S = 10.0
+
+
+class Launcher:
+    """Starts the sidecar without waiting for it: commands and connections queue until it is up.
+
+    Whatever fails, here or there, ends every wait: the next `receive` raises, and says why.
+    """
+
+    def __init__(self, config: Config) -> None:
+        self._behind: events.Behind | None = None
+        self._uncrowded = threading.Event()
+        self._news: queue.SimpleQueue[tuple[int, object]] = queue.SimpleQueue()
+        self._addresses: queue.SimpleQueue[tuple[str, ...]] = queue.SimpleQueue()
+        self._follows = 0
+        self._failures: list[SwarmfillError] = []  # The first is the cause.
+        self._sending, self._steering = threading.Lock(), threading.Lock()
+        listening = bind(config.listen)
+        self.address = _advertised(config, listening.getsockname()[1])
+        self._commands, far_commands = pipe.pair()
+        self._notices, far_notices = pipe.pair()
+        self.keeper_channel, far_keeper = pipe.pair(socket.SOCK_SEQPACKET)
+        self._process: Future[subprocess.Popen[bytes]] = Future()
+        self._reader = threading.Thread(target=self._read, name="swarmfill-news", daemon=True)
+        self._watcher = threading.Thread(
+            target=self._launch,
+            args=([far_commands, far_notices, listening, far_keeper],),
+            name="swarmfill-lifeline",
+            daemon=True,
+        )
+        self._reader.start()
+        self._watcher.start()
+
+    def start(self, config: Config) -> None:
+        """Until it has its settings, the sidecar does nothing."""
+        level = logging.getLogger("swarmfill").getEffectiveLevel()
+        settings = msgspec.to_builtins(config, enc_hook=os.fspath)
+        self.tell(pipe.Start(settings, self.address, level, tuple(revocation.restored)))
+
+    def tell(self, message: events.Event) -> None:
+        """From any thread. If the sidecar is dead, the next `receive` says so."""
+        message, payload = pipe.split(message)
+        with self._sending, self._guard("write to"), contextlib.suppress(ConnectionError):
+            if isinstance(message, events.Follow):
+                with self._steering:
+                    self._follows, self._behind = self._follows + 1, None
+                    self._uncrowded.set()
+            self._commands.sendall(frames.pack(message, len(payload)), socket.MSG_NOSIGNAL)
+            self._commands.sendall(payload, socket.MSG_NOSIGNAL)
+
+    def post(self, news: effects.Promoted) -> None:
+        """Adds the trainer's own news. Safe in a signal handler."""
+        self._news.put((self._follows, news))
+
+    def receive(self, timeout_s: float | None) -> list[object]:
+        """All the news there is, leaving out what belongs to an earlier `Follow`."""
+        found: list[object] = []
+        with contextlib.suppress(queue.Empty):
+            while True:
+                follows, news = self._news.get(not found, timeout_s)
+                if self._failures:
+                    self._news.put((follows, news))  # So that the next call does not wait either.
+                    raise self._failures[0]
+                if follows == self._follows or isinstance(news, effects.Promoted):
+                    found.append(news)
+        return found
+
+    def make_room(self) -> events.Behind | None:
+        """Holds a pull while it crowds out the updates. Says early if they have stopped."""
+        self._uncrowded.wait()
+        return self._behind
+
+    def members(self) -> tuple[str, ...]:
+        """The other members' addresses, as far as the sidecar knows them."""
+        self.tell(pipe.AskAddresses())
+        while not self._failures:
+            with contextlib.suppress(queue.Empty):
+                return self._addresses.get(timeout=1.0)
+        return ()
+
+    def close(self) -> None:
+        """Waits while the sidecar leaves the group."""
+        _hang_up(self._commands)
+        if not self._process.exception():
+            process = self._process.result()
+            try:
+                process.wait(_EXIT_S)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                process.wait()
+        self._watcher.join()
+        self._reader.join()
+        self._commands.close()
+        self._notices.close()
+        self.keeper_channel.close()
+
+    def _launch(self, sockets: list[socket.socket]) -> None:
+        try:
+            with contextlib.ExitStack() as ours, contextlib.ExitStack() as theirs:
+                descriptors = [theirs.enter_context(each).fileno() for each in sockets]
+                line, far_line = os.pipe()
+                ours.callback(os.close, line)
+                theirs.callback(os.close, far_line)
+                self._process.set_result(process := _spawn([far_line, *descriptors]))
+                theirs.close()
+                with self._guard("watch"):
+                    self._fail(lifeline.watch(line, process))
+        except Exception as error:
+            failure = WorkerClosed(f"Cannot start the sidecar: {lifeline.describe(error)}.")
+            self._process.set_exception(failure)
+            self._fail(failure)
+        finally:
+            _hang_up(self._notices)  # A fork of this process may hold the far end open.
+
+    @contextlib.contextmanager
+    def _guard(self, doing: str) -> Iterator[None]:
+        """A message that is lost or torn would leave the trainer waiting for good."""
+        try:
+            yield
+        except Exception as error:
+            failure = lifeline.closed(f"it cannot {doing} its sidecar: {lifeline.describe(error)}")
+            failure.__cause__ = error
+            self._fail(failure)
+
+    def _fail(self, failure: SwarmfillError) -> None:
+        """Wakes the trainer, and has the sidecar leave the group."""
+        with self._steering:
+            self._failures.append(failure)
+            self._uncrowded.set()
+        self._news.put((self._follows, failure))
+        _hang_up(self._commands)
+
+    def _read(self) -> None:
+        follows = 0
+        with self._guard("read from"), self._notices.makefile("rb") as stream:
+            while news := pipe.read(stream, pipe.TO_TRAINER):
+                match news:
+                    case pipe.Following():
+                        follows += 1
+                    case pipe.Addresses(members=members):
+                        self._addresses.put(members)
+                    case pipe.Logged(logger=logger, level=level, text=text):
+                        logging.getLogger(logger).log(level, "%s", text)
+                    case _:
+                        self._steer_pull(news, follows)
+                        self._news.put((follows, news))
+                del news  # An update must not outlive its step here.
+        _hang_up(self._commands)  # The sidecar then ends, if it has not, and the lifeline says why.
+
+    def _steer_pull(self, news: object, follows: int) -> None:
+        if not isinstance(news, events.Behind | events.Crowded):
+            return
+        with self._steering:
+            if follows != self._follows:
+                return
+            if isinstance(news, events.Behind):
+                self._behind = news
+            if isinstance(news, events.Crowded) and news.active and not self._failures:
+                self._uncrowded.clear()
+            else:
+                self._uncrowded.set()
+
+
+def _advertised(config: Config, port: int) -> str:
+    host, _ = addresses.parse(config.listen)
+    host = socket.gethostname() if host in addresses.WILDCARDS else host
+    return config.advertise or addresses.join(host, port)
+
+
+def _hang_up(sock: socket.socket) -> None:
+    """Unlike `close`, it wakes whoever waits on the socket. What has arrived can still be read."""
+    with contextlib.suppress(OSError):
+        sock.shutdown(socket.SHUT_RDWR)
+
+
+def _spawn(descriptors: list[int]) -> subprocess.Popen[bytes]:
+    arguments = map(str, [os.getpid(), *descriptors])
+    path = os.pathsep.join(each for each in sys.path if isinstance(each, str))
+    return subprocess.Popen(
+        [sys.executable, "-PS", str(Path(__file__).with_name("boot.py")), *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+        pass_fds=descriptors,
+        env=os.environ | {"PYTHONPATH": path, "OPENBLAS_NUM_THREADS": "1"},
+    )
