@@ -1,5 +1,6 @@
 """`swarmfill lab simulate`: seeded runs of faults against the production decision code."""
 
+import functools
 import logging
 import os
 import time
@@ -21,7 +22,10 @@ def simulate(seed: int, runs: int, processes: int | None, keep_going: bool, trac
     from swarmfill.lab.simulator import batch, story
     from swarmfill.lab.simulator.checker import Violation
 
-    logging.getLogger("swarmfill.worker").setLevel(logging.ERROR)
+    # The faults that are played would fill the screen with their warnings.
+    workers = logging.getLogger("swarmfill.worker")
+    click.get_current_context().call_on_close(functools.partial(workers.setLevel, workers.level))
+    workers.setLevel(logging.ERROR)
     if trace:
         if runs > 1:
             raise click.UsageError("--trace shows one run. Leave out --runs.")
