@@ -281,3 +281,11 @@ def test_a_namesake_is_named():
         for _ in range(10):
             world.news.append(standing(world.head, member=False))
             world.run(commit(life, b""))
+
+
+def test_a_promotion_outlasts_the_repair_that_it_meets():
+    world, life = World(), Life()
+    world.run(life.join(standby=True))
+    world.news += [events.Verdict(5, b"the group's"), effects.Promoted()]
+    world.run(life.stand_by())
+    assert (life.member, life.pulls) == (True, 2)

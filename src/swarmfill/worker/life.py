@@ -252,14 +252,19 @@ class Life:
         """Keeps its copy, which a pull from the one member of a new run would put at risk."""
         self._verified_step, self.standing, self._root, self._sources = None, None, None, sources
         self._loaded = effects.Loaded(self.run or b"", self.step, None)
-        self._news.clear()
+        self._forget_news()
         yield effects.Rejoin(self.run or b"", self.step, sources)
+
+    def _forget_news(self) -> None:
+        """The group's news is of a state that is given up. A promotion still holds."""
+        self._promoted |= any(isinstance(news, effects.Promoted) for news in self._news)
+        self._news.clear()
 
     # The phases of a join.
 
     def _pull(self, trouble: _Reload | None) -> Flow[None]:
         self._trusted, self._verified_step, self.standing = False, None, None
-        self._news.clear()
+        self._forget_news()
         self._root, self._rolled = None, False
         if trouble and not trouble.salvageable:
             yield effects.Withdraw()
