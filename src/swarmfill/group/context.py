@@ -99,6 +99,14 @@ class Context:
     def is_member(self, peer: Peer) -> bool:
         return self.view.has(peer.name, peer.incarnation)
 
+    def learners(self) -> list[Peer]:
+        """Those that this worker feeds. The leader knows of them all."""
+        return [
+            peer
+            for peer in self.peers.table.values()
+            if peer.stance.watching and self.peers.hears(peer) and not self.is_member(peer)
+        ]
+
     def trusts(self, name: str) -> bool:
         member = self.view.members.get(name)
         if member is None or name == self.me.name:

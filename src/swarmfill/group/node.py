@@ -25,6 +25,7 @@ from swarmfill.group.log import records
 from swarmfill.group.log.delivery import Delivery
 from swarmfill.group.log.records import Member, Payload, View
 from swarmfill.group.log.store import CAP_BYTES, Entry
+from swarmfill.group.lost_time import JoinCosts
 from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.membership.heartbeats import Beats
 from swarmfill.group.membership.stragglers import TrainerWatch
@@ -52,6 +53,7 @@ class Node:
         self._last_view: View | None = None
         self._was_member = False
         self.succession = recovery.Succession(context)
+        self.join_costs = JoinCosts()
         self._swept_at = 0.0
 
     @property
@@ -322,6 +324,8 @@ class Node:
 
     def _appended(self, entry: Entry) -> None:
         self._follower.progressed(len(entry.payload) if entry.record.update else None)
+        if entry.record.update:
+            self.join_costs.stepped(entry.at, entry.record.joining, entry.member)
         if self._trainer.contribution and self._trainer.contribution.step < entry.view.step:
             self._trainer.contribution = None
         if entry.member and not self._was_member:

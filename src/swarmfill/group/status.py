@@ -53,6 +53,10 @@ class GroupStatus(msgspec.Struct, frozen=True):
     stalled: str = ""
     log_bytes: int = 0
     stall_cause: Cause = ""
+    joins_seen: int = 0
+    lost_s: float = 0.0
+    """The training time that those joins cost the group."""
+    last_lost_s: float = 0.0
 
     def survivor(self, held: tuple[int, bytes] | None) -> Survivor:
         held = held if self.run else None  # Without a view it cannot start a run.
@@ -89,11 +93,6 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         )
         for name, member in view.members.items()
     )
-    learners = tuple(
-        peer.name
-        for peer in context.peers.table.values()
-        if peer.stance.watching and context.peers.hears(peer) and not context.is_member(peer)
-    )
     stall = node.beats.stalls.current
     stall = _WAKING if not stall.reason and context.unconfirmed() else stall
     return GroupStatus(
@@ -105,8 +104,11 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         index=view.index,
         members=members,
         proposer=replica.leader,
-        learners=learners,
+        learners=tuple(peer.name for peer in context.learners()),
         stalled=stall.reason,
         stall_cause=stall.cause,
         log_bytes=context.log.held_bytes,
+        joins_seen=node.join_costs.count,
+        lost_s=node.join_costs.total_s,
+        last_lost_s=node.join_costs.last_s,
     )

@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Struct
 
 from swarmfill.errors import ConfigError
+from swarmfill.group.lost_time import LostTime
 from swarmfill.lab import history as records
 from swarmfill.lab.checker import Unjudged, Violation, check
 from swarmfill.lab.history import Account, History, Progressed
@@ -42,6 +43,7 @@ class JoinEntry(Struct, kw_only=True):
     join_ms: float | None = None
     transfer_ms: float | None = None
     contribute_ms: float | None = None
+    lost_ms: float | None = None
     bound_ms: float | None = None
     snapshot_step: int | None = None
     commit_step: int | None = None
@@ -93,6 +95,7 @@ class Report(Struct, kw_only=True):
     steps: list[StepEntry]
     median_step_ms: float | None
     median_sync_ms: float | None = None
+    lost_ms: float | None = None
     shaping: str
     machine_limited: bool
     load: Load | None = None
@@ -111,14 +114,18 @@ def report_of(run: Run) -> Report:
     times_ms = {each.step: each.at_ms for each in steps}
     syncs_s = [each for step in steps if (each := _sync_s(run, step)) is not None]
     findings = check(run)
+    joins = [join_entry(run, attempt, times_ms) for attempt in run.attempts]
+    _add_losses(run, joins, steps)
+    losses_ms = [each.lost_ms for each in joins if each.lost_ms is not None]
     return Report(
         name=stage.scenario.name if stage else "gathered histories",
         state_bytes=run.histories[0].workload.state_bytes,
-        joins=[join_entry(run, attempt, times_ms) for attempt in run.attempts],
+        joins=joins,
         workers=[_worker(run, host, final_step) for host in dict.fromkeys(hosts)],
         steps=steps,
         median_step_ms=round(statistics.median(gaps_ms), 1) if gaps_ms else None,
         median_sync_ms=_ms(statistics.median(syncs_s)) if syncs_s else None,
+        lost_ms=round(sum(losses_ms), 1) if losses_ms else None,
         shaping=stage.shaping if stage else "none",
         machine_limited=stage.machine_limited if stage else False,
         load=stage.load if stage else None,
@@ -177,6 +184,37 @@ def join_entry(run: Run, attempt: Attempt, step_times_ms: dict[int, float]) -> J
         if (step := run.first_use(history)) in step_times_ms:
             entry.contribute_ms = round(step_times_ms[step] - run.ms(begin_s), 1)
     return entry
+
+
+def _add_losses(run: Run, joins: list[JoinEntry], steps: list[StepEntry]) -> None:
+    spans = [
+        (str(number), span)
+        for number, (attempt, join) in enumerate(zip(run.attempts, joins, strict=True))
+        for span in _spans_ms(run, attempt, join)
+    ]
+    gaps = [
+        ((b.at_ms - a.at_ms) / 1000, {k for k, (i, j) in spans if i < b.at_ms and a.at_ms < j})
+        for a, b in itertools.pairwise(steps)
+    ]
+    lost = LostTime(took_s for took_s, joining in gaps if not joining)
+    for took_s, joining in (*gaps, (0.0, set())):
+        for number, cost_s in lost.step(took_s, joining).items():
+            join = joins[int(number)]
+            join.lost_ms = round((join.lost_ms or 0) + 1000 * cost_s, 1)
+
+
+def _spans_ms(run: Run, attempt: Attempt, join: JoinEntry) -> list[tuple[float, float]]:
+    """When it was joining. A standby is not, between its pull and its promotion."""
+    if not (history := attempt.history) or join.start_ms is None:
+        return []
+    begin_ms = join.start_ms if join.promoted_ms is None else join.promoted_ms
+    end_ms = run.ms(run.last_alive_s(history))
+    if join.contribute_ms is not None:
+        end_ms = begin_ms + join.contribute_ms - 1  # Rounding must not take in the next step.
+    if not join.standby:
+        return [(begin_ms, end_ms)]
+    pull = join.start_ms, min(end_ms, run.ms(history.time_of(records.Following)))
+    return [pull] if join.promoted_ms is None else [pull, (begin_ms, end_ms)]
 
 
 def _add_progress(entry: JoinEntry, progress: Sequence[Progressed], called_s: float) -> None:

@@ -62,6 +62,8 @@ def findings(report: Report) -> Iterator[str]:
         f"Longest pause {figure(max(each.max_pause_ms for each in workers))} ms. "
         f"Peak memory {figure(max(each.peak_rss_bytes for each in workers) / 1e6)} MB."
     )
+    if report.lost_ms is not None:
+        yield f"Joins cost the group {figure(report.lost_ms)} ms of training."
     finals = Counter((x.final_step, x.final_digest) for x in workers if x.final_digest)
     for (step, digest), count in finals.most_common():
         yield f"{count} of {len(workers)} hosts end step {step} with digest {digest}."
@@ -81,13 +83,14 @@ def findings(report: Report) -> Iterator[str]:
 
 def _joins(joins: list[JoinEntry]) -> Iterator[str]:
     width = max(len("join"), *(len(each.host) for each in joins))
-    titles = "start ms", "transfer", "bound", "join", "contribute", "retries", "waste %", "donors"
+    titles = ["start ms", "transfer", "bound", "join", "contribute", "group lost"]
+    titles += "retries", "waste %", "donors"
     yield f"{'join':{width}} {'outcome':10}" + "".join(f"{each:>11}" for each in titles)
     for join in joins[:MOST_ROWS]:
         times = join.start_ms, join.transfer_ms, join.bound_ms, join.join_ms, join.contribute_ms
         waste = 100 * join.wasted_bytes / max(1, sum(join.bytes_by_source.values()))
         donors = sum(map(bool, join.bytes_by_source.values()))
-        cells = *map(figure, times), join.retries, f"{waste:.1f}", donors
+        cells = *map(figure, (*times, join.lost_ms)), join.retries, f"{waste:.1f}", donors
         yield f"{join.host:{width}} {join.outcome:10}" + "".join(f"{each:>11}" for each in cells)
         if join.outcome == "refused":
             yield f"  {join.reason}"

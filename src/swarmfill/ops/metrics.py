@@ -112,11 +112,14 @@ def families(status: Status) -> Iterator[Metric]:
         ("log_bytes", group.log_bytes, "Updates kept for those who catch up."),
         ("max_pause_seconds", figure("max_pause_s"), "The longest that a join held this trainer."),
         ("join_seconds", figure("join_s"), "How long this worker's own join took."),
+        ("last_join_lost_seconds", group.last_lost_s, "Training time that the last join cost."),
         ("revocations", len(status.revoked), "Revoked names that this worker knows of."),
         ("certificate_expiry_timestamp_seconds", status.expires_at_s, "When its certificate ends."),
     ]
     counters: list[tuple[str, float | None, str]] = [
         ("reloads", figure("reloads"), "Times that this worker had to pull the state again."),
+        ("group_joins", group.joins_seen, "Joins that have ended while this worker was a member."),
+        ("join_lost_seconds", group.lost_s, "Training time that those joins cost the group."),
         ("state_sent_bytes", donor.sent_bytes, "State sent to joiners."),
         ("group_sent_bytes", traffic.bytes_sent, "Bytes sent for steps and agreement."),
         ("group_received_bytes", traffic.bytes_received, "Bytes received for the same."),

@@ -9,7 +9,7 @@ from swarmfill.group import bits
 from swarmfill.group.consensus import voters
 from swarmfill.group.context import Context
 from swarmfill.group.io.link_quality import Schedule, Survey
-from swarmfill.group.log.records import Member, Payload, Record, Update, digest
+from swarmfill.group.log.records import SEASONING_STEPS, Member, Payload, Record, Update, digest
 from swarmfill.group.membership.eviction import Inquiry
 from swarmfill.group.messages import Petition, Wish
 from swarmfill.group.reduce import jury
@@ -118,8 +118,17 @@ class Leader:
             survey=survey and len(next_voters) > 1,
             verdict=ruling.verdict if ruling else None,
             unproven=unproven,
+            joining=self._joining(members) if stepping else (),
         )
         return record, payload
+
+    def _joining(self, members: dict[str, Member]) -> tuple[str, ...]:
+        """From a learner's first beat to its first step. A standby that keeps up is not joining."""
+        context, view = self._context, self._context.view
+        pulling = (peer.name for peer in context.learners() if not peer.gossip.ready)
+        first_step = view.step + SEASONING_STEPS
+        fresh = (name for name in members if view.ranked.get(name, first_step) == first_step)
+        return tuple(dict.fromkeys((*fresh, *pulling)))
 
     def _open(self, petition: Petition) -> bool:
         """Whether it could be granted now."""

@@ -82,6 +82,8 @@ class Record(msgspec.Struct, frozen=True, array_like=True):
     survey: bool = False
     verdict: Verdict | None = None
     unproven: tuple[str, ...] = ()
+    joining: tuple[str, ...] = ()
+    """Whose joins were under way during this step. It only serves to tell what they cost."""
 
 
 class View(msgspec.Struct, frozen=True):

@@ -159,13 +159,8 @@ class Beats:
 
     def _turn(self, learner: Peer) -> int:
         """Learners that have caught up come first, and then the longest known."""
-        context = self._context
         place = (not learner.gossip.ready, learner.met_at)
-        return sum(
-            (not peer.gossip.ready, peer.met_at) < place
-            for peer in self._audience()
-            if peer.stance.watching and context.peers.hears(peer) and not context.is_member(peer)
-        )
+        return sum((not p.gossip.ready, p.met_at) < place for p in self._context.learners())
 
     def _informant(self, upstream: str | None, follower: Follower) -> Peer | None:
         context = self._context

@@ -36,6 +36,7 @@ def _body(report: Report) -> Iterator[str]:
         ("median step", _ms(report.median_step_ms)),
         ("longest step", _ms(max((each.max_step_ms for each in workers), default=None))),
         ("longest donor pause", _ms(max((each.max_pause_ms for each in workers), default=None))),
+        ("training lost to joins", _ms(report.lost_ms)),
         ("promises broken", str(len(report.violations))),
         ("checks not judged", str(len(report.unjudged))),
     )
@@ -72,6 +73,7 @@ def _join(report: Report, join: JoinEntry) -> Iterator[str]:
         "Physical bound": join.bound_ms,
         "Transfer": join.transfer_ms,
         "First gradient used after": join.contribute_ms,
+        "Cost the group": join.lost_ms,
     }
     reached = " ".join(f"{label} {_ms(each)}." for label, each in times.items() if each is not None)
     yield (
