@@ -4,11 +4,12 @@ import random
 
 import pytest
 
+from swarmfill.transfer import stripes
 from swarmfill.transfer.blocks import BLOCK_BYTES
 from swarmfill.transfer.rolling import pool
 from swarmfill.transfer.serve import provisions
 from swarmfill.transfer.serve.leases import Deny, Freeze, Grant, LeaseTable, Offer
-from swarmfill.transfer.serve.provisions import KEEP_S, Provisions, plan_for
+from swarmfill.transfer.serve.provisions import KEEP_S, TURN_S, Provisions, plan_for
 from swarmfill.transfer.snapshot import ipc
 from swarmfill.transfer.wire import Hint, Terms
 
@@ -18,7 +19,11 @@ GB = 10**9
 class Donor:
     def __init__(self, state_bytes, budget_bytes=None, pooled=False):
         self.table, self.limit, self.drained = LeaseTable(), None, True
-        self.provisions = Provisions(self.table, self.confine)
+        self.rollers = set()
+        self.provisions = Provisions(self.table, self.confine, lambda: set(self.rollers))
+        if pooled:
+            sizes = pool.sizes(state_bytes, 1, budget_bytes)
+            self.provisions.pool = ipc.PoolMade(b"", *sizes, True, "")
         self.provisions.sized(plan_for(state_bytes, budget_bytes, pooled))
         self.table.publish(5)
 
@@ -111,6 +116,51 @@ def test_a_slot_waits_for_the_pool_to_drain_and_the_pool_for_the_slot_to_go():
     assert donor.limit == 0
     donor.provided()
     assert donor.limit is None
+
+
+def lent_and_asked_again(budget_bytes, pulled):
+    """A pull has had the slot while a rolling join went on, and the next is there at once."""
+    donor = Donor(3 * GB, budget_bytes, pooled=True)
+    donor.rollers = {b"r"}
+    donor.pin(places=10), donor.provided()
+    if pulled:
+        donor.pin(places=10, ring=("a",)), donor.settle()
+        donor.table.pin("next", Terms(b"next", places=10, since=1), None, True, 0)
+    donor.table.release("j")
+    for _ in of(ipc.Provide, donor.settle()):
+        donor.provided()
+    return donor
+
+
+@pytest.mark.parametrize("pulled", [True, False])
+@pytest.mark.parametrize("roller_ends", [True, False])
+def test_rolling_joins_that_waited_have_their_turn_before_the_next_pull(pulled, roller_ends):
+    donor = lent_and_asked_again(300_000_000, pulled)
+    assert not of(ipc.Provide, donor.pin(1, places=10)) and donor.limit is None
+    donor.rollers = {b"later"} if roller_ends else {b"r"}
+    assert of(ipc.Provide, donor.pin(2 if roller_ends else TURN_S, places=10))
+    assert Offer("j", True) in donor.provided() and donor.limit == 0
+
+
+@pytest.mark.parametrize("budget_bytes", [None, 3 * GB])
+def test_nobody_takes_turns_in_a_budget_that_holds_both(budget_bytes):
+    assert Offer("j", True) in lent_and_asked_again(budget_bytes, False).pin(places=10)
+
+
+def test_a_pull_that_lacks_donors_has_no_memory_and_no_turn():
+    donor = Donor(3 * GB, 300_000_000, pooled=True)
+    assert donor.pin() == [Offer("j", False)] and donor.limit is None
+    donor.table.pin("later", Terms(b"later", places=10, since=1), None, True, 0)
+    assert of(ipc.Provide, donor.settle()) and donor.provided() == [Offer("later", True)]
+
+
+def test_without_a_budget_one_donor_can_hold_any_state():
+    for state_bytes in (1, 128 << 20, 3 * GB + 1, 240 * GB):
+        for pooled in (False, True):
+            plan = plan_for(state_bytes, None, pooled)
+            assert (
+                stripes.slot_bytes(state_bytes, 1, plan.usual_bytes, plan.most_bytes) >= state_bytes
+            )
 
 
 def test_slots_and_pool_never_have_more_than_the_budget():

@@ -34,8 +34,25 @@ def test_a_hole_is_shared_out_again_with_other_members(rig):
 
 def test_too_few_donors_are_refused_with_the_numbers(rig):
     members = rig.start(*[STATE] * 3, budget_bytes=SIZE // 4)
-    with pytest.raises(JoinRefused, match=r"3 donors.* 6,029,312 .*24,000,000 .*takes 4 donors"):
+    with pytest.raises(JoinRefused, match=r"24,000,000 .*3 donors.* 18,087,936.*takes 4 such"):
         rig.pull(blank(STATE), members)
+
+
+def test_a_lone_founder_with_a_tenth_to_spare_refuses_at_once_and_names_the_remedies(rig):
+    (founder,), pinned = rig.start(STATE, budget_bytes=SIZE // 10), []
+    remedies = r"10 such donors, or a `snapshot_budget_bytes` of 24,000,000 .*Nothing was loaded"
+    with (
+        rig.puller([founder], patience_s=600) as puller,
+        pytest.raises(JoinRefused, match=remedies),
+    ):
+        puller.pull(Tree(blank(STATE)), on_pinned=lambda *told: pinned.append(told))
+    assert not pinned and not founder.server.statistics().snapshots
+
+
+@pytest.mark.parametrize("shares", [(0.6, 0.35, 0.1), (0.05, 0.05, 0.05, 0.9)])
+def test_unequal_budgets_get_unequal_stripes(rig, shares):
+    members = [rig.start(STATE, budget_bytes=int(SIZE * share))[0] for share in shares]
+    assert rig.pull(ours := blank(STATE), members).retries == 0 and same(ours, STATE)
 
 
 def test_a_dead_neighbor_is_dealt_no_stripe(rig):

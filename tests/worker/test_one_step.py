@@ -1,8 +1,11 @@
 """A pull of one whole step from members whose state has parts, and the memory that it takes."""
 
+import threading
+
 import pytest
 
 from swarmfill import transfer
+from swarmfill.errors import JoinRefused
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.blocks import BLOCK_BYTES
 from tests.transfer.rig import resident_bytes
@@ -42,3 +45,35 @@ def test_the_slot_is_given_back_and_shares_the_budget(group, monkeypatch, budget
     worker = group.enter("x", trainer := Trainer(seed=8))
     assert worker.report.parts > 1
     group.assert_trains_alike(worker, trainer)
+
+
+def test_pull_after_pull_of_the_whole_budget_lets_a_rolling_join_in(group):  # noqa: F811
+    group.budget_bytes = 8_100_000
+    group.start("abc")
+    addresses = [each.address for each in group.workers.values()]
+    pulling, joined, steps = threading.Event(), threading.Event(), []
+
+    def pull_again_and_again():
+        ours = Tree(Trainer(seed=9).state)
+        while not joined.is_set() and len(steps) < 30:
+            pulled = transfer.pull(ours, group.keys["y"], addresses)
+            steps.append(pulled.step)
+            pulling.set()
+
+    pulls = group.threads.submit(pull_again_and_again)
+    assert pulling.wait(60)
+    before = []
+    trainer = Trainer(seed=8)
+    worker = group.enter("x", trainer, on_progress=lambda _: before.append(len(steps)))
+    joined.set()
+    group.assert_trains_alike(worker, trainer)
+    pulls.result()
+    assert worker.report.parts > 1 and before[-1] - before[0] <= 3 and len(steps) < 30
+
+
+def test_a_pull_that_lacks_donors_takes_nothing_from_the_pools(group):  # noqa: F811
+    group.start("abc")
+    workers = list(group.workers.values())
+    with pytest.raises(JoinRefused, match="takes 8 such donors"):
+        transfer.pull(Tree(Trainer().state), group.keys["y"], [workers[0].address])
+    assert not any(each._engine._keeper._slots.memories for each in workers)

@@ -60,11 +60,13 @@ def mark(flags: bytearray, runs: Iterable[Run]) -> None:
         flags[start:stop] = b"\1" * (stop - start)
 
 
-def stripe(count: int, most: int, place: int, places: int) -> tuple[Run, ...]:
+def stripe(
+    count: int, most: int, place: int, places: int, start: int | None = None
+) -> tuple[Run, ...]:
     """The `most` blocks that one of a ring of donors holds: its share, and on into the next's."""
     if most >= count:
         return ((0, count),) if count else ()
-    start = count * (place % places) // places
+    start = count * (place % places) // places if start is None else start % count
     runs = (start, min(start + most, count)), (0, start + most - count)
     return tuple(run for run in runs if run[0] < run[1])
 

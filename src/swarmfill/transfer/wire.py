@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import zlib
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -27,13 +27,20 @@ Address = Annotated[str, Meta(max_length=300)]
 Addresses = Annotated[tuple[Address, ...], Meta(max_length=MAX_NEIGHBORS)]
 Runs = Annotated[tuple[tuple[Block, Block], ...], Meta(max_length=MAX_RUNS)]
 Place = Annotated[int, Meta(ge=0, le=1000)]
-Stripe = tuple[Place, Annotated[int, Meta(ge=1, le=1000)]]
-"""A donor's place in a ring, and the ring's size. It counts if its budget is under the state's."""
 Key = Annotated[bytes, Meta(min_length=_native.KEY_BYTES, max_length=_native.KEY_BYTES)]
 Ticket = Annotated[int, Meta(ge=0, lt=_native.MAX_TICKETS)]
 Bytes = Annotated[int, Meta(ge=0, lt=1 << 47)]
 Bundle = Annotated[int, Meta(ge=0, lt=1 << 13)]
 Width = Annotated[int, Meta(ge=1, le=255)]
+
+
+class Stripe(NamedTuple):
+    """A donor's place in a ring. It counts if its budget is under the state's size."""
+
+    place: Place = 0
+    places: Annotated[int, Meta(ge=1, le=1000)] = 1
+    start: Block | None = None
+    """None if the stripes are evenly spaced."""
 
 
 class Message(msgspec.Struct, frozen=True, tag=True, gc=False):
@@ -63,6 +70,8 @@ class Terms(msgspec.Struct, frozen=True):
     """How many donors it counts on, once one has made an offer."""
     ring: Addresses = ()
     """The donors of the stripes, in order. Without a step, this donor is to choose one."""
+    starts: Annotated[tuple[Block, ...], Meta(max_length=MAX_NEIGHBORS)] = ()
+    """Where each of those stripes begins."""
 
 
 class Credit(msgspec.Struct, frozen=True, array_like=True):
@@ -289,7 +298,7 @@ class Hint(msgspec.Struct, frozen=True, array_like=True):
     join: Token
     step: Step
     copy: bool
-    stripe: Stripe = (0, 1)
+    stripe: Stripe = Stripe()
 
 
 Rolling = Order | Watch | Outline

@@ -8,8 +8,6 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-import msgspec
-
 from swarmfill import _native
 from swarmfill.transfer import wire
 from swarmfill.transfer.fetch.peer import Peer
@@ -176,12 +174,12 @@ class Hearing:
                     if donor:
                         self.feeds[address] = Feed(peer, len(self.feeds) + 1)
                     peer.watch(self)
-                case Ask(address, step, places, ring):
+                case Ask(address, step, _, ring):
                     feed = self.feeds.get(address)
                     if feed and not self.pinning.chosen:
                         self._describer = self._describer or address
                     key, describe = feed.key if feed else None, address == self._describer
-                    terms = msgspec.structs.replace(self.pinning.terms, places=places, ring=ring)
+                    terms = self.pinning.terms_of(action)
                     place, opening = feed.number - 1 if feed else 0, self._opening(feed)
                     if ring:
                         place = ring.index(address) if address in ring else len(ring)

@@ -27,14 +27,6 @@ _TICK_S = 0.005
 _REVIEW_S = 0.05
 
 
-class Uncovered(AttemptFailed):
-    """The live donors hold parts of the step, and some blocks are in none of them."""
-
-    def __init__(self, reason: str, donors_needed: int) -> None:
-        super().__init__(reason)
-        self.donors_needed = donors_needed
-
-
 class Filler:
     def __init__(
         self,
@@ -147,20 +139,8 @@ class Filler:
         covered = bytearray(self._have)
         for held in parts:
             blocks.mark(covered, held)
-        members = self._hearing.feeds.values()  # Fellows come and go.
-        sizes = [blocks.length(held) for feed in members if (held := self._held(feed))]
-        if (lacking := covered.count(0)) and not sizes:
+        if 0 in covered:
             raise AttemptFailed(explain(f"no live donor holds all that is missing of step {step}"))
-        if lacking:
-            needed = -(-len(self._have) // min(sizes))
-            raise Uncovered(
-                explain(
-                    f"{len(sizes)} donors' snapshot budgets hold {min(sizes) * BLOCK_BYTES:,} "
-                    f"bytes or more each, and leave {lacking * BLOCK_BYTES:,} of the state's "
-                    f"{self._state_bytes:,} uncovered; it takes {needed} donors, or larger budgets"
-                ),
-                needed,
-            )
 
     def _meet_fellows(self) -> None:
         hearing, fellowship = self._hearing, self._hearing.fellowship

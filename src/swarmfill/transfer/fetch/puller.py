@@ -20,7 +20,6 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.background import Background
 from swarmfill.transfer.fetch.attempt import Attempt
 from swarmfill.transfer.fetch.connections import AttemptFailed, Hearing
-from swarmfill.transfer.fetch.filler import Uncovered
 from swarmfill.transfer.fetch.peer import Peer
 from swarmfill.transfer.fetch.quorum import Pinning
 from swarmfill.transfer.fetch.swarm import Fellowship
@@ -93,7 +92,6 @@ class Puller:
         self._shards, self._planner, self._salvage = shards, planner, salvage
         self._discovery, self._patience_s = discovery, patience_s
         self._keeper, self._address = keeper, address if keeper else None
-        self._ring_size = 0
         self._unfit: set[str] = set()
         self._join = secrets.token_bytes(16)
         self._attempts = itertools.count()
@@ -157,7 +155,7 @@ class Puller:
         witnesses: int | None,
         dial_early: bool,
     ) -> T:
-        give_up_at, pause_s = time.monotonic() + self._patience_s, 0.01
+        give_up_at, pause_s, striped = time.monotonic() + self._patience_s, 0.01, False
         while True:
             pinning = self._pinning(min_step, witnesses, tally)
             hearing = Hearing(next(self._attempts), pinning, self._reach, dial_early)
@@ -170,8 +168,9 @@ class Puller:
                 errors = [peer.error for peer in hearing.peers.values()]
                 if errors and all(isinstance(error, CredentialsError) for error in errors):
                     raise CredentialsError(str(errors[0])) from None
-                if isinstance(failure, Uncovered):
-                    self._widen_ring(failure, pinning, tally)
+                if pinning.donors_needed > len({*self._neighbors, *pinning.members}):
+                    raise JoinRefused(str(failure), tally.state_changed) from None
+                striped |= any(each.offer for each in pinning.candidates.values())
                 give_up_at += pinning.queued_s
                 if pinning.chosen:
                     log.info("Gave up step %d: %s", pinning.chosen.step, failure)
@@ -183,7 +182,7 @@ class Puller:
                         * 2 ** min(tally.retries, 6)
                         * (tally.retries > 1)
                     )
-                most = MAX_RETRIES * (3 if self._ring_size else 1)  # Stripes' slots are contended.
+                most = MAX_RETRIES * (3 if striped else 1)  # Stripes' slots are contended.
                 if tally.retries > most or time.monotonic() + pause_s > give_up_at + 1:
                     reason = "; then ".join(
                         dict.fromkeys(filter(None, (tally.reason, str(failure))))
@@ -195,30 +194,13 @@ class Puller:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s + 0.01, 0.25)
 
-    def _widen_ring(self, failure: Uncovered, pinning: Pinning, tally: _Tally) -> None:
-        """The next attempt shares the state out among live donors, and others if need be."""
-        known = {*self._neighbors, *pinning.members}
-        if len(known) < failure.donors_needed:
-            raise JoinRefused(str(failure), tally.state_changed) from None
-        unfit = {
-            address
-            for address, each in pinning.candidates.items()
-            if not each.moved_on and (each.failure or (each.donor and not each.pinned))
-        }
-        # If too few are left, those that failed earlier may be back.
-        enough = len(known - self._unfit - unfit) >= failure.donors_needed
-        self._unfit = unfit | self._unfit if enough else unfit
-        self._ring_size = max(failure.donors_needed, self._ring_size + 1)
-
     def _pinning(self, min_step: int, witnesses: int | None, tally: _Tally) -> Pinning:
+        shunned = {*self._outvoted, *self._unfit}
         members = [each for each in self._members if each not in self._outvoted]
-        neighbors = [each for each in self._neighbors if each not in self._outvoted]
+        neighbors = [each for each in self._neighbors if each not in shunned]
+        spare = [each for each in members if each not in shunned]
         # The outvoted are asked again only if nobody else is known: they may have been repaired.
-        neighbors = neighbors or members[:DISCOVERED_DONORS] or list(self._neighbors)
-        if self._ring_size:
-            live = [each for each in neighbors if each not in self._unfit]
-            spare = [each for each in members if each not in {*self._unfit, *neighbors}]
-            neighbors = live + spare[: max(0, self._ring_size - len(live))] or neighbors
+        neighbors = neighbors or spare[:DISCOVERED_DONORS] or list(self._neighbors)
         if witnesses:
             neighbors.sort(key=self._distance)
         more = max(0, DISCOVERED_DONORS - len(neighbors)) if self._discovery else 0
@@ -231,7 +213,7 @@ class Puller:
             copy=not witnesses,
             members=members,
             doubted=self._doubted,
-            unfit={*self._unfit, *self._outvoted},
+            unfit=shunned,
             authority=self._authority,
         )
 
@@ -248,6 +230,13 @@ class Puller:
         pinning = hearing.pinning
         self._members = list(pinning.members)
         self._doubted = {address for address, each in pinning.candidates.items() if each.failure}
+        if pinning.chosen and pinning.chosen.ring:  # One that fails a ring fails the attempt.
+            ring = {at: pinning.candidates.get(at) for at in pinning.chosen.ring}
+            self._unfit |= {
+                at for at, c in ring.items() if c and not c.moved_on and (c.failure or not c.pinned)
+            }
+        elif pinning.failure:  # Too few are left without them, and they may be back.
+            self._unfit = set()
         now = time.monotonic()
         self._outvoted = {at: then for at, then in self._outvoted.items() if now - then < REPAIR_S}
         self._outvoted |= dict.fromkeys(self._dissenters(pinning), now)

@@ -9,6 +9,8 @@ from collections import Counter
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
+import msgspec
+
 from swarmfill.transfer import stripes
 from swarmfill.transfer.wire import MAX_NEIGHBORS, Credit, Offered, Pinned, Refused, Root, Terms
 
@@ -39,7 +41,6 @@ class Ask:
     step: int | None
     places: int = 0
     ring: tuple[str, ...] = ()
-    """These go into the pin's terms."""
 
 
 @dataclass
@@ -92,10 +93,13 @@ class Pinning:
         self._own_name, self._copy, self.authority = own_name, copy, authority
         self.queued_s = 0.0
         """For how long it has waited for its turn. That counts against no limit."""
+        self.donors_needed = 0
+        """Set if it has failed for want of so many donors."""
         self._doubted, self._unfit = doubted, unfit
         self._began = self._chosen_at = now
         self._places = 0
         self._ring: tuple[str, ...] = ()
+        self._starts: tuple[int, ...] = ()
         self._chooser: str | None = None
         self._covered_at: float | None = None
         self._first_vote_s: float | None = None
@@ -127,6 +131,10 @@ class Pinning:
     def undecided(self) -> list[str]:
         """Those that may yet pin the step."""
         return [at for at, each in self.candidates.items() if not each.pinned and not each.failure]
+
+    def terms_of(self, ask: Ask) -> Terms:
+        starts = self._starts if ask.ring == self._ring else ()
+        return msgspec.structs.replace(self.terms, places=ask.places, ring=ask.ring, starts=starts)
 
     def reached(self, address: str) -> None:
         """TCP is up."""
@@ -161,7 +169,7 @@ class Pinning:
             case Offered():
                 candidate.offer = answer
                 if address == self._chooser:  # Its slot went to another after all.
-                    self._ring, self._chooser = (), None
+                    self._ring, self._starts, self._chooser = (), (), None
             case Pinned():
                 self._on_pinned(address, answer, now)
             case Root() if candidate.pinned and answer.step == candidate.pinned.step:
@@ -180,15 +188,18 @@ class Pinning:
                 actions.append(Dial(address, donor))
         if not self.chosen:
             self._gather(now)
+        offered = any(each.offer for each in self.candidates.values())
         for address, each in self.candidates.items():
             if self.chosen:
                 ask = Ask(address, self.chosen.step, ring=self.chosen.ring)
             else:
                 ask = Ask(address, None, self._places, self._ring * (address == self._chooser))
-            may_ask = self.chosen or self._places or self.authority in (None, address)
+            may_ask = self.chosen or offered or self.authority in (None, address)
             if each.name and may_ask and not (each.failure or each.pinned or each.asked == ask):
                 each.asked = ask
                 actions.append(ask)
+        if self.failure:
+            return []
         if not self.chosen:
             if not self._pending():
                 self._fail("no member could be pinned")
@@ -235,26 +246,31 @@ class Pinning:
     def _gather(self, now: float) -> None:
         """Deals the stripes once the donors' slots are all free and ready, and not before."""
         if any(self.candidates[address].failure for address in self._ring):
-            self._ring, self._chooser = (), None
+            self._ring, self._starts, self._chooser = (), (), None
         if self._ring or not (offers := self._offers()):
             return
-        self._places = places = min(len(self._counted(now)), MAX_NEIGHBORS)
+        if not (most := stripes.most_places(offers.values())):
+            self._places = 0  # No donor sets memory aside until it is told a number.
+            if len(offers) == sum(not each.failure for each in self.candidates.values()):
+                self.donors_needed = stripes.donors_needed(offers.values())
+                self._fail(stripes.shortage(offers.values()))
+            return
+        counted = len(self._counted(now))
+        self._places = places = min(most + counted - len(offers), MAX_NEIGHBORS)
         ready = {at: o for at, o in offers.items() if o.ready and o.places == places}
         if len(ready) < len(offers):
             self.queued_s = now - self._began
         if not ready or (self.authority and self.authority not in ready):
             return
-        if not stripes.cover(ready.values()):
+        if not stripes.cover(ready.values(), places):
             self._covered_at = None
-            # With nobody left to wait for, the attempt goes on, to find the hole and name it.
-            if len(ready) < sum(not each.failure for each in self.candidates.values()):
-                return
-        elif len(ready) < places:
-            self._covered_at = now if self._covered_at is None else self._covered_at
-            if now - self._covered_at < NEIGHBOR_WAIT_S:
-                return
+            return
+        self._covered_at = now if self._covered_at is None else self._covered_at
+        if len(ready) < counted and now - self._covered_at < NEIGHBOR_WAIT_S:
+            return
         ring = sorted(ready, key=lambda at: (at != self.authority, not ready[at].credit.juror))
         self._ring = tuple(ring[:MAX_NEIGHBORS])
+        self._starts = stripes.starts([ready[at] for at in self._ring], places)
         self._chooser = self.authority or max(self._ring, key=lambda at: ready[at].step)
 
     def _pending(self) -> list[str]:
@@ -283,9 +299,8 @@ class Pinning:
             if not self.verdict and (short or self._is_late(now, 0.2) or self._is_split()):
                 wanted += [(each, False) for each in others[: terms.panel]]
         elif offers := self._offers():
-            size = max(
-                stripes.donors_wanted(offers.values()), len(terms.neighbors) + terms.more_donors
-            )
+            usual = stripes.donors_needed(offers.values(), MAX_NEIGHBORS)
+            size = max(usual, len(terms.neighbors) + terms.more_donors)
             fresh = [at for at in others if at not in self.candidates and at not in self._unfit]
             wanted += [(each, True) for each in fresh[: max(0, size - len(self._counted(now)))]]
         elif self.candidates and not any(

@@ -10,7 +10,7 @@ import mmap
 import socket
 import time
 from collections import deque
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Hashable, Sequence
 from typing import Protocol, cast, runtime_checkable
 
 import msgspec
@@ -89,7 +89,7 @@ class Donor:
         self._group = group
         self._table = leases.LeaseTable()
         self._parts = PartServer(channel)
-        self._provisions = Provisions(self._table, self._parts.confine)
+        self._provisions = Provisions(self._table, self._parts.confine, self._rollers)
         self._pool: mmap.mmap | None = None
         self._sessions: set[Session] = set()
         self._records: dict[int, Record] = {}
@@ -172,7 +172,7 @@ class Donor:
                 self._examinations[serial].set_result(root)
             case ipc.PoolMade():
                 self._pool = memory
-                self._provisions.pool_ready_bytes = message.usual_bytes if message.ready else 0
+                self._provisions.pool = message
                 self._parts.hear(message, memory)
             case _ if isinstance(message, ipc.FromReader):
                 self._parts.hear(message, memory)
@@ -263,7 +263,7 @@ class Donor:
         elif objection := self._objection(run, pin.terms.run):
             return self._refuse(session, objection)
         else:
-            session.run, stripe = run or b"", (pin.place, max(1, len(self._ring(pin))))
+            session.run, stripe = run or b"", self._stripe(pin, pin.place)
             self._table.pin(session, pin.terms, pin.step, bool(pin.key), time.monotonic(), stripe)
         if pin.key and not session.outlet:
             session.outlet = self._new_outlet(pin.key)
@@ -295,6 +295,9 @@ class Donor:
     def _outlets(self) -> dict[Link, _native.Outlet]:
         holders: list[Session | Client] = [*self._sessions, *self._parts.clients.values()]
         return {each.link: each.outlet for each in holders if each.outlet}
+
+    def _rollers(self) -> set[Hashable]:
+        return {each.request.join for each in self._parts.clients.values() if each.outlet}
 
     def _new_outlet(self, key: bytes) -> _native.Outlet:
         others = [outlet.counters()[0] for outlet in self._outlets().values()]
@@ -341,6 +344,10 @@ class Donor:
         if self._table.striped and pin.terms.ring:
             return pin.terms.ring
         return pin.terms.neighbors + self._others(pin)[: pin.terms.more_donors]
+
+    def _stripe(self, pin: wire.Pin, place: int) -> wire.Stripe:
+        starts = pin.terms.starts[place : place + 1] if self._table.striped else ()
+        return wire.Stripe(place, max(1, len(self._ring(pin))), *starts)
 
     # Relaying, while this worker is itself a joiner.
 
@@ -474,7 +481,7 @@ class Donor:
         hints: dict[wire.Hint, list[str]] = {}
         for place, address in enumerate(ring):
             if address in members:
-                stripe = (place, len(ring))
+                stripe = self._stripe(pin, place)
                 hints[wire.Hint(terms.join, step, bool(pin.key), stripe)] = [address]
         others = [each for each in self._others(pin) if each not in ring]
         voting = self._table.striped and len(ring) >= terms.panel  # Jurors lead a ring.

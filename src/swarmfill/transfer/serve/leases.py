@@ -25,6 +25,7 @@ VOTERS = 3
 """The first so many donors of a ring hash the whole step. The others hash only their stripes."""
 MAX_HINTS = 256
 MAX_SPARE_ROOTS = 8
+_WHOLE = Stripe()
 
 
 class Phase(enum.Enum):
@@ -40,7 +41,7 @@ class Snapshot:
     step: int
     slot: int | None
     """None if the step is only hashed."""
-    stripe: Stripe = (0, 1)
+    stripe: Stripe = _WHOLE
     started_at: float | None = None
     audience: set[str] = field(default_factory=set)
     """The joiners' neighbors that were told to hold this step too."""
@@ -195,7 +196,7 @@ class LeaseTable:
         step: int | None,
         copy: bool,
         now: float,
-        stripe: Stripe = (0, 1),
+        stripe: Stripe = _WHOLE,
     ) -> None:
         if step is not None:  # The choice is made: other members' proposals are void.
             self._drop_hints(terms.join)
@@ -256,7 +257,12 @@ class LeaseTable:
             if not lease.snapshot:
                 self._deny(holder, lack, self.published)
         snapshot = lease.snapshot
-        if snapshot and self.striped and lease.terms.ring and snapshot.stripe == lease.stripe:
+        if (
+            snapshot
+            and self.striped
+            and lease.terms.ring
+            and snapshot.stripe[:2] == lease.stripe[:2]
+        ):
             snapshot.ring = lease.terms.ring
         if snapshot and snapshot.started_at is not None:
             lease.granted = True
@@ -271,13 +277,14 @@ class LeaseTable:
                 lease.snapshot, lease.granted = copy, False
 
     def _queue(self) -> dict[Hashable, _Lease]:
-        """Every donor sorts its joiners alike, so the oldest is never kept from a whole ring."""
-        waiting = [
-            (holder, lease)
+        """Every donor sorts its joiners alike, so the oldest is never kept from a whole ring.
+        One that has yet to find enough donors keeps nobody waiting."""
+        turns = {
+            holder: (not lease.terms.places, lease.terms.since, lease.terms.join)
             for holder, lease in self._pins.items()
             if lease.copy and lease.step is None and not lease.snapshot
-        ]
-        return dict(sorted(waiting, key=lambda pair: (pair[1].terms.since, pair[1].terms.join)))
+        }
+        return {holder: self._pins[holder] for holder in sorted(turns, key=turns.__getitem__)}
 
     def _must_queue(self, lease: _Lease) -> bool:
         if not lease.copy or lease.snapshot:
@@ -373,7 +380,7 @@ class LeaseTable:
         found = self._find(step, lease.copy)
         if self.published is None or step < self.published + (self.phase is Phase.CHANGING):
             return found or self._find(step, copy=False)
-        if found and not (self.striped and lease.copy and found.stripe != lease.stripe):
+        if found and not (self.striped and lease.copy and found.stripe[:2] != lease.stripe[:2]):
             return found
         slot = slot if lease.copy else None
         if slot is None and (found := self._find(step, copy=False)):

@@ -5,7 +5,7 @@ A slot is filled only once its pages are mapped, since a trainer may have to wai
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 
 from swarmfill.transfer import blocks, stripes
 from swarmfill.transfer.blocks import BLOCK_BYTES
@@ -15,6 +15,9 @@ from swarmfill.transfer.snapshot import ipc
 MAX_SLOTS = 2
 KEEP_S = 0.5
 """A slot that was made for one pull is given back once it has been idle for this long."""
+TURN_S = 10.0
+"""After a pull has had the pool's memory, the rolling joins that waited have it until they end. A
+later pull waits for them at most this long, or as long as they have waited."""
 SMALL_BYTES = 16 << 20
 """Mapping so little costs a trainer 15 ms at worst, so nobody waits for it."""
 _STRIPE_SHARE, _STRIPE_BYTES = 16, 128 << 20
@@ -39,19 +42,29 @@ def _whole_blocks(size_bytes: int) -> int:
 
 
 class Provisions:
-    """`confine` limits the pool of a state with parts, and says whether it is within the limit."""
+    """`confine` limits the pool of a state with parts, and says whether it is within the limit.
+    `rollers` gives the joins that use that pool."""
 
-    def __init__(self, table: LeaseTable, confine: Callable[[int | None], bool]) -> None:
-        self._table, self._confine = table, confine
+    def __init__(
+        self,
+        table: LeaseTable,
+        confine: Callable[[int | None], bool],
+        rollers: Callable[[], set[Hashable]],
+    ) -> None:
+        self._table, self._confine, self._rollers = table, confine, rollers
         self.plan: ipc.Slots | None = None
         self.sizes = dict.fromkeys(range(MAX_SLOTS), 0)
         """As last ordered."""
-        self.pool_ready_bytes = 0
+        self.pool: ipc.PoolMade | None = None
         self._due: dict[int, int] = {}  # The orders yet to be answered, and the sizes before.
         self._failed: set[int] = set()
         self._hurried = False
         self._used_at = 0.0
         self._first_step: int | None = None
+        self._lent_at: float | None = None
+        self._lent_in_use = False
+        self._owed: set[Hashable] = set()  # The rolling joins whose turn it is.
+        self._owed_until = 0.0
 
     @property
     def idle(self) -> bool:
@@ -76,11 +89,21 @@ class Provisions:
         table, orders = self._table, list[ipc.Provide | ipc.Needed]()
         if self._first_step is None and table.holds(0):
             self._first_step = table.published
+        self._take_turns(now)
         wanted = {slot: self._wanted(plan, slot, now) for slot in self.sizes}
         # What is being given back still counts.
         taken = sum(max(wanted[at], size, self._due.get(at, 0)) for at, size in self.sizes.items())
         limit = self._pool_limit(plan, taken)
         confined = self._confine(limit)
+        if (
+            self.pool
+            and limit is not None
+            and limit < self.pool.most_bytes
+            and any(wanted.values())
+        ):
+            self._lent_at = now if self._lent_at is None else self._lent_at
+        else:
+            self._lent_at = None
         for slot, size in wanted.items():
             if size != self.sizes[slot] and slot not in self._due and confined:
                 self._due[slot] = self.sizes[slot]
@@ -98,12 +121,22 @@ class Provisions:
             orders.append(ipc.Needed())
         return orders
 
+    def _take_turns(self, now: float) -> None:
+        in_use, self._lent_in_use = self._lent_in_use, self._table.holds(0)
+        if (
+            self._lent_at is not None
+            and not self._lent_in_use
+            and (in_use or not self._table.places)
+        ):
+            self._owed, self._owed_until = self._rollers(), now + max(TURN_S, now - self._lent_at)
+        self._owed &= self._rollers() if now < self._owed_until else set()
+
     def _wanted(self, plan: ipc.Slots, slot: int, now: float) -> int:
         table, size = self._table, self.sizes[slot]
         if table.holds(slot):
             self._used_at = now
             return size
-        if slot >= plan.count or (slot in self._failed and not table.waiting):
+        if self._owed or slot >= plan.count or (slot in self._failed and not table.waiting):
             return 0
         if not plan.on_demand:  # Most members are never asked, and need no second slot.
             second = self._first_step not in (None, table.published)
@@ -124,5 +157,6 @@ class Provisions:
         if not self._table.striped:
             share = most * 2 if plan.budget_bytes is None else plan.budget_bytes // plan.count
             most = max(most, min(share, most + most // _HEADROOM_SHARE))
-        refill = self.pool_ready_bytes if plan.budget_bytes is not None and not size_bytes else 0
+        ready_bytes = self.pool.usual_bytes if self.pool and self.pool.ready else 0
+        refill = ready_bytes if plan.budget_bytes is not None and not size_bytes else 0
         return ipc.Provide(slot, size_bytes, most, self._pool_limit(plan, size_bytes), refill)

@@ -18,7 +18,7 @@ import msgspec
 from swarmfill import _native
 from swarmfill.net import forks
 from swarmfill.transfer.blocks import Run
-from swarmfill.transfer.wire import Item
+from swarmfill.transfer.wire import Item, Stripe
 
 _MAX_MESSAGE_BYTES = 1 << 17
 _CHUNK_BYTES = 8 << 20
@@ -37,7 +37,7 @@ class Take(Message, frozen=True):
     step: int
     slot: int | None
     join: bytes
-    stripe: tuple[int, int] | None = None
+    stripe: Stripe | None = None
     """None for a whole copy."""
     slot_bytes: int = 0
     rooted: bool = True
