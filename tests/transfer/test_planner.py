@@ -1,5 +1,6 @@
 """The planner against modelled donors, on a clock of its own."""
 
+import itertools
 import random
 from collections import deque
 from dataclasses import dataclass, field
@@ -112,3 +113,50 @@ def test_stripes_are_asked_only_for_what_they_hold_and_the_overlap_spares_the_sl
     donors = {k: Donor(r, 0.02, blocks.stripe(BLOCKS, 750, k, 4)) for k, r in enumerate(rates)}
     took_s, _, waste = play(donors)
     assert took_s < 1.25 * 750 * BLOCK_BYTES / 30e6 and waste < 0.05
+
+
+def ring(seed, share):
+    dice = random.Random(seed)
+    rates = [dice.uniform(0.04, 1) for _ in range(10)]
+    return {
+        key: Donor(
+            400e6 * rate / sum(rates),
+            dice.uniform(0.002, 0.08),
+            blocks.stripe(BLOCKS, int(BLOCKS * share), key, 10),
+        )
+        for key, rate in enumerate(rates)
+    }
+
+
+def least_s(donors):
+    """For each stretch of the ring, what only its donors hold, at their rates."""
+    times = []
+    for first, count in itertools.product(donors, repeat=2):
+        some, elsewhere = {(first + n) % len(donors) for n in range(count + 1)}, bytearray(BLOCKS)
+        for key in donors.keys() - some:
+            blocks.mark(elsewhere, donors[key].held)
+        times.append(elsewhere.count(0) * BLOCK_BYTES / sum(donors[key].rate for key in some))
+    return max(times)
+
+
+@pytest.mark.parametrize("share", [0.25, 0.5])
+@pytest.mark.parametrize("seed", range(100, 106))
+def test_stripes_that_overlap_are_shared_out_by_rate(seed, share, monkeypatch):
+    monkeypatch.setitem(globals(), "BLOCKS", 12_000)  # The first orders precede any rate.
+    donors = ring(seed, share)
+    took_s, _, waste = play(donors)
+    assert took_s < 1.15 * least_s(donors) and waste < 0.02
+
+
+def test_a_last_block_goes_to_its_holder_though_every_donor_had_run_dry():
+    have = bytearray(b"\1" * BLOCKS)
+    have[0] = have[-1] = 0
+    planner = EarliestFinish(have)
+    near = Reading(0.001, 8, ((BLOCKS // 2, BLOCKS),), 0)
+    far = Reading(0.002, 8, ((0, BLOCKS // 2),), 0)
+    planner.plan(0, {1: near, 2: far})
+    have[-1] = 1
+    for donor in planner._donors.values():
+        donor.dry = True
+    orders = planner.plan(0.001, {1: near, 2: far._replace(breaks=1)})
+    assert [(order.donor, order.want) for order in orders] == [(2, [(0, 1)])]

@@ -12,6 +12,7 @@ from typing import NamedTuple, Protocol
 
 from swarmfill.transfer import blocks
 from swarmfill.transfer.blocks import BLOCK_BYTES, Run
+from swarmfill.transfer.schedule import overlap
 from swarmfill.transfer.schedule.donor_queue import (
     COLD_RTTS,
     FEW_STREAMS,
@@ -75,7 +76,8 @@ class EarliestFinish:
             # While there is time, even the slowest has something to show a recovery with.
             probing = finish_s > 0.1 + 4 * COLD_RTTS * donor.reading.rtt_s
             floor = _PROBE_BLOCKS if probing and self._shard_blocks == 1 else 0
-            targets[key] = max(min(shares.get(key, window), window), floor)
+            # A dry donor's share may be of blocks that only others hold, so it has none.
+            targets[key] = max(window if donor.dry else min(shares[key], window), floor)
         # A late donor keeps its blocks for as long as the others have enough else to do.
         if free < sum(max(0, targets[key] - self._donors[key].queued) for key in targets):
             for key, (delay_s, cost_s) in forecasts.items():
@@ -103,7 +105,7 @@ class EarliestFinish:
             key: n * self._shard_blocks for key, n in zip(takers, counts, strict=True)
         }, finish_s
 
-    def _survey(self) -> None:
+    def _survey(self, now: float) -> None:
         """Works out who can stand in for whom, when some donors hold only a part."""
         count = len(self._have)
         partial = {
@@ -119,10 +121,16 @@ class EarliestFinish:
                 continue
             for each in partial.keys() - {key}:
                 blocks.mark(others, partial[each])
-            if partial:
+            if partial and wholes:
                 rare = [run for within in held for run in blocks.zero_runs(others, *within)]
                 donor.choices = [*rare, *held]
             donor.elsewhere = None if wholes > 1 else others
+        if partial and not wholes:
+            rates = {key: 1 / donor.forecast(now).cost_s for key, donor in self._donors.items()}
+            for key, runs in overlap.choices(partial, rates, self._have).items():
+                # A block that is being stored may yet fail its hash, so nothing is left out.
+                self._donors[key].choices = [*runs, *partial[key]]
+            self._survey_due = True
 
     def _has_time(self, donor: Supply, missing: int) -> bool:
         measured = [each.meter for each in self._donors.values() if not each.young]
@@ -198,7 +206,7 @@ class EarliestFinish:
             recalls[key] += donor.strike_off(self._have)
         if stale or (self._survey_due and now > self._surveyed_at + _SURVEY_S):
             self._survey_due, self._surveyed_at = False, now
-            self._survey()
+            self._survey(now)
         return recalls
 
     def _line(self, donor: Supply, delay_s: float, cost_s: float) -> Line:
