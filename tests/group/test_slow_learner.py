@@ -97,8 +97,8 @@ def test_it_is_refused_with_the_rates_after_a_few_updates(update_s, backlog_step
 
 
 def test_a_pull_that_starves_the_updates_and_their_beats_is_held():
-    pair = Pair(160_000, 200_000)
-    pair.follow(10, pulled=False)
+    pair = Pair(160_000, 800_000)
+    pair.follow(2, pulled=False)
     pair.run(3, pair.behind)
     assert events.Crowded(True) not in pair.notices
     pair.bytes_per_s = 5000

@@ -9,10 +9,13 @@ import msgspec
 
 from swarmfill.group.events import Cause, Flaw
 from swarmfill.group.log.records import Count, Digest, Member, Payload, Record, Text, View
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 Ballot = tuple[Count, Text]
 """A number and the name of its owner. Number 0 belongs to the proposer that the view names."""
 NO_BALLOT = (0, "")
+MAX_LISTED = 512
+"""How far past its last whole record a learner is told of others."""
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 
 
@@ -41,6 +44,10 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     """Asks for beats in return."""
     feed: bool = False
     """Asks for the records after `index`."""
+    whole_bytes: Count = MAX_PAYLOAD_BYTES
+    """A record with a larger update is to be `Listed`."""
+    listed: int = -1
+    """The last record that the sender holds without its update."""
     adopt: bool = False
     """Asks for proposals, since the sender's parent has failed."""
     want: bool = False
@@ -167,6 +174,29 @@ class Decided(Message, frozen=True):
     record: Record
 
 
+class Listed(Message, frozen=True):
+    """A record from the log, whose update the learner is to `Fetch` from whoever holds it."""
+
+    record: Record
+    size: Annotated[int, msgspec.Meta(ge=0, le=MAX_PAYLOAD_BYTES)]
+
+
+class Fetch(Message, frozen=True):
+    """Asks for these bytes of a decided record's update."""
+
+    index: Count
+    start: Count
+    stop: Count
+
+
+class Slice(Message, frozen=True):
+    """Answers a `Fetch` at once. It has no payload if the sender does not hold the update."""
+
+    index: Count
+    start: Count
+    stop: Count
+
+
 class TooOld(Message, frozen=True):
     """The records after this index, or after this step for a new learner, are no longer kept."""
 
@@ -230,7 +260,7 @@ class Note(Message, frozen=True):
 
 
 Ballots = Prepare | Promise | Vote
-Feed = Start | Decided | TooOld
+Feed = Start | Decided | Listed | Fetch | Slice | TooOld
 Body = Beat | Part | Offer | Ballots | Feed | Petition | Moved | Note | Probe | Probed | Warm
 
 

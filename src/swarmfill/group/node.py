@@ -10,11 +10,11 @@ from collections.abc import Collection
 
 import msgspec
 
-from swarmfill.errors import SwarmfillError
+from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
-from swarmfill.group.catchup.learner import Failure, Follower
+from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
 from swarmfill.group.catchup.pace import CLOSE_STEPS
-from swarmfill.group.catchup.sender import feed
+from swarmfill.group.catchup.sender import feed, serve
 from swarmfill.group.consensus import recovery
 from swarmfill.group.consensus.acceptor import Replica
 from swarmfill.group.consensus.agreement import AgreementFactory
@@ -39,16 +39,20 @@ _MAX_SOURCES = 16
 
 class Node:
     def __init__(
-        self, me: Member, agreement: AgreementFactory = Paxos, log_bytes: int = CAP_BYTES
+        self,
+        me: Member,
+        agreement: AgreementFactory = Paxos,
+        log_bytes: int = CAP_BYTES,
+        large_bytes: int = LARGE_BYTES,
     ) -> None:
         """`me.incarnation` must be random. Later incarnations count up from it."""
         self.context = context = Context(me)
-        self._agreement, self._log_bytes = agreement, log_bytes
+        self._agreement, self._log_bytes, self._large_bytes = agreement, log_bytes, large_bytes
         self.replica: Replica | None = None
         self.beats = Beats(context)
         self._trainer = TrainerWatch(context.clock)
         self._petitioner = Petitioner(context, self._trainer)
-        self._follower = Follower(context, ())
+        self._follower = Follower(context, (), large_bytes)
         self._delivery: Delivery | None = None
         self._last_view: View | None = None
         self._was_member = False
@@ -258,7 +262,7 @@ class Node:
         self._last_view = self.view or self._last_view
         self.replica = self._delivery = self._petitioner.removed_at = None
         self._follower.pace.finish_pull()
-        self._follower = Follower(context, sources)
+        self._follower = Follower(context, sources, self._large_bytes)
         for peer in context.peers.table.values():
             peer.meet("", 0, context.clock.now)
 
@@ -305,7 +309,15 @@ class Node:
         elif isinstance(body, messages.Offer):
             replica.take_offer(body, payload)
         elif isinstance(body, messages.Decided):
+            self._follower.pushed(len(payload))
             replica.take_decided(body, payload)
+        elif isinstance(body, messages.Listed):
+            replica.learn(body.record.previous)
+            self._follower.take_listed(body)
+        elif isinstance(body, messages.Fetch):
+            serve(self.context, peer, body)
+        elif isinstance(body, messages.Slice):
+            self._follower.fetcher.take_slice(peer, body, payload)
         elif isinstance(body, messages.Probe):
             self.context.send(peer, messages.Probed(body.index, body.attempt))
         elif isinstance(body, messages.Warm):
@@ -343,11 +355,16 @@ class Node:
             follower.poll_as_learner(None, delivery.step)
             if follower.failure:
                 self._fall_behind(follower.failure, tuple(follower.sources))
-        self.beats.idle(delivery.step if delivery else 0, self._follower.source)
+        self.beats.idle(delivery.step if delivery else 0, self._follower)
 
     def _poll_replica(self, replica: Replica) -> None:
         context, follower = self.context, self._follower
         leaving = self._petitioner.leaving
+        try:
+            for record, payload in follower.fetcher.finished():
+                replica.take_decided(messages.Decided(record), payload)
+        except ProtocolError:  # It was listed wrongly, and will be listed again.
+            follower.fetcher.clear()
         self._petitioner.poll(replica, follower.source)
         replica.poll(leaving)
         self._petitioner.poll(replica, follower.source)
@@ -356,24 +373,25 @@ class Node:
             upstream = replica.upstream()
             follower.poll_as_member(view, upstream and view.members[upstream].address)
         elif leaving and not (context.member or self._petitioner.admitting):
-            follower.source = None
+            follower.stop()
         else:
             follower.poll_as_learner(view, view.step)
         if follower.failure:
             self._fall_behind(follower.failure, self._donors())
             return
-        needed_index = view.index
+        needed_index, fetching = view.index, False
         for peer in context.peers.table.values():
             if peer.stance.feed and context.peers.hears(peer):
                 feed(context, peer)
                 needed_index = min(needed_index, peer.stance.index)
+                fetching |= peer.stance.listed > peer.stance.index
         applied = self._delivery.applied if self._delivery else -1
         caught_up = follower.pace.pulled and applied >= view.step - CLOSE_STEPS
         self.beats.poll(replica, follower, caught_up, leaving)
         self._deliver(replica)
         if self._delivery and not self._delivery.current:
             needed_index = -1
-        context.log.trim(context.clock.now, needed_index)
+        context.log.trim(context.clock.now, needed_index, fetching)
 
     def _deliver(self, replica: Replica) -> None:
         context, delivery = self.context, self._delivery

@@ -33,7 +33,7 @@ _PROOF = msgspec.msgpack.Decoder(Revocation)
 class Service(bytes, enum.Enum):
     """A connection's first bytes, the only ones in clear: `SF`, the service's version, a letter."""
 
-    GROUP = b"SF\x02G"
+    GROUP = b"SF\x03G"
     TRANSFER = b"SF\x02T"
     BULK = b"SF\x01B"
     STATUS = b"SF\x02S"

@@ -4,21 +4,28 @@ from __future__ import annotations
 
 from typing import NamedTuple
 
+from swarmfill.group.catchup.fetcher import Fetcher
 from swarmfill.group.catchup.pace import Pace, Shortfall
 from swarmfill.group.context import Context
 from swarmfill.group.log.records import View
 from swarmfill.group.membership.failure_detector import Peer
-from swarmfill.group.messages import Disconnect
+from swarmfill.group.messages import Listed
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 _STALL_S = 1.0
 _NO_ANSWER_S = 15.0
 _MAX_REFUSALS = 3
 _SECOND_OPINION_S = 3.0
 """How long to look for a source with a longer log."""
-_MAX_TRIALS = 4
 _MAX_SOURCES = 64
-_MARGIN = 1.25
-"""Arrivals are counted in whole updates and blocks, which can hide this much."""
+LARGE_BYTES = 512 << 10
+"""A smaller update is pushed by one source, which saves a round trip, unless that is too slow."""
+_LATE_S = 0.5
+_FETCHING_S = 30.0
+"""It goes back to one source when no update has been large or late for this long."""
+_SUPPLIERS = 8
+_STRUGGLING_S = 1.5
+"""So far behind, it takes twice as many suppliers."""
 
 
 class Failure(NamedTuple):
@@ -27,8 +34,8 @@ class Failure(NamedTuple):
 
 
 class Follower:
-    def __init__(self, context: Context, sources: tuple[str, ...]) -> None:
-        self._context = context
+    def __init__(self, context: Context, sources: tuple[str, ...], large_bytes: int) -> None:
+        self._context, self._large_bytes = context, large_bytes
         self.sources = [each for each in dict.fromkeys(sources) if each != context.me.address]
         self.source: str | None = None
         self.failure: Failure | None = None
@@ -36,9 +43,15 @@ class Follower:
         self._heard_at = self._progress_at = self._refused_at = context.clock.now
         self._answered_at = context.clock.now
         self._refusals: set[str] = set()
-        self._rates: dict[str, float] = {}
-        """Bytes a second from each source that proved too slow."""
+        self.fetcher = Fetcher(context)
+        self.suppliers: list[str] = []
+        """Whom it asks for slices of updates. Nobody while the source sends them whole."""
+        self.whole_bytes = large_bytes
+        self._fetching_until = 0.0
+        self._width = _SUPPLIERS
+        self._pushed_bytes = 0
         self._view: View | None = None
+        self._members: object = None
         self._update_bytes = 0
         self._step_s = 0.0
         self._stepped_at = context.clock.now
@@ -54,8 +67,21 @@ class Follower:
         self._refusals.clear()
         if update_bytes is not None:
             self._update_bytes = update_bytes
-            self.pace.fed_bytes += update_bytes
             self._step_s, self._stepped_at = now - self._stepped_at, now
+
+    def pushed(self, update_bytes: int) -> None:
+        self._pushed_bytes += update_bytes
+
+    def take_listed(self, listed: Listed) -> None:
+        self.fetcher.take_listed(listed)
+        self._update_bytes = listed.size or self._update_bytes
+        if listed.size > self._large_bytes:
+            self._fetching_until = self._context.clock.now + _FETCHING_S
+
+    def stop(self) -> None:
+        """It asks nobody for anything."""
+        self.source = None
+        self._stop_fetching()
 
     def refused(self, peer: Peer) -> None:
         if peer.address == self.source:
@@ -67,6 +93,7 @@ class Follower:
     def poll_as_member(self, view: View, upstream: str | None) -> None:
         """What comes down the tree arrives before the beat that announces it, or not at all."""
         context = self._context
+        self._stop_fetching()
         ahead = self.ahead_of(view.index)
         if not ahead:
             self.source, self._progress_at = None, context.clock.now
@@ -87,16 +114,19 @@ class Follower:
             self._progress_at = now
         if self.source and self._failing(context.peers.at(self.source), view, ahead):
             self._demote(self.source)
-        foremost = max(self.ahead_of(-1), key=lambda peer: peer.stance.step, default=None)
-        if foremost:
+        if heard := self.ahead_of(-1):
             self._heard_at = now
-        if foremost or (view and self._feeding_unannounced()):
+        if heard or (view and self._feeding_unannounced()):
             self._answered_at = now
         self.pace.unheard(now - self._heard_at)
-        if view and self.source and foremost:
-            self._keep_pace(self.source, view, foremost)
+        if view and heard:
+            self._keep_pace(view, heard)
+        else:  # A cut says nothing of the links' rates.
+            self.pace.restart()
         if self.source is None and not self.failure:
             self._pick(view, ahead, step)
+        if view:
+            self._fetch(view)
         if self._refusals and now - self._refused_at > _SECOND_OPINION_S:
             self._too_old(view.step if view else step)
         elif now - self._answered_at > _NO_ANSWER_S and (view is None or not self.pace.pulled):
@@ -139,11 +169,7 @@ class Follower:
         context = self._context
         self._add_members()
         options = [peer.address for peer in ahead if view]
-        usable = [
-            each
-            for each in (*self.sources, *options)
-            if each not in self._refusals and each not in self._rates
-        ]
+        usable = [each for each in (*self.sources, *options) if each not in self._refusals]
         if self._refusals and (not usable or len(self._refusals) >= _MAX_REFUSALS):
             self._too_old(view.step if view else step)
             return
@@ -152,13 +178,11 @@ class Follower:
         working = (each for each in usable if each not in table or self._promising(table[each]))
         self.source = next(working, usable[0] if usable else None)
         self._progress_at = context.clock.now
-        self.pace.restart()
-        if self.source is None:
-            self._rates.clear()
 
     def _add_members(self) -> None:
         context, view = self._context, self._view
         if view:
+            self._members = view.members
             members = sorted(view.members.values(), key=lambda m: m.region != context.me.region)
             addresses = dict.fromkeys(m.address for m in members if m.name != context.me.name)
             listed = [each for each in self.sources if each in addresses]
@@ -167,40 +191,51 @@ class Follower:
     def _promising(self, peer: Peer) -> bool:
         return self._context.peers.reachable(peer) and not peer.stance.stalled
 
-    def _keep_pace(self, source: str, view: View, foremost: Peer) -> None:
-        """Moves to a faster source, or gives up if there is none."""
-        context, pace = self._context, self.pace
-        shortfall = pace.measure(view.step, foremost, self._update_bytes)
-        if pace.caught_up:
-            self._rates.clear()
-        if shortfall is None:
+    def _fetch(self, view: View) -> None:
+        context, now = self._context, self._context.clock.now
+        rtt_s = context.peers.at(self.source).rtt_s if self.source else 0.0
+        if self.pace.behind_s > _LATE_S + 2 * rtt_s:
+            self._fetching_until = now + _FETCHING_S
+        if self.pace.behind_s > _STRUGGLING_S:
+            self._width = 2 * _SUPPLIERS
+        if now >= self._fetching_until and self.fetcher.listed <= view.index:
+            self.suppliers, self.whole_bytes, self._width = [], self._large_bytes, _SUPPLIERS
+            self.fetcher.clear()
             return
-        if not pace.alone:
-            pulled = {m.address: pace.pulled_bytes.get(m.name, 0) for m in view.members.values()}
-            self.sources.sort(key=lambda each: -pulled.get(each, 0))
-            if _MARGIN * shortfall.all_links < shortfall.needed:
-                self._give_up(shortfall, "all of its links together", shortfall.all_links)
-            elif pulled.get(self.sources[0], 0) > 2 * (pulled.get(source, 0) + pace.fed_bytes):
-                context.outputs.append(Disconnect(source))
-                self.source = None
-            return
-        self._rates[source] = shortfall.carried
-        context.outputs.append(Disconnect(source))
-        self._demote(source)
-        if len(self._rates) >= min(_MAX_TRIALS, len(self.sources)):
-            best = f"the best of {len(self._rates)} links tried"
-            self._give_up(shortfall, best, max(self._rates.values()))
+        if view.members is not self._members:
+            self._add_members()
+        table, reachable = context.peers.table, context.peers.reachable
+        self.suppliers, self.whole_bytes = [], 0
+        spare = self._width
+        for address in dict.fromkeys(filter(None, (self.source, *self.sources))):
+            self.suppliers.append(address)  # One that is silent is still watched, for its return.
+            spare -= address not in table or reachable(table[address])
+            if not spare or len(self.suppliers) >= 2 * self._width:
+                break
+        asked = (table[each] for each in self.suppliers if each in table)
+        self.fetcher.poll([peer for peer in asked if reachable(peer)])
 
-    def _give_up(self, shortfall: Shortfall, links: str, carried: float) -> None:
+    def _stop_fetching(self) -> None:
+        self.suppliers, self.whole_bytes, self._fetching_until = [], MAX_PAYLOAD_BYTES, 0.0
+        self.fetcher.clear()
+        self.pace.restart()
+
+    def _keep_pace(self, view: View, heard: list[Peer]) -> None:
+        fed_bytes = self._pushed_bytes + self.fetcher.received_bytes
+        shortfall = self.pace.measure(view.step, heard, self._update_bytes, fed_bytes)
+        if shortfall and not self._refusals:  # Or it is not the links that hold it back.
+            self._give_up(shortfall)
+
+    def _give_up(self, shortfall: Shortfall) -> None:
         self.failure = Failure(
             f"this worker cannot keep up: updates of {self._update_bytes:,} bytes need "
-            f"{shortfall.needed * 8e-6:,.1f} Mbit/s, and {links} carried {carried * 8e-6:,.1f}. "
-            f"It is {shortfall.lag} steps behind",
+            f"{shortfall.needed * 8e-6:,.1f} Mbit/s, and all of its links together carried "
+            f"{shortfall.carried * 8e-6:,.1f}. It is {shortfall.lag} steps behind",
             hopeless=True,
         )
 
     def _too_old(self, step: int) -> None:
-        if shortfall := self.pace.shortfall:
-            self._give_up(shortfall, "its link", max([shortfall.carried, *self._rates.values()]))
+        if shortfall := self.pace.overtaken(self._update_bytes):
+            self._give_up(shortfall)
         else:
             self.failure = Failure(f"the updates after step {step} are no longer kept")

@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-import math
+from collections import deque
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from swarmfill.group.context import Context
@@ -11,9 +12,15 @@ from swarmfill.group.membership.failure_detector import Peer
 
 CLOSE_STEPS = 2
 """A learner this near to the group's step has caught up."""
-_TRIAL_S = 2.5
-_TRIAL_STEPS = 5
+_CROWDED_S = 1.5
 _DROWNED_S = 3.0
+_WARM_UP_S = 1.0
+"""New links and their slow start come first, and are no part of a trial."""
+_TRIAL_S = 2.5
+_TRIAL_STEPS = 4
+_LAST_CHANCE_S = 1.0
+_PULL_MARGIN = 1.25
+"""The pull counts whole blocks, which can hide this much."""
 
 
 class Shortfall(NamedTuple):
@@ -21,18 +28,34 @@ class Shortfall(NamedTuple):
 
     needed: float
     carried: float
-    all_links: float
-    """With the state's bytes. Infinite unless the pull reported on itself."""
+    """By all links, with the state's bytes."""
     lag: int
 
 
-class _Mark(NamedTuple):
+class _Count(NamedTuple):
     at: float
-    step: int
+    fed_bytes: int
     pulled_bytes: int
-    first_beats: dict[tuple[str, int], tuple[float, int]]
-    """The time and step by each member's own clock, since beats arrive in bursts. Any member can
-    end the trial: the first one's beats may be stuck behind the updates."""
+
+    def since(self, earlier: _Count) -> tuple[int, int]:
+        return self.fed_bytes - earlier.fed_bytes, max(0, self.pulled_bytes - earlier.pulled_bytes)
+
+
+@dataclass
+class _Trial:
+    start: _Count
+    failed: _Count | None = None
+    steps: dict[tuple[str, int], list[tuple[float, int]]] = field(default_factory=dict)
+    """The first, second and last step that each member announced, timed by its own clock, since
+    beats arrive in bursts. The first may be old news."""
+    steps_per_s: float = 0.0
+
+    def note(self, peer: Peer) -> None:
+        seen = self.steps.setdefault((peer.name, peer.incarnation), [])
+        if not seen or peer.stance.step > seen[-1][1]:
+            seen[2:] = [(peer.beat_at, peer.stance.step)]
+            if len(seen) == 3 and (made := seen[2][1] - seen[1][1]) >= _TRIAL_STEPS:
+                self.steps_per_s = made / max(seen[2][0] - seen[1][0], 1e-6)
 
 
 class Pace:
@@ -40,64 +63,96 @@ class Pace:
         self._context = context
         self.pulled = False
         self.pulled_bytes: dict[str, int] = {}
-        self.fed_bytes = 0
-        self.caught_up = True
-        self.shortfall: Shortfall | None = None
-        """Of the last trial."""
+        self.behind_s = 0.0
+        """How long ago it first heard of the oldest step that it lacks."""
+        self._announced: deque[tuple[int, _Count]] = deque(maxlen=1 << 14)
         self._crowded = False
-        self._mark: _Mark | None = None
+        self._trial: _Trial | None = None
+        self._lagging_since: float | None = None
         self._beat_at = self._beat_seen_at = 0.0
-
-    @property
-    def alone(self) -> bool:
-        """The updates have the links to themselves."""
-        return self.pulled or self._crowded
 
     def finish_pull(self) -> None:
         if not self.pulled:
-            self.pulled, self._mark = True, None
+            self.pulled, self._trial = True, None
             self._crowd(False)
 
     def restart(self) -> None:
-        self._mark = None
+        self.behind_s, self._trial, self._lagging_since = 0.0, None, None
+        self._announced.clear()
 
     def unheard(self, for_s: float) -> None:
         """No member's beat has got through. The pull may have filled a slow link's queue."""
-        if for_s > _DROWNED_S and not self.pulled:
+        if for_s > _DROWNED_S:
             self._crowd(True)
 
-    def measure(self, step: int, foremost: Peer, update_bytes: int) -> Shortfall | None:
-        """Something only at the end of a trial."""
-        now, lag = self._context.clock.now, foremost.stance.step - step
+    def measure(
+        self, step: int, members: list[Peer], update_bytes: int, fed_bytes: int
+    ) -> Shortfall | None:
+        """Holds the pull while it crowds out the updates. Something only if that is no help."""
+        now, foremost = self._context.clock.now, max(members, key=lambda peer: peer.stance.step)
+        lag = foremost.stance.step - step
+        count, trial = _Count(now, fed_bytes, sum(self.pulled_bytes.values())), self._trial
+        self._note_delay(step, foremost, count)
+        if lag <= CLOSE_STEPS:
+            self._trial = self._lagging_since = None
+            self._crowd(now - self._beat_seen_at > _DROWNED_S)  # Then it only seems to be close.
+            return None
+        self._lagging_since = self._lagging_since or now
+        if trial and trial.failed:
+            self._crowd(False)  # A pull that is held cannot say what it has received.
+        elif self.behind_s > _CROWDED_S or lag * update_bytes > self._context.log.cap_bytes // 2:
+            self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
+        else:
+            self.unheard(now - self._beat_seen_at)
+        if trial is None:
+            self._trial = _Trial(count) if now - self._lagging_since > _WARM_UP_S else None
+            return None
+        for peer in members:
+            trial.note(peer)
+        return self._judge(trial, count, update_bytes, lag)
+
+    def overtaken(self, update_bytes: int) -> Shortfall | None:
+        """Whether the links are why its updates were dropped. Large ones are, before any trial."""
+        if not self._announced:
+            return None
+        (first_step, first), (last_step, last) = self._announced[0], self._announced[-1]
+        if last_step - first_step < CLOSE_STEPS or (took_s := last.at - first.at) < _WARM_UP_S:
+            return None
+        needed = (last_step - first_step) * update_bytes / took_s
+        carried = sum(last.since(first)) / took_s
+        lag = last_step - first_step + 1
+        return Shortfall(needed, carried, lag) if _PULL_MARGIN * carried < needed else None
+
+    def _note_delay(self, step: int, foremost: Peer, count: _Count) -> None:
+        now, announced = self._context.clock.now, self._announced
         if foremost.beat_at != self._beat_at:
             self._beat_at, self._beat_seen_at = foremost.beat_at, now
-        self.caught_up = lag <= CLOSE_STEPS
-        if self.caught_up:
-            self._mark = self.shortfall = None
-            self._crowd(False)
+        if not announced or foremost.stance.step > announced[-1][0]:
+            announced.append((foremost.stance.step, count))
+        while announced and announced[0][0] <= step:
+            announced.popleft()
+        self.behind_s = now - announced[0][1].at if announced else 0.0
+
+    def _judge(self, trial: _Trial, count: _Count, update_bytes: int, lag: int) -> Shortfall | None:
+        """A trial goes on until it is a whole update short, however narrow the miss. Then it goes
+        on a little more, since links that were only down for a moment soon make up for it."""
+        took_s, needed = count.at - trial.start.at, trial.steps_per_s * update_bytes
+        if took_s < _TRIAL_S or not needed:
             return None
-        self.unheard(now - self._beat_seen_at)
-        if not self.pulled and lag * update_bytes > self._context.log.cap_bytes // 2:
-            self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
-        pulled_bytes = sum(self.pulled_bytes.values())
-        mark = self._mark = self._mark or _Mark(now, step, pulled_bytes, {})
-        first_at, first_step = mark.first_beats.setdefault(
-            (foremost.name, foremost.incarnation), (foremost.beat_at, foremost.stance.step)
-        )
-        took_s, made = now - mark.at, foremost.stance.step - first_step
-        if took_s < _TRIAL_S or made < _TRIAL_STEPS:
-            return None
-        self._mark = self.shortfall = None
-        needed = made * update_bytes / max(foremost.beat_at - first_at, 1e-6)
-        carried = (step - mark.step) * update_bytes / took_s
-        if carried < 0.9 * needed:
-            pulled = (pulled_bytes - mark.pulled_bytes) / took_s
-            self.shortfall = Shortfall(
-                needed, carried, carried + pulled if pulled > 0 else math.inf, lag
-            )
-        return self.shortfall
+        fed_bytes, pulled_bytes = count.since(trial.start)
+        missed_bytes = needed * took_s - fed_bytes - _PULL_MARGIN * pulled_bytes
+        if missed_bytes <= 0:
+            self._trial = _Trial(count)
+        elif trial.failed is None:
+            trial.failed = count if missed_bytes > update_bytes else None
+        elif (since_s := count.at - trial.failed.at) >= _LAST_CHANCE_S:
+            self._trial = _Trial(count)
+            recovering = count.fed_bytes - trial.failed.fed_bytes >= needed * since_s
+            if missed_bytes > update_bytes and not recovering:
+                return Shortfall(needed, (fed_bytes + pulled_bytes) / took_s, lag)
+        return None
 
     def _crowd(self, active: bool) -> None:
-        if active != self._crowded:
-            self._crowded, self._mark = active, None
+        if (active := active and not self.pulled) != self._crowded:
+            self._crowded = active
             self._context.outputs.append(Crowded(active))

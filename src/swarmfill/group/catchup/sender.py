@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from swarmfill.group.context import Context
 from swarmfill.group.membership.failure_detector import Peer
-from swarmfill.group.messages import Decided, Start, TooOld
+from swarmfill.group.messages import MAX_LISTED, Decided, Fetch, Listed, Slice, Start, TooOld
 
 _WINDOW_BYTES = 4 << 20
 _WINDOW_RECORDS = 512
@@ -13,14 +13,16 @@ _WINDOW_S = 0.5
 _LEAST_RECORDS = 2
 _FIRST_BYTES = 64 << 10
 """A backlog goes out in slow start, since its first record has no age to hold the rest back by."""
+_LISTED = -1
+"""In place of the size of an update that was not sent."""
 
 
 def feed(context: Context, peer: Peer) -> None:
     log, stance, now = context.log, peer.stance, context.clock.now
     pending = peer.unacknowledged
-    earned_bytes = 0
-    while pending and pending[0][0] <= stance.index:
-        earned_bytes += 2 * pending.popleft()[1]
+    earned_bytes, known = 0, max(stance.index, stance.listed)
+    while pending and pending[0][0] <= known:
+        earned_bytes += 2 * max(0, pending.popleft()[1])
     if pending and peer.echo >= pending[0][2]:
         pending.clear()  # It was lost.
     if not pending and (
@@ -37,7 +39,16 @@ def feed(context: Context, peer: Peer) -> None:
         pending.append((view.index, 0, now))
     pending_bytes = sum(size for _, size, _ in pending)
     backlog_bytes = max(_FIRST_BYTES, pending_bytes + earned_bytes)
-    while entry := log.after(pending[-1][0] if pending else stance.index):
+    # Once a record has gone without its update, a whole one could not be applied as it arrives.
+    listing = stance.listed > stance.index or any(size == _LISTED for _, size, _ in pending)
+    while entry := log.after(pending[-1][0] if pending else known):
+        listing = listing or len(entry.payload) > stance.whole_bytes
+        if listing:
+            if len(pending) >= MAX_LISTED or 0 <= stance.index < entry.record.index - MAX_LISTED:
+                return
+            context.send(peer, Listed(entry.record, len(entry.payload)))
+            pending.append((entry.record.index, _LISTED, now))
+            continue
         pending_bytes += len(entry.payload)
         if len(pending) >= _LEAST_RECORDS and (
             pending_bytes > _WINDOW_BYTES
@@ -48,3 +59,9 @@ def feed(context: Context, peer: Peer) -> None:
             return
         context.send(peer, Decided(entry.record), entry.payload)
         pending.append((entry.record.index, len(entry.payload), now))
+
+
+def serve(context: Context, peer: Peer, fetch: Fetch) -> None:
+    entry = context.log.after(fetch.index - 1)
+    payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
+    context.send(peer, Slice(fetch.index, fetch.start, fetch.stop), payload)

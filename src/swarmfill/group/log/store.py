@@ -37,12 +37,17 @@ class Log:
         self.held_bytes += len(entry.payload)
         self.view = entry.view
 
-    def trim(self, now: float, needed_index: int) -> None:
-        """Keeps the last update whatever its size and age, and one more if somebody needs it."""
+    def trim(self, now: float, needed_index: int, fetching: bool = False) -> None:
+        """Keeps the last update whatever its size and age, and one more if somebody needs it.
+
+        A learner that is `fetching` gets two more, which would otherwise wait on its link.
+        """
+        spare_steps = 3 if fetching else 1
         entries = self._entries
         while len(entries) > _CAP_ENTRIES or (
             entries
-            and entries[0].view.step < self.view.step - (entries[0].view.index > needed_index)
+            and entries[0].view.step
+            < self.view.step - spare_steps * (entries[0].view.index > needed_index)
             and (self.held_bytes > self.cap_bytes or now - entries[0].at > _KEEP_S)
         ):
             dropped = entries.popleft()

@@ -8,6 +8,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.membership.failure_detector import BEAT_S, Peer
 from swarmfill.group.messages import NO_BALLOT, Beat, Gossip, Stance
 from swarmfill.group.stalls import Stalls
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 _SCOUTS = 2
 _SCOUT_S = 1.5
@@ -18,14 +19,18 @@ class Beats:
         self._context = context
         self.stalls = Stalls(context)
 
-    def idle(self, step: int, source: str | None) -> None:
+    def idle(self, step: int, follower: Follower) -> None:
         """For a worker with no view, which can only ask for one, and say who it is now."""
         self.stalls.end()
-        peers = self._context.peers
+        peers, source = self._context.peers, follower.source
         peers.watch([source] if source else [])
         for peer in self._audience():
             asking = peer.address == source
-            self._send(peer, Stance(step=step, watching=asking, feed=asking), None)
+            self._send(
+                peer,
+                Stance(step=step, watching=asking, feed=asking, whole_bytes=follower.whole_bytes),
+                None,
+            )
 
     def poll(self, replica: Replica, follower: Follower, caught_up: bool, leaving: bool) -> None:
         context = self._context
@@ -45,6 +50,7 @@ class Beats:
         for peer in self._audience():
             name, is_up = peer.name, peer.address == up
             asked = probes.get(peer.address, ())
+            feed = peer.address == follower.source or peer.address in follower.suppliers
             stance = Stance(
                 index=view.index,
                 head=view.head,
@@ -52,7 +58,9 @@ class Beats:
                 round=view.round,
                 ballot=replica.agreement.ballot,
                 watching=peer.watched_since is not None,
-                feed=peer.address == follower.source,
+                feed=feed,
+                whole_bytes=follower.whole_bytes if feed else MAX_PAYLOAD_BYTES,
+                listed=follower.fetcher.listed if feed else -1,
                 adopt=orphan and is_up,
                 want=office is not None and name in office.inquiry.direct,
                 probe=office.inquiry.suspects
@@ -135,7 +143,9 @@ class Beats:
         members = view.members
         addresses = [members[name].address for name in names if name != me and name in members]
         outcast = replica.office.inquiry.outcast() if replica.office and view.outcasts else None
-        context.peers.watch([*addresses, *filter(None, (follower.source, outcast))])
+        context.peers.watch(
+            [*addresses, *follower.suppliers, *filter(None, (follower.source, outcast))]
+        )
         return lost
 
     def _probes(self) -> dict[str, tuple[str, ...]]:

@@ -1,0 +1,193 @@
+"""Fetches large or overdue updates in slices, from many members at once, by earliest finish."""
+
+from __future__ import annotations
+
+import logging
+import math
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, field
+
+from swarmfill.group.catchup.supplier import Order, Supplier
+from swarmfill.group.context import Context
+from swarmfill.group.log import records
+from swarmfill.group.log.records import Payload, Record
+from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.messages import MAX_LISTED, Fetch, Listed, Slice
+from swarmfill.net.frames import allocate
+
+log = logging.getLogger(__name__)
+
+_AHEAD_BYTES = 64 << 20
+"""How much is put together at once, or two updates if that is more."""
+_MAPPED_BYTES = 1 << 20
+_RACE_GAIN = 2.0
+_RACE_S = 0.01
+"""A slice is asked for twice only if the second copy should take half as long, less this."""
+
+
+@dataclass
+class _Download:
+    record: Record
+    size: int
+    payload: memoryview | None = None
+    gaps: list[tuple[int, int]] = field(default_factory=list)
+    """The start and end of each range that nobody has been asked for, in order."""
+    copies: dict[tuple[int, int], int] = field(default_factory=dict)
+    """How many suppliers owe each of the other ranges that have yet to come."""
+    senders: set[str] = field(default_factory=set)
+    lacking: set[str] = field(default_factory=set)
+    doubted: bool = False
+    """It did not match its digest. From one supplier at a time, it shows whose copy is bad."""
+
+    def restart(self) -> None:
+        self.gaps, self.copies, self.senders = [(0, self.size)] * (self.size > 0), {}, set()
+
+
+class Fetcher:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.received_bytes = 0
+        self._downloads: dict[int, _Download] = {}
+        """By index, with no hole after the view's."""
+        self._suppliers: dict[str, Supplier] = {}
+
+    @property
+    def listed(self) -> int:
+        """The index of the last record that it holds without its update, or -1."""
+        return next(reversed(self._downloads), -1)
+
+    def clear(self) -> None:
+        self._downloads.clear()
+        self._suppliers.clear()
+
+    def take_listed(self, listed: Listed) -> None:
+        index, applied = listed.record.index, self._context.view.index
+        if index == max(self.listed, applied) + 1 <= applied + MAX_LISTED:
+            self._downloads[index] = _Download(listed.record, listed.size)
+            self._downloads[index].restart()
+
+    def take_slice(self, peer: Peer, answer: Slice, payload: Payload) -> None:
+        supplier = self._suppliers.get(peer.address)
+        now = self._context.clock.now
+        if not supplier or not (order := supplier.answered(answer, len(payload), now)):
+            return
+        download = self._downloads.get(order.index)
+        if download is None or download.payload is None:
+            return
+        if len(payload) != order.size:
+            download.lacking.add(peer.address)
+            self._cancel(order)
+        elif download.copies.pop(order.span, 0):
+            download.payload[order.start : order.stop] = payload
+            download.senders.add(peer.address)
+            self.received_bytes += order.size
+
+    def finished(self) -> Iterator[tuple[Record, Payload]]:
+        """Each record that follows the view, with an update that matches its digest."""
+        while download := self._next():
+            if download.gaps or download.copies:
+                return
+            update, payload = download.record.update, download.payload or b""
+            if not payload or not update or records.digest(payload) == update.digest:
+                del self._downloads[download.record.index]
+                yield download.record, payload if len(payload) >= _MAPPED_BYTES else bytes(payload)
+                continue
+            if len(download.senders) == 1:
+                log.warning("The member at %s sent a damaged update.", *download.senders)
+                download.lacking |= download.senders
+            download.doubted = True
+            download.restart()
+
+    def poll(self, peers: Sequence[Peer]) -> None:
+        """`peers` are the members to ask. What any other still owes is asked for again."""
+        known, self._suppliers = self._suppliers, {}
+        for peer in peers:
+            supplier = known.get(peer.address)
+            if supplier and supplier.peer is peer:
+                self._suppliers[peer.address] = known.pop(peer.address)
+            else:
+                self._suppliers[peer.address] = Supplier(peer)
+        lost = [order for supplier in known.values() for order in supplier.orders]
+        lost += [order for supplier in self._suppliers.values() for order in supplier.lost()]
+        for order in lost:
+            self._cancel(order)
+        downloads = self._in_progress()
+        unasked_bytes = sum(stop - start for each in downloads for start, stop in each.gaps)
+        for download in downloads:
+            unasked_bytes = self._order(download, unasked_bytes)
+        if downloads:
+            self._race(downloads[0])
+
+    def _next(self) -> _Download | None:
+        index = self._context.view.index + 1
+        while self._downloads and (first := next(iter(self._downloads))) < index:
+            del self._downloads[first]
+        return self._downloads.get(index)
+
+    def _in_progress(self) -> list[_Download]:
+        found: list[_Download] = []
+        total_bytes = 0
+        for count, download in enumerate(self._downloads.values()):
+            total_bytes += download.size
+            if count >= 2 and total_bytes > _AHEAD_BYTES:
+                break
+            if download.gaps or download.copies:
+                found.append(download)
+        return found
+
+    def _holders(self, download: _Download) -> list[Supplier]:
+        ahead = [
+            each
+            for each in self._suppliers.values()
+            if each.peer.stance.index >= download.record.index
+        ]
+        holders = [each for each in ahead if each.peer.address not in download.lacking]
+        return holders[:1] if download.doubted else holders
+
+    def _order(self, download: _Download, unasked_bytes: int) -> int:
+        """Returns how much nobody has been asked for then, of this update and the later ones."""
+        now, holders = self._context.clock.now, self._holders(download) if download.gaps else []
+        while download.gaps and (ready := [each for each in holders if each.has_room]):
+            start, stop = download.gaps[0]
+            offers = [(each, min(stop - start, each.slice_bytes(download.size))) for each in ready]
+            share = max(size for _, size in offers)
+            supplier, size = min(offers, key=lambda offer: offer[0].finish_s(share, now))
+            # One with no room now may still bring all the rest sooner.
+            rest_s = min(each.finish_s(unasked_bytes, now) for each in holders)
+            if supplier.finish_s(size, now) > rest_s:
+                break
+            download.gaps[:1] = [(start + size, stop)] if start + size < stop else []
+            unasked_bytes -= size
+            self._ask(supplier, download, (start, start + size))
+        return unasked_bytes
+
+    def _race(self, download: _Download) -> None:
+        """The oldest update holds up all the rest, so it does not wait for a supplier that lags."""
+        now, holders = self._context.clock.now, self._holders(download)
+        for owner in self._suppliers.values():
+            for order, wait_s in owner.forecast(now):
+                if order.index != download.record.index or download.copies.get(order.span) != 1:
+                    continue
+                rivals = [each for each in holders if each is not owner and each.has_room]
+                rival = min(rivals, key=lambda each: each.finish_s(order.size, now), default=None)
+                rival_s = rival.finish_s(order.size, now) if rival else math.inf
+                if rival and _RACE_GAIN * rival_s + _RACE_S < wait_s:
+                    self._ask(rival, download, order.span)
+
+    def _ask(self, supplier: Supplier, download: _Download, span: tuple[int, int]) -> None:
+        if download.payload is None:
+            size = download.size
+            mapped = size >= _MAPPED_BYTES
+            download.payload = allocate(size) if mapped else memoryview(bytearray(size))
+        order = Order(download.record.index, *span, self._context.clock.now)
+        download.copies[span] = download.copies.get(span, 0) + 1
+        supplier.ask(order)
+        self._context.send(supplier.peer, Fetch(order.index, order.start, order.stop))
+
+    def _cancel(self, order: Order) -> None:
+        download = self._downloads.get(order.index)
+        if download and (copies := download.copies.pop(order.span, 0)):
+            if copies > 1:
+                download.copies[order.span] = copies - 1
+            else:
+                download.gaps = sorted([*download.gaps, order.span])

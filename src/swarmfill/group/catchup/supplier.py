@@ -1,0 +1,124 @@
+"""One member that a learner fetches slices from: what it owes, and when that should come."""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.messages import Slice
+
+_WINDOW_S = 0.25
+"""Orders cover this much beyond two round trips. A link is shared by the bytes in flight, so with
+less the state's streams would take it all. With more, beats would wait long behind the slices."""
+_SLICES = 6
+"""In a window."""
+_SMALL_WINDOW_BYTES = 8 << 20
+"""Up to here a window may have more slices, as it must when the updates themselves are small."""
+_FIRST_BYTES = 32 << 10
+_LEAST_BYTES = 4 << 10
+_LEAST_SHARE = 16
+"""Either of the two sizes above is at most one part in so many of the update."""
+_MOST_BYTES = 32 << 20
+_MEMORY_S = 0.3
+_GROWTH = 4
+"""A window is at most this many times what has come, since a first burst looks like any rate."""
+
+
+class Order(NamedTuple):
+    index: int  # type: ignore[assignment]
+    start: int
+    stop: int
+    at: float
+
+    @property
+    def span(self) -> tuple[int, int]:
+        return self.start, self.stop
+
+    @property
+    def size(self) -> int:
+        return self.stop - self.start
+
+
+class Supplier:
+    def __init__(self, peer: Peer) -> None:
+        self.peer = peer
+        self.orders: deque[Order] = deque()
+        self._owed_bytes = self._total_bytes = 0
+        self._answered_at = 0.0
+        self._recent_bytes = self._recent_s = 0.0
+        """What has come lately, and how long it was due for. Idleness is not slowness."""
+
+    @property
+    def has_room(self) -> bool:
+        if len(self.orders) >= _SLICES and self._owed_bytes > _SMALL_WINDOW_BYTES:
+            return False
+        return len(self.orders) < 2 or self._owed_bytes < self._window_bytes
+
+    def slice_bytes(self, update_bytes: int) -> int:
+        least = _LEAST_BYTES if self._total_bytes else _FIRST_BYTES
+        least = min(least, math.ceil(update_bytes / _LEAST_SHARE))
+        return min(max(least, int(self._window_bytes / _SLICES)), _MOST_BYTES)
+
+    def finish_s(self, size: int, now: float) -> float:
+        """How long until so many more bytes have come, if they are asked for now."""
+        queue_s = 0.0
+        if self.orders:
+            queue_s = self._first_s(now) + self._cost_s(self._owed_bytes - self.orders[0].size)
+        return max(self.peer.rtt_s, queue_s) + self._cost_s(size)
+
+    def forecast(self, now: float) -> list[tuple[Order, float]]:
+        """How long until each order comes."""
+        found: list[tuple[Order, float]] = []
+        for order in self.orders:
+            wait_s = found[-1][1] + self._cost_s(order.size) if found else self._first_s(now)
+            found.append((order, wait_s))
+        return found
+
+    def ask(self, order: Order) -> None:
+        self.orders.append(order)
+        self._owed_bytes += order.size
+
+    def answered(self, answer: Slice, size: int, now: float) -> Order | None:
+        key = (answer.index, answer.start, answer.stop)
+        order = next((each for each in self.orders if each[:3] == key), None)
+        if order is None:
+            return None
+        if size:
+            took_s = max(now - self._due_at(order), 1e-5)
+            kept = math.exp(-took_s / (_MEMORY_S + self.peer.rtt_s))
+            self._recent_bytes = kept * self._recent_bytes + size
+            self._recent_s = kept * self._recent_s + took_s
+            self._total_bytes += size
+        self.orders.remove(order)
+        self._owed_bytes -= order.size
+        self._answered_at = now
+        return order
+
+    def lost(self) -> list[Order]:
+        """A member answers at once, so these would have come before the beat that it sent since."""
+        found = []
+        while self.orders and self.peer.echo >= self.orders[0].at:
+            found.append(self.orders.popleft())
+            self._owed_bytes -= found[-1].size
+        return found
+
+    @property
+    def _window_bytes(self) -> float:
+        if not self._total_bytes:
+            return 0.0
+        rate = self._recent_bytes / self._recent_s
+        return min(rate * (_WINDOW_S + 2 * self.peer.rtt_s), _GROWTH * self._total_bytes)
+
+    def _cost_s(self, size: int) -> float:
+        """Nothing for one that is untried, so that each gets its chance."""
+        return size * self._recent_s / self._recent_bytes if self._total_bytes else 0.0
+
+    def _due_at(self, order: Order) -> float:
+        """When its first byte should come."""
+        return max(self._answered_at, order.at + self.peer.least_rtt_s)
+
+    def _first_s(self, now: float) -> float:
+        """An order that is overdue is expected to take as long again."""
+        return abs(self._due_at(self.orders[0]) + self._cost_s(self.orders[0].size) - now)

@@ -1,0 +1,248 @@
+"""A learner whose updates come in slices from several members, each behind a link of its own."""
+
+import random
+import re
+from collections import Counter, deque
+
+import pytest
+
+from swarmfill.group import events
+from swarmfill.group.log.records import Member
+from swarmfill.group.messages import Send, Slice
+from swarmfill.group.node import Node
+
+TICK_S = 0.01
+STEP_TICKS = 40
+MESSAGE_BYTES = 100
+LARGE_BYTES = 600_000
+
+
+class Link:
+    """From a member to the learner. The way back is instant."""
+
+    def __init__(self, bytes_per_s):
+        self.bytes_per_s, self.queue, self.credit_bytes = bytes_per_s, deque(), 0.0
+
+    def arrivals(self):
+        self.credit_bytes = self.credit_bytes + self.bytes_per_s * TICK_S if self.queue else 0.0
+        while self.queue and MESSAGE_BYTES + len(self.queue[0].payload) <= self.credit_bytes:
+            self.credit_bytes -= MESSAGE_BYTES + len(self.queue[0].payload)
+            yield self.queue.popleft()
+
+
+class Group:
+    """Steps every 400 ms. `shares` are the links' rates, as shares of what the updates need."""
+
+    def __init__(self, update_bytes, shares, log_bytes=96 << 20):
+        self.update_bytes, self.needed = update_bytes, update_bytes / (STEP_TICKS * TICK_S)
+        self.links = {f"w{n}": Link(share * self.needed) for n, share in enumerate(shares)}
+        self.nodes = {
+            name: Node(Member(name, 1, name, ""), log_bytes=log_bytes)
+            for name in (*self.links, "j0")
+        }
+        self.ticks, self.notices, self.updates = 0, [], {}
+        self.sliced_bytes, self.carried = Counter(), lambda name, send: send
+        self.nodes["w0"].command(events.Found(0, "mean", len(shares), 1000), 0.0)
+        for name in list(self.links)[1:]:
+            self.nodes[name].command(events.Follow(self.view.run, 0, ("w0",), 1 << 40), 0.0)
+            self.nodes[name].command(events.Admit(), 0.0)
+
+    @property
+    def view(self):
+        return self.nodes["w0"].view
+
+    @property
+    def now(self):
+        return self.ticks * TICK_S
+
+    @property
+    def lag(self):
+        return self.view.step - max((each.step for each in self.heard(events.Stepped)), default=1)
+
+    def heard(self, kind):
+        return [each for each in self.notices if isinstance(each, kind)]
+
+    def follow(self, backlog_steps, pulled=True):
+        self.run(60, lambda: self.view.step > backlog_steps)
+        learner = self.nodes["j0"]
+        learner.command(events.Follow(self.view.run, 1, tuple(self.links), 1 << 40), self.now)
+        if pulled:
+            learner.command(events.Applied(1), self.now)
+        return self
+
+    def run(self, seconds, until=lambda: False):
+        for _ in range(round(seconds / TICK_S)):
+            if until() or self.heard(events.Behind):
+                return
+            self.ticks += 1
+            for name, link in self.links.items():
+                self._poll(name)
+                for send in link.arrivals():
+                    self._deliver(name, self.carried(name, send))
+                if link.queue and link.bytes_per_s:
+                    self.nodes["j0"].heard(name, TICK_S, self.now)
+            self._poll("j0")
+
+    def require_caught_up(self, within_s):
+        self.run(within_s, lambda: self.lag == 0)
+        assert (self.lag, self.heard(events.Behind)) == (0, [])
+        got = [(each.step, bytes(each.payload)) for each in self.heard(events.Stepped)]
+        assert got == [(step, self.updates[step]) for step in range(2, self.view.step + 1)]
+
+    def _deliver(self, name, send):
+        if send:
+            if isinstance(send.envelope.body, Slice):
+                self.sliced_bytes[name] += len(send.payload)
+            self.nodes[send.address].receive(name, name, send.envelope, send.payload, self.now)
+
+    def _poll(self, name):
+        node = self.nodes[name]
+        if self.ticks % STEP_TICKS == 0 and node.context.ranked:
+            node.command(events.Contribute(node.view.step, 1.0, self._gradient(name)), self.now)
+        for output in node.poll(self.now):
+            if isinstance(output, Send):
+                if output.address == "j0":
+                    self.links[name].queue.append(output)
+                else:
+                    self._deliver(name, output)
+            elif name == "j0":
+                self.notices.append(output)
+            elif isinstance(output, events.Stepped):
+                self.updates.setdefault(output.step, bytes(output.payload))
+                node.command(events.Applied(output.step), self.now)
+        if node.member and not node.context.ranked:
+            node.command(events.Alive(proven=True), self.now)
+
+    def _gradient(self, name):
+        """No two slices are alike. Each value's last byte keeps it finite."""
+        values = bytearray(random.Random(self.ticks).randbytes(self.update_bytes))
+        values[3::4] = b"\x3f" * (self.update_bytes // 4)
+        return bytes(values)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_links_that_are_each_too_slow_keep_up_together_and_share_by_rate(seed):
+    draw = random.Random(seed)
+    shares = [draw.uniform(0.35, 0.9) for _ in range(draw.randint(4, 6))]
+    backlog_steps = draw.randint(8, 16)
+    group = Group(4 * draw.randint(20_000, 200_000), shares).follow(backlog_steps)
+    # Small updates first have to prove late.
+    group.require_caught_up(2.5 + 1.3 * 0.4 * (backlog_steps + 5) / (sum(shares) - 1))
+    total_bytes = group.sliced_bytes.total()
+    assert total_bytes < 1.1 * group.update_bytes * group.view.step
+    for name, share in zip(list(group.links)[1:], shares[1:], strict=True):
+        assert group.sliced_bytes[name] / total_bytes == pytest.approx(share / sum(shares), rel=0.4)
+
+
+def test_small_updates_that_arrive_in_time_come_whole_from_one_source():
+    group = Group(100_000, [5, 5, 5]).follow(2)
+    group.run(5)
+    group.require_caught_up(0.4)
+    assert not group.sliced_bytes and list(group.nodes["j0"].context.peers.table) == ["w0"]
+
+
+def test_a_very_slow_link_does_not_hold_up_a_fast_one():
+    group = Group(LARGE_BYTES, [0.001, 10, 0.01]).follow(4)
+    group.require_caught_up(2)
+    for _ in range(5):
+        group.run(1, lambda: group.lag > 0)
+        group.require_caught_up(0.15)
+
+
+@pytest.mark.parametrize("dead", ["w0", "w1"])
+def test_what_a_silent_supplier_owes_comes_from_the_others_before_it_is_suspected(dead):
+    group = Group(LARGE_BYTES, [3, 3, 1.5, 1.5]).follow(2)
+    group.require_caught_up(2)
+    group.run(1, lambda: any(each.payload for each in group.links[dead].queue))
+    group.links[dead].bytes_per_s = 0
+    group.require_caught_up(0.4)
+    group.run(5)
+    group.require_caught_up(0.4)
+
+
+def test_lost_messages_are_asked_for_again():
+    group, draw = Group(LARGE_BYTES, [1, 1, 1]), random.Random(1)
+    group.carried = lambda name, send: send if draw.random() > 0.15 else None
+    group.follow(6).require_caught_up(6)
+
+
+@pytest.mark.parametrize("damaged", ["w0", "w2"])
+def test_a_member_with_damaged_updates_costs_time_and_never_a_wrong_update(damaged, caplog):
+    def damage(name, send):
+        if name == damaged and send.payload:
+            return Send(send.address, send.envelope, bytes(len(send.payload)))
+        return send
+
+    group = Group(LARGE_BYTES, [5, 5, 5])
+    group.carried = damage
+    group.follow(3).require_caught_up(5)
+    assert group.sliced_bytes[damaged] > 0
+    assert all(damaged in each.message for each in caplog.records)
+
+
+@pytest.mark.parametrize("pulled", [False, True])
+@pytest.mark.parametrize(("together", "within_s"), [(0.2, 6), (0.7, 6), (0.95, 14)])
+def test_links_that_are_too_slow_together_are_refused_with_the_rates(together, within_s, pulled):
+    group = Group(LARGE_BYTES, [together / 4] * 4).follow(3, pulled)
+    group.run(within_s)
+    (behind,) = group.heard(events.Behind)
+    needed, carried = map(float, re.findall(r"\d+\.\d", behind.reason))
+    assert behind.hopeless and needed == pytest.approx(group.needed * 8e-6, rel=0.05)
+    assert carried == pytest.approx(together * needed, rel=0.1)
+
+
+def test_links_that_are_barely_fast_enough_together_are_not_refused():
+    Group(LARGE_BYTES, [0.28] * 4).follow(5).require_caught_up(25)
+
+
+@pytest.mark.parametrize("down_s", [1, 3, 5])
+def test_links_that_were_down_for_a_while_are_not_refused(down_s):
+    group = Group(LARGE_BYTES, [0.5] * 4).follow(12)
+    group.run(2)
+    for link in group.links.values():
+        link.bytes_per_s = 0
+    group.run(down_s)
+    for link in group.links.values():
+        link.bytes_per_s = 0.5 * group.needed
+    group.require_caught_up(15)
+
+
+def test_a_pull_that_takes_the_links_is_held_until_the_updates_have_caught_up():
+    group = Group(LARGE_BYTES, [0.1] * 3).follow(1, pulled=False)
+    group.run(4, lambda: group.heard(events.Crowded))
+    assert group.heard(events.Crowded) == [events.Crowded(True)]
+    for link in group.links.values():
+        link.bytes_per_s = group.needed
+    group.require_caught_up(2)
+    assert group.heard(events.Crowded)[1:] == [events.Crowded(False)]
+
+
+def test_what_the_pull_carries_counts_toward_what_the_links_can():
+    group = Group(LARGE_BYTES, [0.1] * 3).follow(1, pulled=False)
+    for tenth in range(100):
+        group.run(0.1)
+        pulled = events.Pulling({"w0": round(group.needed * tenth / 10)})
+        group.nodes["j0"].command(pulled, group.now)
+    assert not group.heard(events.Behind)
+
+
+def test_updates_over_the_logs_cap_are_kept_while_a_learner_is_a_few_steps_behind():
+    group = Group(LARGE_BYTES, [2, 2], log_bytes=1000).follow(0)
+    group.run(2)
+    for share in (0.01, 2):
+        for link in group.links.values():
+            link.bytes_per_s = share * group.needed
+        group.run(1.1)
+    group.require_caught_up(0.4)
+
+
+@pytest.mark.parametrize(("share", "hopeless"), [(0.1, True), (0, False)])
+def test_slow_links_are_named_even_if_the_updates_are_dropped_before_a_trial(share, hopeless):
+    group = Group(LARGE_BYTES, [2, 2, 2], log_bytes=1000).follow(0)
+    group.run(2)
+    for seconds, rate in ((4, share), (6, 2)):
+        for link in group.links.values():
+            link.bytes_per_s = rate * group.needed
+        group.run(seconds)
+    (behind,) = group.heard(events.Behind)
+    assert (behind.hopeless, "Mbit/s" in behind.reason) == (hopeless, hopeless)
