@@ -49,6 +49,16 @@ def test_a_lone_founder_with_a_tenth_to_spare_refuses_at_once_and_names_the_reme
     assert not pinned and not founder.server.statistics().snapshots
 
 
+def test_too_few_donors_still_confirm_a_state_that_is_equal_already(rig):
+    members, ours = rig.start(*[STATE] * 2, budget_bytes=SIZE // 10), make_state(5, SIZE)
+    pulled = rig.pull(ours, members, reuse=True)
+    assert (pulled.retries, pulled.wire_bytes, len(pulled.witnesses)) == (0, 0, 2)
+    ours["arrays"][0][0] += 1
+    with pytest.raises(JoinRefused, match="takes 10 such donors"):
+        rig.pull(ours, members, reuse=True)
+    assert not any(each.server.statistics().snapshots for each in members)
+
+
 @pytest.mark.parametrize("shares", [(0.6, 0.35, 0.1), (0.05, 0.05, 0.05, 0.9)])
 def test_unequal_budgets_get_unequal_stripes(rig, shares):
     members = [rig.start(STATE, budget_bytes=int(SIZE * share))[0] for share in shares]

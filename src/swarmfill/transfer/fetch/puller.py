@@ -156,8 +156,9 @@ class Puller:
         dial_early: bool,
     ) -> T:
         give_up_at, pause_s, striped = time.monotonic() + self._patience_s, 0.01, False
+        may_be_equal, compare = not dial_early, False
         while True:
-            pinning = self._pinning(min_step, witnesses, tally)
+            pinning = self._pinning(min_step, witnesses, compare, tally)
             hearing = Hearing(next(self._attempts), pinning, self._reach, dial_early)
             linger_s = 0.0
             try:
@@ -168,7 +169,12 @@ class Puller:
                 errors = [peer.error for peer in hearing.peers.values()]
                 if errors and all(isinstance(error, CredentialsError) for error in errors):
                     raise CredentialsError(str(errors[0])) from None
-                if pinning.donors_needed > len({*self._neighbors, *pinning.members}):
+                # Too few donors to give the state can still say that we have it already.
+                may_be_equal &= not (compare and pinning.verdict)
+                compare = may_be_equal and pinning.donors_needed > 0
+                if not compare and pinning.donors_needed > len(
+                    {*self._neighbors, *pinning.members}
+                ):
                     raise JoinRefused(str(failure), tally.state_changed) from None
                 striped |= any(each.offer for each in pinning.candidates.values())
                 give_up_at += pinning.queued_s
@@ -183,7 +189,8 @@ class Puller:
                         * (tally.retries > 1)
                     )
                 most = MAX_RETRIES * (3 if striped else 1)  # Stripes' slots are contended.
-                if tally.retries > most or time.monotonic() + pause_s > give_up_at + 1:
+                late = time.monotonic() + pause_s > give_up_at + 1 and not compare
+                if tally.retries > most or late:
                     reason = "; then ".join(
                         dict.fromkeys(filter(None, (tally.reason, str(failure))))
                     )
@@ -194,7 +201,9 @@ class Puller:
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s + 0.01, 0.25)
 
-    def _pinning(self, min_step: int, witnesses: int | None, tally: _Tally) -> Pinning:
+    def _pinning(
+        self, min_step: int, witnesses: int | None, compare: bool, tally: _Tally
+    ) -> Pinning:
         shunned = {*self._outvoted, *self._unfit}
         members = [each for each in self._members if each not in self._outvoted]
         neighbors = [each for each in self._neighbors if each not in shunned]
@@ -211,6 +220,7 @@ class Puller:
             time.monotonic(),
             own_name=self._credentials.name,
             copy=not witnesses,
+            compare=compare,
             members=members,
             doubted=self._doubted,
             unfit=shunned,

@@ -67,7 +67,8 @@ class Candidate:
 
 
 class Pinning:
-    """`copy=False` only gathers roots. With an `authority`, that one's word is the verdict."""
+    """`copy=False` only gathers roots, and `compare` has them voted on but wants no blocks either.
+    With an `authority`, that one's word is the verdict."""
 
     def __init__(
         self,
@@ -76,6 +77,7 @@ class Pinning:
         *,
         own_name: str,
         copy: bool = True,
+        compare: bool = False,
         members: Sequence[str] = (),
         doubted: Collection[str] = (),
         unfit: Collection[str] = (),
@@ -91,6 +93,7 @@ class Pinning:
         self.failure: str | None = None
         self.newest_step = terms.min_step
         self._own_name, self._copy, self.authority = own_name, copy, authority
+        self.compare = compare
         self.queued_s = 0.0
         """For how long it has waited for its turn. That counts against no limit."""
         self.donors_needed = 0
@@ -182,7 +185,8 @@ class Pinning:
         if self.failure:
             return []
         actions: list[Dial | Ask] = []
-        for address, donor in self._wanted(now):
+        for address, wanted in self._wanted(now):
+            donor = wanted and not self.compare
             if address not in self.candidates and len(self.candidates) < MAX_NEIGHBORS + 32:
                 self.candidates[address] = Candidate(donor, now)
                 actions.append(Dial(address, donor))
