@@ -55,7 +55,11 @@ double retune(int fd, Tuning *tuning); /* Returns the stream's rate. */
 /* How long a stream lets others go first, by the round trips that it needs for one more block. */
 double handicap_s(int fd);
 
+/* pace.c */
+double pace_rate(void); /* 0 while there is no limit. */
+void keep_pace(const Crew *crew, size_t bytes); /* Waits for their turn. */
+void pace_reset(void);
+
 /* sender.c */
 void outlet_mark(Outlet *outlet, Run run, bool wanted); /* Needs the crew's lock. */
-void pace_reset(void);
 void outlet_serve(Outlet *outlet, Stream *stream);

@@ -7,28 +7,6 @@
 enum { RETUNE_TURNS = 8 };
 static const double BATCH_S = 0.001, IDLE_S = 200e-6;
 
-/* One limit for all of this process's outlets, since they share its NIC. 0 is none. */
-static _Atomic double pace_rate, pace_free_at;
-
-PyObject *set_pace(PyObject *module, PyObject *number) {
-    double rate = PyFloat_AsDouble(number);
-    if (PyErr_Occurred()) return NULL;
-    pace_rate = rate > 0 && isfinite(rate) ? rate : 0;
-    Py_RETURN_NONE;
-}
-
-void pace_reset(void) { pace_rate = pace_free_at = 0; }
-
-static void keep_pace(Outlet *self, size_t bytes) {
-    double rate = pace_rate, free_at = pace_free_at, turn;
-    if (!rate) return;
-    do turn = GREATER(free_at, now_s() - UNSENT_S);
-    while (!atomic_compare_exchange_weak(&pace_free_at, &free_at, turn + bytes / rate));
-    for (double wait_s; pace_rate && !self->crew.stopping && (wait_s = turn - now_s()) > 0;)
-        sleep_s(LESSER(wait_s, 0.02));
-    if (!pace_rate) pace_free_at = 0;
-}
-
 void outlet_mark(Outlet *self, Run run, bool wanted) {
     for (size_t block = run.start; block < run.stop; block++) {
         self->queued += wanted - self->wanted[block];
@@ -38,7 +16,7 @@ void outlet_mark(Outlet *self, Run run, bool wanted) {
 
 /* How many blocks a stream sends at a time. On a fast one, several save packets and wake-ups. */
 static size_t batch_blocks(Outlet *self, double rate) {
-    double shared_rate = pace_rate;
+    double shared_rate = pace_rate();
     int width = self->width;
     if (shared_rate) rate = LESSER(rate, shared_rate / GREATER(width, 1));
     return GREATER(LESSER(rate * BATCH_S / BLOCK_BYTES, MAX_BATCH_BLOCKS), 1);
@@ -122,7 +100,7 @@ static bool write_block(Outlet *self, Stream *stream, const Source *source, size
     size_t packed = pack && size == BLOCK_BYTES ? pack_block(&stream->codec, content, frame.packed) : 0;
     frame.header = (BlockHeader){htole64(source->step), htole32(block), htole32(packed ?: size)};
     memcpy(frame.header.hash, (uint8_t *)source->index.buf + block * HASH_BYTES, HASH_BYTES);
-    keep_pace(self, packed ?: size);
+    keep_pace(&self->crew, packed ?: size);
     self->sent_bytes += packed ?: size;
     return stream_write(stream, &frame, sizeof frame.header + packed) && (packed || stream_write(stream, content, size));
 }

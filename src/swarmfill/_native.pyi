@@ -30,6 +30,9 @@ def accept_stream(fd: int, /) -> None:
 def set_pace(bytes_per_s: float, /) -> None:
     """Limits what all outlets of this process send together. Infinity ends the limit."""
 
+def cede_pace(size_bytes: int, /) -> int:
+    """Under a limit, holds the outlets up while so much else is sent. Returns the total so far."""
+
 def memory_file() -> int:
     """The descriptor of a new, empty file in memory, which no folder lists."""
 

@@ -159,3 +159,18 @@ def test_a_freeze_that_says_it_finished_did(seed):
     canceller.join()
     assert finished == ((size, index, slot) == frozen(content))
     assert seed or not finished
+
+
+def test_paced_blocks_wait_while_the_groups_traffic_has_the_nic(ends):
+    """Alone they would need 0.13 s."""
+    outlet, inlet = ends
+    target = expect(inlet, 0, len(CONTENT))
+    _native.set_pace(20e6)
+    try:
+        before, began = _native.cede_pace(0), time.monotonic()
+        assert _native.cede_pace(10**12) == before + 10**12  # Even so much holds them only briefly.
+        outlet.ship(0, len(CONTENT), *frozen(CONTENT))
+        wait_until(lambda: landed(target))
+        assert time.monotonic() - began > 0.35
+    finally:
+        _native.set_pace(0)

@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
+from swarmfill import _native
 from swarmfill.group import status
 from swarmfill.group.consensus.agreement import AgreementFactory
 from swarmfill.group.consensus.paxos import Paxos
@@ -133,6 +134,8 @@ class GroupService:
         try:
             for output in self._node.poll(time.monotonic()):
                 if isinstance(output, Send):
+                    if output.payload:  # The blocks that this worker serves make way for it.
+                        _native.cede_pace(len(output.payload))
                     self._links.send(output.address, output.envelope, output.payload)
                 elif isinstance(output, Disconnect):
                     self._links.drop(output.address)

@@ -1,0 +1,53 @@
+/* One limit on the rate of all of this process's outlets, since they share its NIC.
+
+   Each block is given a turn on a clock of its own. The group's traffic sets that clock back by
+   as long as it needs the NIC, which holds up even the blocks that already have their turns. */
+#include "outlet.h"
+
+static const double MOST_CEDED_S = 0.25; /* At once, so that blocks move beside any update. */
+
+static _Atomic double rate, free_at; /* A rate of 0 is no limit. */
+static _Atomic double ceded_s;
+static double ceded_until; /* Under the GIL, as is the count. */
+static unsigned long long ceded_bytes;
+
+static double pace_now(void) { return now_s() - ceded_s; }
+
+static double take_turn(double length_s) {
+    double before = free_at, turn;
+    do turn = GREATER(before, pace_now() - UNSENT_S);
+    while (!atomic_compare_exchange_weak(&free_at, &before, turn + length_s));
+    return turn;
+}
+
+PyObject *set_pace(PyObject *module, PyObject *number) {
+    double wanted = PyFloat_AsDouble(number);
+    if (PyErr_Occurred()) return NULL;
+    if (!rate) free_at = 0;
+    rate = wanted > 0 && isfinite(wanted) ? wanted : 0;
+    Py_RETURN_NONE;
+}
+
+PyObject *cede_pace(PyObject *module, PyObject *number) {
+    size_t bytes = PyLong_AsSize_t(number);
+    if (PyErr_Occurred()) return NULL;
+    ceded_bytes += bytes;
+    if (rate) {
+        double now = now_s(), from = GREATER(ceded_until, now);
+        ceded_until = LESSER(from + bytes / rate, now + MOST_CEDED_S);
+        take_turn(0); /* Time in which no block was sent is not saved up. */
+        ceded_s = ceded_s + ceded_until - from;
+    }
+    return PyLong_FromUnsignedLongLong(ceded_bytes);
+}
+
+double pace_rate(void) { return rate; }
+
+void pace_reset(void) { rate = 0; }
+
+void keep_pace(const Crew *crew, size_t bytes) {
+    double limit = rate;
+    if (!limit) return;
+    double turn = take_turn(bytes / limit);
+    for (double wait_s; rate && !crew->stopping && (wait_s = turn - pace_now()) > 0;) sleep_s(LESSER(wait_s, 0.02));
+}
