@@ -169,7 +169,7 @@ def test_paced_blocks_wait_while_the_groups_traffic_has_the_nic(ends):
     try:
         before, began = _native.cede_pace(0), time.monotonic()
         assert _native.cede_pace(10**12) == before + 10**12  # Even so much holds them only briefly.
-        outlet.ship(0, len(CONTENT), *frozen(CONTENT))
+        outlet.ship(0, *frozen(CONTENT))
         wait_until(lambda: landed(target))
         assert time.monotonic() - began > 0.35
     finally:
