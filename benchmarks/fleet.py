@@ -10,6 +10,7 @@ import json
 from typing import Any
 
 from swarmfill.lab import scenario
+from swarmfill.lab.cast import Options
 from swarmfill.lab.director import play
 from swarmfill.lab.report import report_of
 
@@ -63,7 +64,7 @@ def build(options: argparse.Namespace) -> scenario.Scenario:
     links = [{"a": region, "b": region, "gbps": 25, "rtt_ms": 2} for region in regions]
     for (a, b), rtt_ms in zip(itertools.combinations(REGIONS, 2), ROUND_TRIPS_MS, strict=True):
         if b in regions:
-            links.append({"a": a, "b": b, "gbps": 5, "rtt_ms": rtt_ms})
+            links.append({"a": a, "b": b, "gbps": 5, "rtt_ms": rtt_ms, "loss": options.loss})
     events = STORIES[options.story](hosts)
     fields = {"name": "fleet", "state_bytes": 2_000_000, "tensors": 20, "step_ms": 400}
     fields |= {"update_bytes": options.update_bytes, "reduction": options.reduction}
@@ -79,7 +80,10 @@ def main() -> None:
     parser.add_argument("--update-bytes", type=int, default=262_144)
     parser.add_argument("--reduction", choices=["mean", "gather"], default="mean")
     parser.add_argument("--seconds", type=int, default=13)
-    report = report_of(play(build(parser.parse_args())))
+    parser.add_argument("--loss", type=float, default=0.0, help="between regions")
+    parser.add_argument("--congestion")
+    options = parser.parse_args()
+    report = report_of(play(build(options), Options(congestion=options.congestion)))
     gaps = (round(b.at_ms - a.at_ms) for a, b in itertools.pairwise(report.steps))
     joins = sorted(round(join.join_ms) for join in report.joins if join.join_ms)
     print(f"median step {report.median_step_ms} ms; each:", *gaps)

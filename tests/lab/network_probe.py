@@ -36,5 +36,14 @@ def fetch(address: str) -> None:
             print("intact" if got == payload(int(line)) else "damaged", flush=True)
 
 
+def control(address: str) -> None:
+    """Prints the congestion control that a connection gets, although it asked for Reno."""
+    with socket.socket() as connection:
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+        connection.connect(endpoint(address))
+        name = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+        print(name.rstrip(b"\0").decode())
+
+
 if __name__ == "__main__":
-    {"serve": serve, "fetch": fetch}[sys.argv[1]](sys.argv[2])
+    {"serve": serve, "fetch": fetch, "control": control}[sys.argv[1]](sys.argv[2])

@@ -39,9 +39,9 @@ def scenario(hosts=3):
     )
 
 
-def rig(shaping, hosts=3):
+def rig(shaping, hosts=3, congestion=None):
     try:
-        return open_network(scenario(hosts), shaping)
+        return open_network(scenario(hosts), shaping, congestion)
     except NetworkError as error:
         if error.args[0].endswith(("not permitted.", "not supported.", "denied.", "no more.")):
             pytest.skip(str(error))
@@ -73,6 +73,20 @@ class Client:
         self.ask(count)
         assert self.answer() == "intact"
         return time.monotonic() - start
+
+
+@pytest.mark.parametrize(("congestion", "used"), [(None, "reno"), ("cubic", "cubic")])
+def test_a_congestion_control_replaces_what_the_programs_ask_for(congestion, used):
+    with rig("packet", congestion=congestion) as net:
+        Client(net)
+        probe = net.popen("h1", [*PROBE, "control", net.address("h0")], **PIPES)
+        assert probe.communicate(timeout=60)[0] == f"{used}\n"
+
+
+def test_a_congestion_control_that_the_kernel_lacks_is_named():
+    rig("packet").close()
+    with pytest.raises(NetworkError, match="congestion control 'nonesuch'"):
+        open_network(scenario(), congestion="nonesuch")
 
 
 def test_rates_delays_and_nic_caps_hold(net):

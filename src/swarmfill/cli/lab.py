@@ -50,7 +50,14 @@ def lab() -> None:
     type=click.Path(file_okay=False, path_type=Path),
     help="Leave each process's history and log in this folder.",
 )
-def run(scenario_path: Path, json_path: Path | None, keep: Path | None) -> None:
+@click.option(
+    "--congestion",
+    metavar="NAME",
+    help="Give every link this TCP congestion control, such as cubic for a kernel without BBR.",
+)
+def run(
+    scenario_path: Path, json_path: Path | None, keep: Path | None, congestion: str | None
+) -> None:
     """Play a scenario, and check the promises on what the workers recorded.
 
     Exits 0 if none is broken, 1 if one is, and 2 for a scenario that cannot be read.
@@ -66,7 +73,8 @@ def run(scenario_path: Path, json_path: Path | None, keep: Path | None) -> None:
     if keep:
         keep.mkdir(parents=True, exist_ok=True)
         level = min(level, logging.INFO)
-    _judge(play(loaded, Options(log_level=logging.getLevelName(level), keep=keep)), json_path)
+    options = Options(log_level=logging.getLevelName(level), keep=keep, congestion=congestion)
+    _judge(play(loaded, options), json_path)
 
 
 @lab.command()

@@ -35,6 +35,8 @@ class Options:
     """Sees each record as it arrives."""
     until: Callable[[Run], bool] | None = None
     """Sees the run so far, now and then, and may end it before the scenario's duration."""
+    congestion: str | None = None
+    """The hosts' TCP congestion control, in place of the one that the workers ask for."""
 
 
 def spare_count(scenario: Scenario) -> int:

@@ -58,7 +58,10 @@ def play(scenario: Scenario, options: Options = Options()) -> Run:  # noqa: B008
     async def direct(network: Network, folder: Path) -> Run:
         return await _Director(scenario, network, folder, options).run()
 
-    with machine.scratch_folder() as folder, open_network(scenario) as network:
+    with (
+        machine.scratch_folder() as folder,
+        open_network(scenario, congestion=options.congestion) as network,
+    ):
         try:
             return asyncio.run(direct(network, folder))
         except ExceptionGroup as group:

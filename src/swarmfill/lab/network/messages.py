@@ -22,6 +22,7 @@ class Start(Struct, tag=True):
     seed: int
     shaping: Shaping
     token: int
+    congestion: str | None = None
 
 
 class Shape(Struct, tag=True):

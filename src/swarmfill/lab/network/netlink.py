@@ -4,7 +4,7 @@ import contextlib
 import os
 import socket
 import struct
-from ipaddress import IPv4Address
+from ipaddress import IPv4Address, IPv4Network
 
 _NETLINK_SOCK_DIAG, _NETLINK_NETFILTER, _SOCK_DIAG_BY_FAMILY = 4, 12, 20
 _NLM_F_REQUEST, _NLM_F_ACK, _NLM_F_CREATE, _NLM_F_APPEND = 0x1, 0x4, 0x400, 0x800
@@ -14,7 +14,7 @@ _IFF_UP, _IFF_NOARP = 0x1, 0x80
 _IFLA_ADDRESS, _IFLA_IFNAME, _IFLA_LINKINFO, _IFLA_AF_SPEC, _IFLA_NET_NS_FD = 1, 3, 18, 26, 28
 _IFLA_INFO_KIND, _IFLA_INFO_DATA, _VETH_INFO_PEER = 1, 2, 1
 _IFLA_INET_CONF, _IPV4_DEVCONF_FORWARDING = 1, 1
-_IFA_LOCAL, _RTA_DST, _RTA_OIF = 2, 1, 4
+_IFA_LOCAL, _RTA_DST, _RTA_OIF, _RTA_METRICS, _RTAX_CC_ALGO = 2, 1, 4, 8, 16
 _RT_TABLE_MAIN, _RTPROT_STATIC, _RT_SCOPE_LINK, _RTN_UNICAST = 254, 4, 253, 1
 _NFNL_SUBSYS_NFTABLES, _NFNL_MSG_BATCH_BEGIN, _NFNL_MSG_BATCH_END = 10, 16, 17
 _NFT_NEWTABLE, _NFT_NEWCHAIN, _NFT_NEWRULE = 0xA00, 0xA03, 0xA06
@@ -61,11 +61,15 @@ class Routing:
         head = struct.pack("=BBxxI", socket.AF_INET, prefix_bits, socket.if_nametoindex(name))
         self._ask(_RTM_NEWADDR, head + _field(_IFA_LOCAL, address.packed), _NLM_F_CREATE)
 
-    def add_route(self, name: str, address: IPv4Address) -> None:
+    def add_route(self, name: str, to: IPv4Network, congestion: str | None = None) -> None:
+        """A route's congestion control replaces whichever a socket asked for before it opened."""
         kind = _RT_TABLE_MAIN, _RTPROT_STATIC, _RT_SCOPE_LINK, _RTN_UNICAST
-        head = struct.pack("=BBxxBBBBxxxx", socket.AF_INET, 32, *kind)
-        device = _field(_RTA_OIF, _native(socket.if_nametoindex(name)))
-        self._ask(_RTM_NEWROUTE, head + _field(_RTA_DST, address.packed) + device, _NLM_F_CREATE)
+        head = struct.pack("=BBxxBBBBxxxx", socket.AF_INET, to.prefixlen, *kind)
+        fields = _field(_RTA_DST, to.network_address.packed)
+        fields += _field(_RTA_OIF, _native(socket.if_nametoindex(name)))
+        if congestion:
+            fields += _nest(_RTA_METRICS, _text(_RTAX_CC_ALGO, congestion))
+        self._ask(_RTM_NEWROUTE, head + fields, _NLM_F_CREATE)
 
     def _ask(self, kind: int, body: bytes, flags: int) -> None:
         _ask(self._socket, _message(kind, body, flags | _NLM_F_ACK))

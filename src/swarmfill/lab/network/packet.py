@@ -36,7 +36,9 @@ class PacketShaper:
             netlink.queue_forwarded_packets(lanes)
         with _attempt("create a host (namespace, veth)"):
             hub_fd = _open_namespace()
-            self.seats = [self._add_host(index, hub_fd) for index in range(start.hosts)]
+            self.seats = [
+                self._add_host(index, hub_fd, start.congestion) for index in range(start.hosts)
+            ]
         _forwarder.create(start.hosts, start.seed, int(_SUBNET[1]), _FIRST_DEVICE)
         for lane in zip(headers, copies, frames_fds, strict=True):
             _forwarder.start_lane(*lane)
@@ -54,7 +56,7 @@ class PacketShaper:
         totals = Stats(*_forwarder.totals())
         return msgspec.structs.replace(totals, late=totals.late + _forwarder.overruns())
 
-    def _add_host(self, index: int, hub_fd: int) -> Seat:
+    def _add_host(self, index: int, hub_fd: int, congestion: str | None) -> Seat:
         address, port_name = _SUBNET[1 + index], f"host{index}"
         _forwarder.unshare(_CLONE_NEWNET)
         host_fd = _open_namespace()  # Its only name: it goes when this process and its tenants do.
@@ -63,10 +65,13 @@ class PacketShaper:
             host.bring_up("lo")
             host.bring_up(_DEVICE)
             host.add_address(_DEVICE, address, _SUBNET.prefixlen)
+            if congestion:
+                with _attempt(f"use the congestion control {congestion!r}"):
+                    host.add_route(_DEVICE, _SUBNET, congestion)
         _forwarder.setns(hub_fd)
         with contextlib.closing(netlink.Routing()) as hub:
             hub.bring_up(port_name, forwarding=True)
-            hub.add_route(port_name, address)
+            hub.add_route(port_name, IPv4Network(address))
         namespaces = [*self._entrance, f"/proc/{os.getpid()}/fd/{host_fd}"]
         return Seat(namespaces, f"{address}:{_PORT}", f"{address}:{_PORT}")
 

@@ -29,10 +29,15 @@ class NetworkError(SwarmfillError):
     """The lab's network could not be built, or its shaper has died."""
 
 
-def open_network(scenario: Scenario, shaping: Shaping | None = None) -> Network:
-    """Starts the scenario's hosts: at packet level if the machine allows it, or else on a relay."""
-    if shaping is not None:
-        return Network(scenario, shaping)
+def open_network(
+    scenario: Scenario, shaping: Shaping | None = None, congestion: str | None = None
+) -> Network:
+    """Starts the scenario's hosts: at packet level if the machine allows it, or else on a relay.
+
+    With `congestion`, every connection between hosts starts with that algorithm.
+    """
+    if shaping or congestion:
+        return Network(scenario, shaping or "packet", congestion)
     try:
         return Network(scenario, "packet")
     except NetworkError as error:
@@ -50,7 +55,7 @@ class Network:
     Closing it, or the death of this process, kills every program on the hosts.
     """
 
-    def __init__(self, scenario: Scenario, shaping: Shaping) -> None:
+    def __init__(self, scenario: Scenario, shaping: Shaping, congestion: str | None = None) -> None:
         self.shaping = shaping
         self._topology = Topology(scenario)
         self._index = {host.name: index for index, host in enumerate(scenario.hosts)}
@@ -67,7 +72,9 @@ class Network:
             env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
         )
         try:
-            start = messages.Start(len(self._index), scenario.seed % 2**63, shaping, self._token)
+            start = messages.Start(
+                len(self._index), scenario.seed % 2**63, shaping, self._token, congestion
+            )
             started = self._ask(start, messages.Started)
             if started.refusal is not None:
                 raise NetworkError(f"No {shaping} shaping here: {started.refusal}.")
