@@ -261,7 +261,11 @@ class Pinning:
             return
         counted = len(self._counted(now))
         self._places = places = min(most + counted - len(offers), MAX_NEIGHBORS)
-        ready = {at: o for at, o in offers.items() if o.ready and o.places == places}
+        ready = {
+            address: each
+            for address, each in offers.items()
+            if each.ready and (each.places == places or each.usual_bytes == each.most_bytes)
+        }
         if len(ready) < len(offers):
             self.queued_s = now - self._began
         if not ready or (self.authority and self.authority not in ready):
