@@ -162,7 +162,13 @@ def test_the_manuals_examples(site):
     Authority.load(Path("run")).issue(Path("m"), "m")
     site.start("m", region="[red]\x1b[2J")
     output = shell(after)
-    for words in ("[red]?[2J (1)", "A join of 24.0 GB", "Wrote step", "Revoked oslo/."):
+    for words in (
+        "[red]?[2J (1)",
+        "A join of 24.0 GB",
+        "use OpenSSL",
+        "Wrote step",
+        "Revoked oslo/.",
+    ):
         assert words in output
     again = site.run("cert", "issue", "oslo/a2", "a2", "--authority", "run")
     assert (again.exit_code, "revoked for good" in again.stderr) == (2, True)

@@ -48,3 +48,10 @@ def test_the_advice_names_the_setting_and_the_machine():
     buffers, control = diagnose(links, STATE_BYTES).advice[:2]
     assert "On a, run sysctl -w net.ipv4.tcp_wmem" in buffers
     assert "a sends with cubic" in control
+
+
+@pytest.mark.parametrize(("version", "slow"), [("3.0.19", True), ("3.1.0", False), ("", False)])
+def test_a_slow_cipher_is_named_with_its_machines(version, slow):
+    links = measured(4, sample(8), Host("bbr", 64 << 20, 64 << 20, 8, version))
+    advice = diagnose(links, STATE_BYTES).advice
+    assert any("OpenSSL 3.0 on a, b." in each for each in advice) == slow

@@ -65,13 +65,14 @@ def doctor(
 
 def _show(measured: Measured, diagnosis: Diagnosis) -> None:
     table = Table(box=None, pad_edge=False)
-    for heading in ("neighbor", "address", "round trip", "Gbps", "TCP", "send buffer"):
+    for heading in ("neighbor", "address", "round trip", "Gbps", "TCP", "send buffer", "OpenSSL"):
         table.add_column(heading, overflow="fold")
     for each in measured.neighbors:
         rate = f"{each.alone.bytes_per_s / GBPS:.2f}{'' if each.steady else '+'}"
-        kernel = each.host.congestion_control, decimal(each.host.send_buffer_bytes)
+        host = each.host
+        tuning = host.congestion_control, decimal(host.send_buffer_bytes), host.openssl
         table.add_row(
-            *map(plain, [each.name, each.address, f"{each.rtt_s * 1e3:.1f} ms", rate, *kernel])
+            *map(plain, [each.name, each.address, f"{each.rtt_s * 1e3:.1f} ms", rate, *tuning])
         )
     table.add_row("together", "", "", f"{diagnosis.gbps:.2f}", style="bold")
     console = Console()
@@ -80,6 +81,7 @@ def _show(measured: Measured, diagnosis: Diagnosis) -> None:
         f"A join of {decimal(diagnosis.state_bytes)} would take about {diagnosis.join_s:.2f} s "
         f"({diagnosis.transfer_s:.2f} s of transfer), plus catching up on missed steps.",
         f"Limit: {diagnosis.limit}. {diagnosis.explanation}",
+        f"This machine's streams use OpenSSL {measured.host.openssl}.",
         *measured.failures.values(),
         *diagnosis.advice,
     ]:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from swarmfill import _native
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.group import GroupService
@@ -35,6 +36,7 @@ def this_host() -> wire.Host:
         _largest_buffer_bytes("tcp_wmem"),
         _largest_buffer_bytes("tcp_rmem"),
         len(os.sched_getaffinity(0)),
+        _native.OPENSSL_VERSION,
     )
 
 

@@ -19,6 +19,7 @@ _SIDECAR_START_S = 0.2
 _STEADY_S = 0.05
 _STEADY_ROUND_TRIPS = 20
 _FAR_S = 0.01
+_SLOW_OPENSSL = "3.0."
 
 
 @dataclass(frozen=True)
@@ -108,10 +109,7 @@ def _limit(measured: Measured, state_bytes: int, join_s: float) -> tuple[Limit, 
             f"give {rate / GBPS:.3g}. They share something, most likely this machine's own link."
         )
     if sum(neighbor.alone.bytes_per_s for neighbor in capped) > offered / 2:
-        return "kernel buffers", (
-            "The fastest links carry all that their TCP buffers can hold. Updates have only one "
-            "stream, so catching up may take many times longer than this prediction."
-        )
+        return "kernel buffers", ("The fastest links carry all that their TCP buffers can hold.")
     return "links", "Each neighbor gives what it can. More or faster ones would help."
 
 
@@ -139,8 +137,15 @@ def _advice(measured: Measured, state_bytes: int, join_s: float) -> Iterator[str
             yield (
                 f"{neighbor.name} sends with {there.congestion_control}, which slows down sharply "
                 "when a far link loses packets. There, run "
-                "sysctl -w net.ipv4.tcp_congestion_control=bbr"
+                "modprobe tcp_bbr && sysctl -w net.ipv4.tcp_congestion_control=bbr"
             )
+    hosts = {"this machine": here} | {each.name: each.host for each in measured.neighbors}
+    if old := [name for name, host in hosts.items() if host.openssl.startswith(_SLOW_OPENSSL)]:
+        yield (
+            f"Streams are encrypted with OpenSSL 3.0 on {', '.join(old)}. Later versions are four "
+            "times faster on processors with AVX-512. There, install a wheel from `make wheel`, "
+            "or build again with micromamba on the path."
+        )
     sampled_bytes = measured.together.curve[-1][1]
     if state_bytes > sampled_bytes and not all(each.steady for each in measured.neighbors):
         yield "The samples were too short to fill every link, so the real join may be faster."

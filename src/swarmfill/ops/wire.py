@@ -54,12 +54,14 @@ class Share(Message, frozen=True):
 
 
 class Host(msgspec.Struct, frozen=True):
-    """The kernel's settings that can hold back a stream. Zero or empty where it does not tell."""
+    """What can hold back a machine's streams. Zero or empty where it does not tell."""
 
     congestion_control: str
     send_buffer_bytes: int
     receive_buffer_bytes: int
     cores: int
+    openssl: str = ""
+    """The version that encrypts them, which need not be that of Python's `ssl`."""
 
 
 class Status(Message, frozen=True):
