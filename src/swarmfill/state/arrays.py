@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import ast
+import ctypes
 import functools
+import itertools
 import math
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -15,12 +17,13 @@ from numpy.typing import NDArray
 from swarmfill.errors import ProtocolError
 from swarmfill.state import placement
 from swarmfill.state.layout import Tensor
-from swarmfill.state.placement import Place, Places, Plan, Strides
+from swarmfill.state.placement import Place, Places, Plan, Strides, c_strides
 
 Array = NDArray[Any]
 
 _BYTE = np.dtype(np.uint8)
 dtype_name = functools.cache(str)
+_first_byte = ctypes.c_char.from_buffer
 
 _ALIGNMENT_BYTES = 16
 """Numpy's own allocations have no more than this in common."""
@@ -34,7 +37,7 @@ def spec_of(name: str, array: Array) -> Tensor:
 def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
     """What `bytes_of` gives, if that is the array's own memory."""
     if array.flags.c_contiguous and _value_mask(array.dtype) is None:
-        return array.ravel().view(_BYTE).data
+        return (array if array.ndim == 1 else array.ravel()).view(_BYTE).data
     return otherwise
 
 
@@ -49,21 +52,28 @@ def fill(array: Array, content: bytes | memoryview) -> None:
     array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
 
 
-def places_of(arrays: Mapping[str, Array]) -> dict[str, Place]:
+def places_of(arrays: Mapping[str, Array], own: Sequence[memoryview] = ()) -> dict[str, Place]:
+    """`own` has what `own_bytes` gives for each, if that is at hand."""
     names, values = list(arrays), list(arrays.values())
     unusual: dict[int, Strides | None] = {}
     extents = [array.nbytes for array in values]
-    lows = [0] * len(values)
+    belows: dict[int, int] = {}
     for at, array in enumerate(values):
-        if array.size and array.strides != placement.c_strides(array.shape, array.itemsize):
+        usual = (array.itemsize,) if array.ndim == 1 else c_strides(array.shape, array.itemsize)
+        if array.strides != usual and array.size:
             unusual[at] = array.strides
-            below, extents[at] = _reach(array.shape, array.strides, array.itemsize)
-            lows[at] = -below
+            belows[at], extents[at] = _reach(array.shape, array.strides, array.itemsize)
         elif not array.flags.aligned:
             unusual[at] = None
     if not unusual and all(array.base is None for array in values):
         return {}
-    lows = [low + array.ctypes.data for low, array in zip(lows, values, strict=True)]
+    # numpy makes an object of its own to tell an address, which takes five times as long.
+    lows = [
+        ctypes.addressof(_first_byte(view)) if view and not view.readonly else array.ctypes.data
+        for view, array in itertools.zip_longest(own, values)
+    ]
+    for at, below in belows.items():
+        lows[at] -= below
 
     def skew(at: int) -> int:
         return lows[at] % int(values[at].dtype.alignment)

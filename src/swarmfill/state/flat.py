@@ -72,7 +72,7 @@ class Memory:
 
     @functools.cached_property
     def places(self) -> dict[str, Place]:
-        return arrays.places_of(self._named)
+        return arrays.places_of(self._named, self._own)
 
     def buffers(self) -> Sequence[memoryview]:
         return with_copies(self._own, self._copied, lambda at: arrays.bytes_of(self._arrays[at]))

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from swarmfill import _native
 from swarmfill.errors import ProtocolError
+from swarmfill.state import collector
 from swarmfill.state.layout import Description
 
 MAX_NEIGHBORS = 200
@@ -310,6 +311,7 @@ ANSWERS: msgspec.msgpack.Decoder[Answer] = msgspec.msgpack.Decoder(Answer)
 HINTS = msgspec.msgpack.Decoder(Hint)
 
 
+@collector.paused()
 def unpack_description(payload: bytes) -> Description:
     try:
         encoded = zlib.decompressobj().decompress(payload, MAX_DESCRIPTION_BYTES)

@@ -3,13 +3,14 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
 from swarmfill import _native
+from swarmfill.state import collector
 from swarmfill.state.layout import Tensor
 from swarmfill.state.parts import Parts
 from swarmfill.transfer import blocks
@@ -39,22 +40,26 @@ class Bundle(NamedTuple):
 class Division:
     """The same layout and parts give the same bundles, and the same `digest`, everywhere."""
 
+    @collector.paused()
     def __init__(self, tensors: tuple[Tensor, ...], parts: Parts) -> None:
         self.tensors = tensors
-        owned: dict[str | None, list[int]] = {None: []} | {name: [] for name in parts.names}
-        for place, tensor in enumerate(tensors):
-            owned[parts.of(tensor.name)].append(place)
-        each = [
-            Bundle(
-                () if name is None else (name,), tuple(own), sum(tensors[at].nbytes for at in own)
-            )
-            for name, own in owned.items()
-        ]
-        self.nbytes = sum(bundle.nbytes for bundle in each)
+        owners = [parts.of(tensor.name) for tensor in tensors]
+        sizes: dict[str | None, int] = dict.fromkeys((*parts.names, None), 0)
+        for owner, tensor in zip(owners, tensors, strict=True):
+            sizes[owner] += tensor.nbytes
+        self.nbytes = sum(sizes.values())
         least = max(min(_BUNDLE_BYTES, self.nbytes // 64), 2 * self.nbytes // (MAX_BUNDLES - 2), 1)
         # A part with no bytes has nothing to wait for.
-        common = _merged([each[0], *(bundle for bundle in each[1:] if not bundle.nbytes)])
-        self.bundles = [common, *_grouped((b for b in each[1:] if b.nbytes), least)]
+        groups = [[name for name in parts.names if not sizes[name]]]
+        groups += _grouped(filter(sizes.get, parts.names), sizes, least)
+        places: list[list[int]] = [[] for _ in groups]
+        homes = {name: own for group, own in zip(groups, places, strict=True) for name in group}
+        for place, owner in enumerate(owners):
+            (places[COMMON] if owner is None else homes[owner]).append(place)
+        self.bundles = [
+            Bundle(tuple(group), tuple(own), sum([tensors[at].nbytes for at in own]))
+            for group, own in zip(groups, places, strict=True)
+        ]
         self.digest = xxhash.xxh3_128_digest(msgspec.msgpack.encode((tensors, self.bundles)))
 
     @property
@@ -109,23 +114,17 @@ class Hashing:
         }
 
 
-def _grouped(parts: Iterable[Bundle], least_bytes: int) -> Iterator[Bundle]:
-    small, small_bytes = list[Bundle](), 0
-    for part in parts:
-        if part.nbytes >= least_bytes:
-            yield part
+def _grouped(
+    names: Iterable[str], sizes: Mapping[str | None, int], least_bytes: int
+) -> Iterator[list[str]]:
+    small, small_bytes = list[str](), 0
+    for name in names:
+        if sizes[name] >= least_bytes:
+            yield [name]
             continue
-        small.append(part)
-        if (small_bytes := small_bytes + part.nbytes) >= least_bytes:
-            yield _merged(small)
+        small.append(name)
+        if (small_bytes := small_bytes + sizes[name]) >= least_bytes:
+            yield small
             small, small_bytes = [], 0
     if small:
-        yield _merged(small)
-
-
-def _merged(bundles: Sequence[Bundle]) -> Bundle:
-    return Bundle(
-        tuple(name for each in bundles for name in each.parts),
-        tuple(place for each in bundles for place in each.tensors),
-        sum(each.nbytes for each in bundles),
-    )
+        yield small
