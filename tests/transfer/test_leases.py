@@ -2,7 +2,7 @@
 
 import random
 
-from swarmfill.transfer.serve import leases
+from swarmfill.transfer.serve import holdings, leases
 from swarmfill.transfer.serve.leases import (
     Announce,
     Deny,
@@ -121,7 +121,7 @@ def test_a_granted_slot_is_never_written_and_nothing_grows():
                     case Deny(holder):
                         granted.pop(holder, None)
         table.settle(100)
-        assert table.idle and len(table.snapshots) <= table.slots + leases.MAX_SPARE_ROOTS
+        assert table.idle and len(table.snapshots) <= table.slots + holdings.MAX_SPARE_ROOTS
 
 
 def test_a_stripe_of_another_ring_is_not_shared_but_cut_again():

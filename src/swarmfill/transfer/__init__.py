@@ -3,7 +3,8 @@
 from swarmfill.transfer.blocks import root_of
 from swarmfill.transfer.fetch.puller import Puller
 from swarmfill.transfer.report import Progress, Pulled, Source
-from swarmfill.transfer.serve.donor import Directory, Donor, DonorStatistics
+from swarmfill.transfer.serve.donor import Donor, DonorStatistics
+from swarmfill.transfer.serve.membership import Directory
 from swarmfill.transfer.snapshot.keeper import Keeper
 from swarmfill.transfer.standalone import Server, pull
 

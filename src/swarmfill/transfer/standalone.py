@@ -17,7 +17,8 @@ from swarmfill.state.layout import State
 from swarmfill.transfer.background import Background
 from swarmfill.transfer.fetch.puller import PATIENCE_S, Puller
 from swarmfill.transfer.report import Progress, Pulled
-from swarmfill.transfer.serve.donor import Directory, Donor, DonorStatistics
+from swarmfill.transfer.serve.donor import Donor, DonorStatistics
+from swarmfill.transfer.serve.membership import Directory
 from swarmfill.transfer.snapshot.keeper import Keeper
 
 AnyState = State | dict[Any, Any] | list[Any]

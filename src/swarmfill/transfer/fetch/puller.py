@@ -58,6 +58,15 @@ class _Tally:
     """Why the last attempt that got as far as a step was given up."""
 
 
+def checked_neighbors(neighbors: Sequence[str]) -> tuple[str, ...]:
+    unique = tuple(dict.fromkeys(neighbors))
+    if not 0 < len(unique) <= wire.MAX_NEIGHBORS:
+        raise ConfigError(f"Give from 1 to {wire.MAX_NEIGHBORS} neighbors to pull from.")
+    for each in unique:
+        addresses.parse(each)
+    return unique
+
+
 class Puller:
     """A blocking API. Callbacks and the state's methods run on the calling thread.
 
@@ -81,13 +90,9 @@ class Puller:
         patience_s: float = PATIENCE_S,
         planner: PlannerFactory = EarliestFinish,
     ) -> None:
-        self._neighbors = tuple(dict.fromkeys([*([authority] if authority else []), *neighbors]))
-        if not 0 < len(self._neighbors) <= wire.MAX_NEIGHBORS:
-            raise ConfigError(f"Give from 1 to {wire.MAX_NEIGHBORS} neighbors to pull from.")
+        self._neighbors = checked_neighbors([*([authority] if authority else []), *neighbors])
         if shards is not None and shards < 1:
             raise ConfigError(f"The shard count must be at least 1, not {shards}.")
-        for each in self._neighbors:
-            addresses.parse(each)
         self._credentials, self._run, self._authority = credentials, run, authority
         self._shards, self._planner, self._salvage = shards, planner, salvage
         self._discovery, self._patience_s = discovery, patience_s

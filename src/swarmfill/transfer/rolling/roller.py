@@ -6,14 +6,12 @@ import contextlib
 from collections.abc import Iterator, Sequence
 from typing import Self
 
-from swarmfill.errors import ConfigError, LayoutMismatch
-from swarmfill.net import address as addresses
+from swarmfill.errors import LayoutMismatch
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Description, State
 from swarmfill.state.parts import PartLoad, Parts
-from swarmfill.transfer import wire
 from swarmfill.transfer.background import Background
-from swarmfill.transfer.fetch.puller import OnPinned
+from swarmfill.transfer.fetch.puller import OnPinned, checked_neighbors
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
 from swarmfill.transfer.rolling.check import Faults, Outlook, Remedy
@@ -36,13 +34,8 @@ class Roller:
         discovery: bool = False,
         shunned: frozenset[str] = frozenset(),
     ) -> None:
-        neighbors = tuple(dict.fromkeys(neighbors))
-        if not 0 < len(neighbors) <= wire.MAX_NEIGHBORS:
-            raise ConfigError(f"Give from 1 to {wire.MAX_NEIGHBORS} neighbors to pull from.")
-        for each in neighbors:
-            addresses.parse(each)
         self._state, self._parts = state, parts
-        self._fetcher = Fetcher(credentials, neighbors, discovery)
+        self._fetcher = Fetcher(credentials, checked_neighbors(neighbors), discovery)
         self._fetcher.roster.shunned |= shunned
         self._background = Background("swarmfill-roller")
         self._division: Division

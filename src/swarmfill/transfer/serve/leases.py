@@ -5,15 +5,17 @@ Pure: tell the table what happened, then `settle` it with the time to get what t
 
 from __future__ import annotations
 
-import enum
-import itertools
 from collections.abc import Hashable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
+from msgspec import Struct
+
+from swarmfill.transfer.serve.cadence import NEXT_STEP_WAIT_S, Cadence
+from swarmfill.transfer.serve.cadence import Phase as Phase
+from swarmfill.transfer.serve.holdings import Holdings
+from swarmfill.transfer.serve.holdings import Snapshot as Snapshot
 from swarmfill.transfer.wire import SILENCE_S, Hint, Stripe, Terms
 
-NEXT_STEP_WAIT_S = 0.5
-"""How long a pin waits for a step that seemed imminent, before it takes the published one."""
 HINT_S = 1.5
 YOUNG_S = 0.5
 """Until this age a snapshot is shared by choice, as in a burst of joins."""
@@ -24,30 +26,7 @@ SLOT_WAIT_S = 0.2
 VOTERS = 3
 """The first so many donors of a ring hash the whole step. The others hash only their stripes."""
 MAX_HINTS = 256
-MAX_SPARE_ROOTS = 8
 _WHOLE = Stripe()
-
-
-class Phase(enum.Enum):
-    STEADY = enum.auto()
-    EXPECTING = enum.auto()
-    """The published step is still readable, but others may already have applied the next."""
-    CHANGING = enum.auto()
-
-
-@dataclass(eq=False)
-class Snapshot:
-    serial: int
-    step: int
-    slot: int | None
-    """None if the step is only hashed."""
-    stripe: Stripe = _WHOLE
-    started_at: float | None = None
-    audience: set[str] = field(default_factory=set)
-    """The joiners' neighbors that were told to hold this step too."""
-    ring: tuple[str, ...] = ()
-    """The donors of the step's stripes, if this is one and a joiner has named them."""
-    rooted: bool = True
 
 
 @dataclass(eq=False)
@@ -65,43 +44,37 @@ class _Lease:
     """It has only the hashes, and gets a copy if a slot is ready before the step ends."""
 
 
-@dataclass(frozen=True)
-class Freeze:
+class Freeze(Struct, frozen=True):
     """Have the keeper take this snapshot, now or when it reaches the step."""
 
     snapshot: Snapshot
     join: bytes
 
 
-@dataclass(frozen=True)
-class Forget:
+class Forget(Struct, frozen=True):
     snapshot: Snapshot
 
 
-@dataclass(frozen=True)
-class Announce:
+class Announce(Struct, frozen=True):
     """Tell the other members that this holder's joiner needs them to hold the step."""
 
     holder: Hashable
     step: int
 
 
-@dataclass(frozen=True)
-class Offer:
+class Offer(Struct, frozen=True):
     """No step is chosen until the holder names its ring. If not `ready`, it waits for its turn."""
 
     holder: Hashable
     ready: bool
 
 
-@dataclass(frozen=True)
-class Grant:
+class Grant(Struct, frozen=True):
     holder: Hashable
     snapshot: Snapshot
 
 
-@dataclass(frozen=True)
-class Deny:
+class Deny(Struct, frozen=True):
     holder: Hashable
     reason: str
     newest_step: int | None = None
@@ -123,13 +96,11 @@ class LeaseTable:
         """The slots whose memory is not ready."""
         self.published: int | None = None
         self.phase = Phase.CHANGING
-        self.snapshots: dict[int, Snapshot] = {}
+        self.snapshots = Holdings()
         self._pins: dict[Hashable, _Lease] = {}
         self._hints: dict[Hint, _Lease] = {}
-        self._serials = itertools.count()
         self._actions: list[Action] = []
-        self._seen: tuple[int, float] | None = None  # The last step published, and when.
-        self._step_s = 0.0
+        self._cadence = Cadence()
 
     @property
     def idle(self) -> bool:
@@ -145,18 +116,19 @@ class LeaseTable:
         """How many donors the joiner whose turn is next counts on. 0 if it has yet to say."""
         return next((lease.terms.places for lease in self._queue().values()), 0)
 
+    @property
+    def _leases(self) -> list[_Lease]:
+        return [*self._pins.values(), *self._hints.values()]
+
     def holds(self, slot: int) -> bool:
-        return slot in _slots_of([*self._pins.values(), *self._hints.values()])
+        return slot in _slots_of(self._leases)
 
     # What the keeper says.
 
     def empty(self, slot: int) -> None:
         """Its bytes are about to go."""
-        for old in list(self.snapshots.values()):
-            if old.slot == slot:
-                old.slot = None  # Its root can still be given.
-                if old.started_at is None or not old.rooted:  # The keeper must not fill it later.
-                    self._forget(old)
+        for old in self.snapshots.vacate(slot):
+            self._forget(old)
 
     def deny_waiting(self, reason: str) -> None:
         for holder in self._queue():
@@ -219,9 +191,7 @@ class LeaseTable:
 
     def settle(self, now: float) -> list[Action]:
         """Call after every event, and now and then while the table is not idle."""
-        if self.published is not None and (not self._seen or self._seen[0] != self.published):
-            self._step_s = now - self._seen[1] if self._seen else 0.0
-            self._seen = self.published, now
+        self._cadence.observe(self.published, now)
         self._hints = {hint: lease for hint, lease in self._hints.items() if lease.expires > now}
         for holder, lease in list(self._pins.items()):
             if lease.found_cold:
@@ -234,7 +204,8 @@ class LeaseTable:
             lease.snapshot = lease.snapshot or self._hold(hint.step, lease, self._free_slot())
             if not lease.snapshot:
                 self._hints.pop(hint, None)
-        self._tidy()
+        for snapshot in self.snapshots.surplus({each.snapshot for each in self._leases}):
+            self._forget(snapshot)
         actions, self._actions = self._actions, []
         return actions
 
@@ -247,7 +218,9 @@ class LeaseTable:
             self._choose(holder, lease, self.published, now)
         elif not lease.snapshot:
             if self.striped and lease.terms.ring and lease.stripe[0] >= lease.stripe[1]:
-                lease.snapshot = self._find(lease.step, lease.copy) or self._find(lease.step, False)
+                lease.snapshot = self.snapshots.find(lease.step, lease.copy) or self.snapshots.find(
+                    lease.step, False
+                )
                 lack = f"it holds no stripe of step {lease.step}"
             else:
                 lease.snapshot = self._hold(lease.step, lease, self._free_slot(evict_hints=True))
@@ -271,7 +244,7 @@ class LeaseTable:
     def _copy_late(self, lease: _Lease) -> None:
         if lease.step is None or lease.step < (self.published or 0):
             lease.found_cold = False
-        elif (slot := self._free_slot()) is not None or self._find(lease.step, copy=True):
+        elif (slot := self._free_slot()) is not None or self.snapshots.find(lease.step, copy=True):
             copy, lease.found_cold = self._hold(lease.step, lease, slot), False
             if copy and copy.slot is not None:
                 lease.snapshot, lease.granted = copy, False
@@ -296,7 +269,7 @@ class LeaseTable:
 
     def _wait_turn(self, holder: Hashable, lease: _Lease, now: float) -> None:
         """Stripes that another joiner is pulling are shared, for as long as they are open."""
-        shared = self._newest(lease, now - OPEN_S)
+        shared = self.snapshots.newest_copy(lease.terms.min_step, now - OPEN_S)
         if not self.striped:
             return self._offer(holder, lease, bool(shared) or self._free_slot(True) is not None)
         if shared and shared.ring and self._is_pinned(shared):
@@ -313,16 +286,11 @@ class LeaseTable:
             lease.offered = ready
             self._actions.append(Offer(holder, ready))
 
-    def _is_ending(self, now: float) -> bool:
-        """Whether the next step is near enough to wait for, to have all of its time for a copy."""
-        left_s = self._step_s - (now - self._seen[1]) if self._seen else 0.0
-        return -self._step_s < left_s < 0.75 * min(self._step_s, NEXT_STEP_WAIT_S)
-
     def _choose(self, holder: Hashable, lease: _Lease, published: int, now: float) -> None:
         waited_s, terms = now - lease.since, lease.terms
         # Until we contribute to the next step, nobody can have applied it, so every member still
         # has ours or has yet to reach it. Afterwards only the next step is safe.
-        steady = self.phase is Phase.STEADY and not (self.striped and self._is_ending(now))
+        steady = self.phase is Phase.STEADY and not (self.striped and self._cadence.is_ending(now))
         safe = steady or terms.panel == 1 or waited_s >= NEXT_STEP_WAIT_S
         step = max(terms.min_step, published + (not safe or self.phase is Phase.CHANGING))
         if lease.snapshot and (
@@ -333,10 +301,10 @@ class LeaseTable:
         hinted = [hint.step for hint in self._hints if hint.join == terms.join]
         shared = None if self.striped and lease.copy else self._shareable(lease, now, hinted)
         slot = self._free_slot(evict_hints=True)
-        if not shared and lease.copy and slot is None and not self._find(step, copy=True):
+        if not shared and lease.copy and slot is None and not self.snapshots.find(step, copy=True):
             if waited_s < SLOT_WAIT_S:
                 return
-            shared = self._newest(lease, now - OPEN_S)
+            shared = self.snapshots.newest_copy(lease.terms.min_step, now - OPEN_S)
             if not shared:
                 self._offer(holder, lease, False)
                 return
@@ -348,48 +316,28 @@ class LeaseTable:
     def _shareable(self, lease: _Lease, now: float, hinted: list[int]) -> Snapshot | None:
         """A step that the joiner's other neighbors are known to hold as well."""
         for step in sorted(hinted):
-            snapshot = self._find(step, lease.copy)
-            if snapshot and self._suits(snapshot, lease, now - 2 * HINT_S):
+            snapshot = self.snapshots.find(step, lease.copy)
+            if snapshot and snapshot.suits(lease.terms.min_step, now - 2 * HINT_S):
                 return snapshot
-        young = self._newest(lease, now - YOUNG_S)
+        young = self.snapshots.newest_copy(lease.terms.min_step, now - YOUNG_S)
         if young and young.audience and young.audience.issuperset(lease.terms.neighbors):
             return young if lease.copy and self._is_pinned(young) else None
         return None
 
-    def _suits(self, snapshot: Snapshot, lease: _Lease, started_after: float) -> bool:
-        started_at = snapshot.started_at
-        fresh = started_at is not None and started_at > started_after
-        return fresh and snapshot.step >= lease.terms.min_step
-
-    def _newest(self, lease: _Lease, started_after: float) -> Snapshot | None:
-        fitting = [
-            snapshot
-            for snapshot in self.snapshots.values()
-            if snapshot.slot is not None and self._suits(snapshot, lease, started_after)
-        ]
-        return max(fitting, key=lambda snapshot: snapshot.step, default=None)
-
-    def _find(self, step: int, copy: bool) -> Snapshot | None:
-        for snapshot in self.snapshots.values():
-            if snapshot.step == step and (snapshot.slot is not None if copy else snapshot.rooted):
-                return snapshot
-        return None
-
     def _hold(self, step: int, lease: _Lease, slot: int | None) -> Snapshot | None:
         """The best that can be had of a step: a copy, or only its hashes, or nothing."""
-        found = self._find(step, lease.copy)
+        found = self.snapshots.find(step, lease.copy)
         if self.published is None or step < self.published + (self.phase is Phase.CHANGING):
-            return found or self._find(step, copy=False)
+            return found or self.snapshots.find(step, copy=False)
         if found and not (self.striped and lease.copy and found.stripe[:2] != lease.stripe[:2]):
             return found
         slot = slot if lease.copy else None
-        if slot is None and (found := self._find(step, copy=False)):
-            return self._find(step, lease.copy) or found
+        if slot is None and (found := self.snapshots.find(step, copy=False)):
+            return self.snapshots.find(step, lease.copy) or found
         if slot is not None:
             self.empty(slot)
         rooted = slot is None or not self.striped or lease.stripe[0] < VOTERS
-        snapshot = Snapshot(next(self._serials), step, slot, lease.stripe, rooted=rooted)
-        self.snapshots[snapshot.serial] = snapshot
+        snapshot = self.snapshots.add(step, slot, lease.stripe, rooted)
         self._actions.append(Freeze(snapshot, lease.terms.join))
         return snapshot
 
@@ -399,20 +347,11 @@ class LeaseTable:
         def unused(leases: list[_Lease]) -> int | None:
             return min(set(range(self.slots)) - self.cold - _slots_of(leases), default=None)
 
-        pins = list(self._pins.values())
-        slot = unused([*pins, *self._hints.values()])
-        return unused(pins) if slot is None and evict_hints else slot
+        slot = unused(self._leases)
+        return unused([*self._pins.values()]) if slot is None and evict_hints else slot
 
     def _is_pinned(self, snapshot: Snapshot) -> bool:
         return any(lease.snapshot is snapshot and lease.copy for lease in self._pins.values())
-
-    def _tidy(self) -> None:
-        leased = {lease.snapshot for lease in (*self._pins.values(), *self._hints.values())}
-        spare = [snapshot for snapshot in self.snapshots.values() if snapshot not in leased]
-        roots = [snapshot for snapshot in spare if snapshot.slot is None]
-        for snapshot in spare:
-            if snapshot.started_at is None or snapshot in roots[:-MAX_SPARE_ROOTS]:
-                self._forget(snapshot)
 
     def _drop_hints(self, join: bytes) -> None:
         self._hints = {hint: lease for hint, lease in self._hints.items() if hint.join != join}
