@@ -7,12 +7,13 @@ import pytest
 import uvloop
 
 from swarmfill.group.io import connection
-from swarmfill.group.io.connection import Piece, Sealed
+from swarmfill.group.io.connection import Piece, Sealed, shares
 from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.messages import Envelope, Probe
+from swarmfill.net import tcp
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import Service, connect
+from swarmfill.net.link import Link, Service, connect
 from swarmfill.net.listener import Listener
 
 
@@ -55,21 +56,30 @@ def play(tmp_path):
     return lambda story: uvloop.run(main(story))
 
 
-def test_payloads_keep_their_order_over_lanes_and_a_lost_lane_is_reported(play, monkeypatch):
-    monkeypatch.setattr(connection, "_CPU_BYTES_PER_S", 1e15)  # As if loopback were far.
+def pretend(monkeypatch, control, rtt_s=0.08):
+    monkeypatch.setattr(tcp, "congestion_control", lambda _: control)
+    monkeypatch.setattr(tcp, "rtt_s", lambda _: rtt_s)
+
+
+@pytest.mark.parametrize(("control", "count"), [("bbr", 4), ("cubic", 33)])
+def test_payloads_keep_their_order_over_lanes_and_a_lost_lane_is_reported(
+    play, monkeypatch, control, count
+):
+    pretend(monkeypatch, control)
+    monkeypatch.setattr(tcp, "window_bytes", lambda _: 100_000)
     chance = random.Random(0)
     sizes = (9_000_001, 0, 5, 1 << 20, (1 << 20) + 1, 3_000_000, 7, 2 << 20)
     sent = [(number, chance.randbytes(size)) for number, size in enumerate(sizes)]
 
     async def story(a, b):
         a.links.send(b.address, numbered(0), sent[0][1])
-        await until(lambda: b.got and len(a.links._open[b.address][0].outbound) == 4)
+        await until(lambda: b.got and len(a.links._open[b.address][0].outbound) == count)
         for number, payload in sent[1:]:
             a.links.send(b.address, numbered(number), payload)
         await until(lambda: len(b.got) == len(sent))
         assert b.got == sent
         lanes = a.links._open[b.address][0].outbound
-        assert all(lane.sent_bytes > 500_000 for lane in lanes)
+        assert all(lane.sent_bytes > 2_000_000 / count for lane in lanes)
         lanes[0].abort()
         await until(lambda: a.losses and b.losses)
 
@@ -87,5 +97,59 @@ def test_a_piece_that_does_not_fit_drops_the_link(play, message):
         link.send(message, b"abc")
         await until(lambda: link.closed)
         assert not b.got
+
+    play(story)
+
+
+def test_a_piece_that_comes_twice_drops_the_link(play):
+    async def story(a, b):
+        link = await connect(b.address, Service.GROUP, a.credentials)
+        link.send(Hello(a.address, 0))
+        for _ in range(2):
+            link.send(Piece(0, 0, 1 << 16), bytes(1 << 15))
+        link.send(Sealed(0, numbered(0)))
+        await until(lambda: link.closed)
+        assert not b.got
+
+    play(story)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_shares_cover_a_payload_and_follow_the_windows(seed):
+    draw = random.Random(seed)
+    size = draw.randint(1, 30_000_000)
+    windows = [draw.choice((0, 14_480, 100_000, 900_000)) for _ in range(draw.randint(1, 64))]
+    cut = shares(size, windows)
+    assert [each.start for each in cut] + [size] == [0] + [each.stop for each in cut]
+    for share, window in zip(cut, windows, strict=True):
+        fair = size * (window + 32_768) / (sum(windows) + 32_768 * len(windows))
+        assert abs(len(share) - fair) < 2 * 32_768
+
+
+@pytest.mark.parametrize(
+    ("control", "rtt_s", "padded"),
+    [("cubic", 0.08, True), ("cubic", 0.002, False), ("bbr", 0.08, False)],
+)
+def test_far_links_without_bbr_are_padded_for_a_while_and_nobody_seems_to_speak(
+    play, monkeypatch, control, rtt_s, padded
+):
+    pretend(monkeypatch, control, rtt_s)
+    monkeypatch.setattr(connection, "_PAD_S", 0.01)
+    pads, pad = [], Link.pad
+    monkeypatch.setattr(Link, "pad", lambda link: (pads.append(link), pad(link)))
+
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), bytes(100_000))
+        await until(lambda: b.got and (pads or not padded))
+        b.links.survey()
+        before = len(pads)
+        await asyncio.sleep(0.05)
+        await until(lambda: len(pads) > before + 2 or not padded)
+        assert (bool(pads), b.links.survey(), b.losses, len(b.got)) == (padded, [], 0, 1)
+        monkeypatch.setattr(connection, "_PADDED_S", 0.0)
+        a.links.send(b.address, numbered(1), bytes(100_000))
+        before = len(pads)
+        await asyncio.sleep(0.05)
+        assert len(pads) == before
 
     play(story)

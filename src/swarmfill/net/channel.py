@@ -18,6 +18,7 @@ _CHUNK_BYTES = 256 << 10
 """Encrypted in one turn of the loop, so that a large update delays no heartbeat."""
 _READ_AHEAD_BYTES = 1 << 20
 _LINGER_S = 10.0
+_PADDING = (b"", b"")
 
 
 class Channel(asyncio.Protocol):
@@ -60,6 +61,15 @@ class Channel(asyncio.Protocol):
             self._outbox_bytes += len(part)
         if not self._flush_due:
             self._flush()
+
+    def pad(self) -> None:
+        """Sends a frame that the peer drops and does not count, unless other bytes are waiting."""
+        if (
+            not self.closed
+            and self._writable
+            and not (self._outbox or self._transport.is_closing())
+        ):
+            self._transport.write(frames.HEADER.pack(0, 0))
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[T]) -> tuple[T, bytes]:
         """The next message and payload. Raises `ConnectionError` or `ProtocolError`."""
@@ -134,6 +144,9 @@ class Channel(asyncio.Protocol):
         except ProtocolError as error:
             self.abort(error)
             return
+        if padding := arrived.count(_PADDING):
+            self.received_bytes -= padding * frames.HEADER.size
+            arrived = [frame for frame in arrived if frame != _PADDING]
         if arrived:
             self._inbox.extend(arrived)
             self._inbox_bytes += sum(map(_size, arrived))

@@ -58,9 +58,21 @@ class Link(Channel):
 
     @property
     def rtt_s(self) -> float:
-        if not self.closed and not self._transport.is_closing():
+        if self._open:
             self._rtt_s = tcp.rtt_s(self.socket)
         return self._rtt_s
+
+    @property
+    def window_bytes(self) -> int:
+        return tcp.window_bytes(self.socket) if self._open else 0
+
+    @property
+    def has_bbr(self) -> bool:
+        return self._open and tcp.congestion_control(self.socket).startswith("bbr")
+
+    @property
+    def _open(self) -> bool:
+        return not self.closed and not self._transport.is_closing()
 
     def authenticate(self) -> None:
         """Sets `peer`, or tells the peer why not, closes and raises `CredentialsError`."""

@@ -7,6 +7,7 @@ import socket
 import struct
 
 _RTT_US = struct.Struct("=68xI")  # tcpi_rtt, in Linux's struct tcp_info
+_WINDOW = struct.Struct("=16xI60xI")  # tcpi_snd_mss and tcpi_snd_cwnd
 
 
 def tune(sock: socket.socket) -> None:
@@ -27,3 +28,14 @@ def rtt_s(sock: socket.socket) -> float:
     """The kernel's smoothed round trip."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_US.size)
     return float(_RTT_US.unpack(info)[0]) / 1e6
+
+
+def window_bytes(sock: socket.socket) -> int:
+    """What congestion control would let it send in one round trip."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
+    segment_bytes, segments = _WINDOW.unpack(info)
+    return int(segment_bytes * segments)
+
+
+def congestion_control(sock: socket.socket) -> str:
+    return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0").decode()

@@ -30,9 +30,9 @@ log = logging.getLogger(__name__)
 def this_host() -> wire.Host:
     with socket.socket() as sock:
         tcp.tune(sock)
-        control = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16)
+        control = tcp.congestion_control(sock)
     return wire.Host(
-        control.rstrip(b"\0").decode(),
+        control,
         _largest_buffer_bytes("tcp_wmem"),
         _largest_buffer_bytes("tcp_rmem"),
         len(os.sched_getaffinity(0)),

@@ -1,12 +1,14 @@
 """Ordered messages to one peer. Large payloads are spread over extra streams, called lanes.
 
 One TCP stream moves about 3 MB in a round trip, which is 0.3 Gbit/s at 80 ms on any link.
+Without BBR it moves a tenth of that if one packet in 10,000 is lost, and half again after a pause.
 """
 
 from __future__ import annotations
 
 import asyncio
 import itertools
+import math
 import time
 
 import msgspec
@@ -17,11 +19,18 @@ from swarmfill.group.messages import Envelope, Message
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
 from swarmfill.net.link import Link
 
-MAX_LANES = 15
+MAX_LANES = 63
+_BBR_LANES = 15
 _WHOLE_BYTES = 1 << 20
+_UNIT_BYTES = 32 << 10
+"""A piece starts at a multiple of this."""
 _PIECE_BYTES = 512 << 10
-_STREAM_BYTES = 2 << 20
-"""What one stream is given for each round trip."""
+_STREAM_BYTES, _LOSSY_STREAM_BYTES = 2 << 20, 256 << 10
+"""What one stream is given for each round trip, with BBR and without."""
+_PAD_S = 0.15
+"""Linux halves a window for each retransmission timeout, of 200 ms or more, without traffic."""
+_PADDED_S = 10.0
+_FAR_S = 0.01
 _CPU_BYTES_PER_S = 500e6
 _MAX_UNFINISHED = 64
 _UNREAD_BYTES = 16 << 20
@@ -51,7 +60,30 @@ _LANE = msgspec.msgpack.Decoder(Piece)
 class _Assembly:
     def __init__(self, size: int) -> None:
         self.payload = allocate(size)
-        self.missing = set(range(0, size, _PIECE_BYTES))
+        self.missing = size
+        self._filled = bytearray(math.ceil(size / _UNIT_BYTES))
+
+    def fill(self, offset: int, data: bytes) -> None:
+        stop = offset + len(data)
+        first, end = offset // _UNIT_BYTES, math.ceil(stop / _UNIT_BYTES)
+        units = first * _UNIT_BYTES, min(end * _UNIT_BYTES, len(self.payload))
+        if (offset, stop) != units or any(self._filled[first:end]):
+            raise ProtocolError("a piece does not fit its payload")
+        self.payload[offset:stop], self._filled[first:end] = data, b"\1" * (end - first)
+        self.missing -= len(data)
+
+
+def shares(size: int, windows: list[int]) -> list[range]:
+    """Cuts a payload by the streams' windows, so that all need equally many round trips.
+
+    Each counts for a little more, or one that is new would never get enough to grow on.
+    """
+    weights = [min(window, _STREAM_BYTES) + _UNIT_BYTES for window in windows]
+    units, total = math.ceil(size / _UNIT_BYTES), sum(weights)
+    ends = (
+        min(size, units * each // total * _UNIT_BYTES) for each in itertools.accumulate(weights)
+    )
+    return [range(start, stop) for start, stop in itertools.pairwise([0, *ends])]
 
 
 class Connection:
@@ -68,6 +100,8 @@ class Connection:
         self._unfinished: dict[int, _Assembly] = {}
         self._arrival = asyncio.Event()
         self._counted = (0, 0)
+        self._bbr, self._least_rtt_s = link.has_bbr, math.inf
+        self._padded_until: float | None = None
 
     @property
     def links(self) -> list[Link]:
@@ -76,17 +110,21 @@ class Connection:
     def send(self, envelope: Envelope, payload: Payload) -> None:
         size = len(payload)
         self._largest_bytes = max(self._largest_bytes, size)
-        if self.link.unsent_bytes > _UNREAD_BYTES + _UNREAD_PAYLOADS * self._largest_bytes:
+        if size > _UNIT_BYTES:
+            self._prepare(size)
+        whole = size <= (_LOSSY_STREAM_BYTES if self.outbound and not self._bbr else _WHOLE_BYTES)
+        links = [self.link] if whole else [*self.outbound, self.link]
+        unsent_bytes = sum(link.unsent_bytes for link in links)
+        if unsent_bytes > _UNREAD_BYTES + _UNREAD_PAYLOADS * self._largest_bytes:
             self.abort()  # The protocol never gets this far ahead of a peer that reads.
-        if size <= _WHOLE_BYTES:
+        if whole:
             self.link.send(envelope, payload)
             return
-        streams = int(min(size, self.link.rtt_s * _CPU_BYTES_PER_S) // _STREAM_BYTES)
-        self.lanes_wanted = max(self.lanes_wanted, min(streams, MAX_LANES))
         serial, view = next(self._serials), memoryview(payload)
-        turns = itertools.cycle([*self.outbound, self.link])
-        for offset, link in zip(range(0, size, _PIECE_BYTES), turns, strict=False):
-            link.send(Piece(serial, offset, size), view[offset : offset + _PIECE_BYTES])
+        for link, share in zip(links, shares(size, [e.window_bytes for e in links]), strict=True):
+            for offset in share[::_PIECE_BYTES]:
+                piece = view[offset : min(offset + _PIECE_BYTES, share.stop)]
+                link.send(Piece(serial, offset, size), piece)
         self.link.send(Sealed(serial, envelope))
 
     async def receive(self) -> tuple[Envelope, Payload]:
@@ -125,6 +163,29 @@ class Connection:
         self._unfinished.clear()  # Its error may keep this object alive until a collection.
         self._arrival.set()
 
+    def _prepare(self, size: int) -> None:
+        """For the next payload, which is likely to be as large."""
+        self._least_rtt_s = rtt_s = min(self._least_rtt_s, self.link.rtt_s)
+        flight_bytes = min(size, int(rtt_s * _CPU_BYTES_PER_S))
+        if self._bbr:
+            lanes = min(flight_bytes // _STREAM_BYTES, _BBR_LANES)
+        else:
+            lanes = min(flight_bytes // _LOSSY_STREAM_BYTES - 1, MAX_LANES)
+        self.lanes_wanted = max(self.lanes_wanted, lanes)
+        if not self._bbr and rtt_s > _FAR_S:
+            idle, self._padded_until = self._padded_until is None, time.monotonic() + _PADDED_S
+            if idle:
+                asyncio.get_running_loop().call_later(_PAD_S, self._pad)
+
+    def _pad(self) -> None:
+        """Keeps the windows open between steps. The setting that would do so is only root's."""
+        if self.link.closed or time.monotonic() > (self._padded_until or 0.0):
+            self._padded_until = None
+            return
+        for link in (self.link, *self.outbound):
+            link.pad()
+        asyncio.get_running_loop().call_later(_PAD_S, self._pad)
+
     def _store(self, piece: Piece, data: bytes) -> None:
         ahead = piece.serial - self._next_serial
         if not (0 <= ahead < _MAX_UNFINISHED and 0 < piece.size <= MAX_PAYLOAD_BYTES):
@@ -132,11 +193,7 @@ class Connection:
         if piece.serial not in self._unfinished:
             self._unfinished[piece.serial] = _Assembly(piece.size)
         assembly = self._unfinished[piece.serial]
-        place = assembly.payload[piece.offset : piece.offset + _PIECE_BYTES]
-        if piece.offset not in assembly.missing or len(data) != len(place):
-            raise ProtocolError("a piece does not fit its payload")
-        place[:] = data
-        assembly.missing.remove(piece.offset)
+        assembly.fill(piece.offset, data)
         if not assembly.missing:
             self._arrival.set()
 
