@@ -121,7 +121,9 @@ class Connection:
             self.link.send(envelope, payload)
             return
         serial, view = next(self._serials), memoryview(payload)
-        for link, share in zip(links, shares(size, [e.window_bytes for e in links]), strict=True):
+        # BBR's window says little about its rate.
+        windows = [0 if self._bbr else link.window_bytes for link in links]
+        for link, share in zip(links, shares(size, windows), strict=True):
             for offset in share[::_PIECE_BYTES]:
                 piece = view[offset : min(offset + _PIECE_BYTES, share.stop)]
                 link.send(Piece(serial, offset, size), piece)
