@@ -14,7 +14,8 @@ from swarmfill.errors import (
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Parts
 from swarmfill.transfer import Progress
-from swarmfill.worker.api import Standby, Worker, found, join, restore, standby
+from swarmfill.worker.api import Standby, Worker, found, join, prepare, restore, standby
+from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.sampler import Sampler
 
@@ -28,6 +29,7 @@ __all__ = [
     "LayoutMismatch",
     "NotReproducible",
     "Parts",
+    "Preparation",
     "Progress",
     "Sampler",
     "Standby",
@@ -40,6 +42,7 @@ __all__ = [
     "WorkerClosed",
     "found",
     "join",
+    "prepare",
     "restore",
     "standby",
 ]

@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import resource
 import socket
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from swarmfill.errors import ConfigError, CredentialsError, ProtocolError
 from swarmfill.net import address as addresses
@@ -25,16 +26,38 @@ _REFUSAL_S = 2.0
 
 def bind(address: str) -> socket.socket:
     """A listening socket, or a `ConfigError` that says why there can be none."""
+    return listen(reserve(address), address)
+
+
+def reserve(address: str) -> socket.socket:
+    """A socket that has its port, and refuses callers until `listen`."""
     host, port = addresses.parse(address)
-    try:
+    with _blaming(address), contextlib.ExitStack() as stack:
         family, *_, where = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        sock = socket.create_server(where, family=family, backlog=4096, dualstack_ipv6=host == "::")
-    except (OSError, ValueError) as error:
-        raise ConfigError(f"Cannot listen on {address}: {error}.") from None
+        sock = stack.enter_context(forks.private(socket.socket(family)))
+        sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        if family == socket.AF_INET6:
+            sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, host != "::")
+        sock.bind(where)
+        stack.pop_all()
     tcp.tune(sock)  # Accepted sockets inherit the options.
     # Accept only once the preamble is there, which saves a turn of the loop for each stream.
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, int(HANDSHAKE_S))
-    return forks.private(sock)
+    return sock
+
+
+def listen(sock: socket.socket, address: str) -> socket.socket:
+    with _blaming(address):
+        sock.listen(4096)
+    return sock
+
+
+@contextlib.contextmanager
+def _blaming(address: str) -> Iterator[None]:
+    try:
+        yield
+    except (OSError, ValueError) as error:
+        raise ConfigError(f"Cannot listen on {address}: {error}.") from None
 
 
 async def _authenticate(link: Link) -> None:

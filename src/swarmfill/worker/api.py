@@ -18,6 +18,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
 from swarmfill.worker import effects, gradients
 from swarmfill.worker.engine import Engine
+from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 
 Apply = Callable[[Update], object]
@@ -118,6 +119,15 @@ class Standby(_Peer):
         return Worker(self._engine)
 
 
+def prepare(config: Config) -> Preparation:
+    """Starts the sidecar and dials the neighbors, without waiting for either.
+
+    Call it first, and then import PyTorch and build the model. The next `join`, `standby` or
+    `found` with the same `credentials`, `listen` and `advertise` takes over both.
+    """
+    return Preparation(config)
+
+
 def found(
     state: Any,
     apply: Apply,
@@ -138,8 +148,8 @@ def found(
     if size < 1 or step < 0:
         raise ConfigError(f"Cannot found a run of {size} members at step {step}.")
     source = _as_state(state, seeded, parts)
-    if prepare := getattr(source, "prepare", None):  # A tree notes what the run began with.
-        prepare()
+    if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
+        begin()
     state_bytes = source.capture().describe().nbytes
     engine = Engine(source, apply, config)
     engine.run(engine.life.found(events.Found(step, reduction, size, state_bytes)))

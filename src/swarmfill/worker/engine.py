@@ -16,14 +16,14 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Keeper, Progress, Puller
-from swarmfill.worker import effects
+from swarmfill.transfer.fetch.dialer import Dialer
+from swarmfill.worker import effects, preparation
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.results import JoinReport, Statistics, Update
 from swarmfill.worker.rolling import Rolling
 from swarmfill.worker.sidecar import pipe
-from swarmfill.worker.sidecar.launcher import Launcher
 
 T = TypeVar("T")
 
@@ -56,7 +56,9 @@ class Engine:
         self._pulls_at_join = 0
         self._torn = False
         with contextlib.ExitStack() as stack:
-            self.sidecar = stack.enter_context(contextlib.closing(Launcher(config)))
+            self.sidecar, self._dialer = preparation.take(config)
+            stack.callback(self.sidecar.close)
+            stack.callback(self._release_dialer)
             self.credentials = Credentials.load(config.credentials)
             self.life = Life(config.wanted_size, self.credentials.name)
             self.sidecar.start(config)
@@ -88,6 +90,7 @@ class Engine:
                     effect = flow.send(result)
         except StopIteration as end:
             self._release_puller()
+            self._release_dialer()
             value: T = end.value
             return value
         except BaseException as error:
@@ -171,7 +174,9 @@ class Engine:
         self._release_puller()
         self._account.begin_pull()
         neighbors = self._neighbors(pull.run, pull.sources)
-        if begun := self._rolling.begin(self.credentials, neighbors, pull, reuse, self._pinned):
+        if begun := self._rolling.begin(
+            self.credentials, neighbors, pull, reuse, self._pinned, self._take_dialer
+        ):
             return begun
         self._puller = self._open_puller(pull.run, neighbors)
         try:
@@ -244,7 +249,17 @@ class Engine:
             discovery=self._config.discovery,
             keeper=self._keeper,
             address=self.sidecar.address,
+            dialer=self._take_dialer(),
         )
+
+    def _take_dialer(self) -> Dialer | None:
+        """The links that `prepare` opened are for the first pull."""
+        dialer, self._dialer = self._dialer, None
+        return dialer
+
+    def _release_dialer(self) -> None:
+        if dialer := self._take_dialer():
+            dialer.close()
 
     def _release_puller(self) -> None:
         self._rolling.end()

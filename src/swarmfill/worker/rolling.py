@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import time
 from collections.abc import Callable, Sequence
 
 from swarmfill.config import Config
@@ -10,6 +11,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Progress
+from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.puller import OnPinned
 from swarmfill.transfer.rolling.bundles import worth_rolling
 from swarmfill.transfer.rolling.fetcher import Restart, Unrollable
@@ -19,6 +21,8 @@ from swarmfill.worker import effects
 from swarmfill.worker.account import JoinAccount
 
 log = logging.getLogger(__name__)
+
+_REPORT_S = 0.5
 
 
 class Rolling:
@@ -30,6 +34,7 @@ class Rolling:
         self._setbacks = Setbacks(getattr(state, "unparted", ""))
         self._roller: Roller | None = None
         self._reported: Progress | None = None
+        self._reported_at = 0.0
 
     @property
     def fallback(self) -> str:
@@ -42,6 +47,7 @@ class Rolling:
         pull: effects.Pull,
         reuse: bool,
         on_pinned: OnPinned,
+        take_dialer: Callable[[], Dialer | None],
     ) -> effects.Loaded | None:
         """None if the whole state has to be pulled at one step."""
         state, config, self.parts = self._state, self._config, 1
@@ -51,7 +57,7 @@ class Rolling:
             own_bytes = state.capture().describe().nbytes * getattr(state, "growth", 1)
             if config.shards or not worth_rolling(own_bytes, config.snapshot_budget_bytes):
                 break
-            self._reported = None
+            self._reported, self._reported_at = None, time.monotonic()
             self._roller = Roller(
                 credentials,
                 neighbors,
@@ -59,6 +65,7 @@ class Rolling:
                 parts,
                 discovery=config.discovery,
                 shunned=shunned,
+                dialer=take_dialer(),
             )
             try:
                 run, step = self._roller.begin(pull.run, pull.min_step, own_bytes, reuse, on_pinned)
@@ -100,14 +107,18 @@ class Rolling:
     def _report(
         self, roller: Roller, progress: Progress, on_progress: Callable[[Progress], None]
     ) -> None:
-        """About once for each percent, and when the last bundle lands."""
+        """About once for each percent, and when the last bundle lands.
+
+        Also on slow links, since a report is when the pull makes way for the updates.
+        """
         before = self._reported.verified_bytes if self._reported else 0
         landed = progress.verified_bytes == progress.total_bytes
         if (
             landed != self._landed
             or abs(progress.verified_bytes - before) > progress.total_bytes / 100
+            or (not landed and time.monotonic() - self._reported_at > _REPORT_S)
         ):
-            self._reported = progress
+            self._reported, self._reported_at = progress, time.monotonic()
             if landed:
                 self._account.mark("pull")
             with roller.held():

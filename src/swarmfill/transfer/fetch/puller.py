@@ -17,9 +17,9 @@ from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.transfer import wire
-from swarmfill.transfer.background import Background
 from swarmfill.transfer.fetch.attempt import Attempt
 from swarmfill.transfer.fetch.connections import AttemptFailed, Hearing
+from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.peer import Peer
 from swarmfill.transfer.fetch.quorum import Pinning
 from swarmfill.transfer.fetch.swarm import Fellowship
@@ -89,6 +89,7 @@ class Puller:
         salvage: bool = False,
         patience_s: float = PATIENCE_S,
         planner: PlannerFactory = EarliestFinish,
+        dialer: Dialer | None = None,
     ) -> None:
         self._neighbors = checked_neighbors([*([authority] if authority else []), *neighbors])
         if shards is not None and shards < 1:
@@ -104,7 +105,8 @@ class Puller:
         self._members: list[str] = []
         self._doubted: set[str] = set()
         self._outvoted: dict[str, float] = {}  # And when.
-        self._background = Background("swarmfill-puller")
+        self._dialer = dialer or Dialer(credentials)
+        self._background = self._dialer.background
 
     def __enter__(self) -> Self:
         return self
@@ -238,7 +240,7 @@ class Puller:
 
     def _reach(self, address: str) -> Peer:
         if address not in self._peers or self._peers[address].is_over:
-            self._peers[address] = Peer(address, self._credentials)
+            self._peers[address] = self._dialer.dial(address)
         return self._peers[address]
 
     def _remember(self, hearing: Hearing, linger_s: float) -> None:

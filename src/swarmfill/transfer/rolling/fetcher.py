@@ -23,7 +23,7 @@ from swarmfill.transfer.rolling.check import Check, Faults, Outlook
 from swarmfill.transfer.rolling.landing import Landing
 from swarmfill.transfer.rolling.ledger import Job, Ledger
 from swarmfill.transfer.rolling.planner import Offer, Plan, Planner
-from swarmfill.transfer.rolling.roster import Member, Roster
+from swarmfill.transfer.rolling.roster import Dial, Member, Roster
 from swarmfill.transfer.schedule.estimates import Outlook as Pace
 
 _TICK_S = (0.002, 0.01)
@@ -56,8 +56,10 @@ class Outline(NamedTuple):
 
 
 class Fetcher:
-    def __init__(self, credentials: Credentials, neighbors: Sequence[str], discovery: bool) -> None:
-        self.roster = Roster(credentials, neighbors, discovery, self._on_answer)
+    def __init__(
+        self, credentials: Credentials, neighbors: Sequence[str], discovery: bool, dial: Dial
+    ) -> None:
+        self.roster = Roster(credentials, neighbors, discovery, dial, self._on_answer)
         self.held = False
         self.ledger = Ledger([0], 0, "")
         self._check = Check(self.ledger)

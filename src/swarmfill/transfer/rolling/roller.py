@@ -10,7 +10,7 @@ from swarmfill.errors import LayoutMismatch
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Description, State
 from swarmfill.state.parts import PartLoad, Parts
-from swarmfill.transfer.background import Background
+from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.puller import OnPinned, checked_neighbors
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
@@ -33,11 +33,14 @@ class Roller:
         *,
         discovery: bool = False,
         shunned: frozenset[str] = frozenset(),
+        dialer: Dialer | None = None,
     ) -> None:
         self._state, self._parts = state, parts
-        self._fetcher = Fetcher(credentials, checked_neighbors(neighbors), discovery)
+        neighbors = checked_neighbors(neighbors)
+        dialer = dialer or Dialer(credentials, "swarmfill-roller")
+        self._fetcher = Fetcher(credentials, neighbors, discovery, dialer.dial)
         self._fetcher.roster.shunned |= shunned
-        self._background = Background("swarmfill-roller")
+        self._background = dialer.background
         self._division: Division
         self._load: PartLoad
         self._settled: set[int] = set()

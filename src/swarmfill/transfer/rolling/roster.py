@@ -20,6 +20,7 @@ _WITNESSES = 3
 _MAX_KNOWN = 64
 _REDIAL_S = (0.05, 0.1, 0.25, 0.5, 1.0, 2.0)
 
+Dial = Callable[[str], Peer]
 OnAnswer = Callable[["Member", wire.Answer, bytes], None]
 
 
@@ -31,9 +32,7 @@ class Member:
         self.tries: int = earlier.tries + 1 if earlier else 0
         self._first = earlier is None
         reusable = earlier and not earlier.peer.is_over
-        self.peer: Peer = (
-            earlier.peer if earlier and reusable else Peer(address, roster.credentials)
-        )
+        self.peer: Peer = earlier.peer if earlier and reusable else roster.dial(address)
         self.feed = Feed(self.peer, self.attempt, shipments=True) if donor else None
         self.since = time.monotonic()
         self.opened: wire.Opened | None = None
@@ -101,9 +100,11 @@ class Roster:
         credentials: Credentials,
         neighbors: Sequence[str],
         discovery: bool,
+        dial: Dial,
         on_answer: OnAnswer,
     ) -> None:
         self.credentials, self.neighbors, self.on_answer = credentials, neighbors, on_answer
+        self.dial = dial
         self.join = secrets.token_bytes(16)
         self.run: bytes | None = None
         self.min_step = self.state_bytes = 0

@@ -20,8 +20,8 @@ from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.net import address as addresses
-from swarmfill.net import frames, revocation
-from swarmfill.net.listener import bind
+from swarmfill.net import forks, frames, revocation
+from swarmfill.net.listener import listen, reserve
 from swarmfill.worker import effects
 from swarmfill.worker.sidecar import lifeline, pipe
 
@@ -42,7 +42,8 @@ class Launcher:
         self._follows = 0
         self._failures: list[SwarmfillError] = []  # The first is the cause.
         self._sending, self._steering = threading.Lock(), threading.Lock()
-        listening = bind(config.listen)
+        listening = reserve(config.listen)
+        self._port = forks.private(listening.dup())
         self.address = _advertised(config, listening.getsockname()[1])
         self._commands, far_commands = pipe.pair()
         self._notices, far_notices = pipe.pair()
@@ -58,8 +59,14 @@ class Launcher:
         self._reader.start()
         self._watcher.start()
 
+    @property
+    def failed(self) -> bool:
+        return bool(self._failures)
+
     def start(self, config: Config) -> None:
-        """Until it has its settings, the sidecar does nothing."""
+        """Until it has its settings, the sidecar does nothing, and its port refuses callers."""
+        with self._port:
+            listen(self._port, config.listen)
         level = logging.getLogger("swarmfill").getEffectiveLevel()
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
         self.tell(pipe.Start(settings, self.address, level, tuple(revocation.restored)))
@@ -107,6 +114,7 @@ class Launcher:
 
     def close(self) -> None:
         """Waits while the sidecar leaves the group."""
+        self._port.close()
         _hang_up(self._commands)
         if not self._process.exception():
             process = self._process.result()

@@ -137,10 +137,22 @@ class Sidecar:
         self._donor.hinted(note)
 
 
+async def _spoken_to(commands: io.BufferedReader, trainer_pid: int) -> bool:
+    """One that was prepared may wait long, and its lifeline must go on meanwhile."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(commands, readable.set)
+    while not readable.is_set() and os.getppid() == trainer_pid:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(readable.wait(), lifeline.PULSE_S)
+    loop.remove_reader(commands)
+    os.set_blocking(commands.fileno(), True)  # libuv has changed that.
+    return readable.is_set()
+
+
 async def _serve(
     trainer_pid: int, commands: io.BufferedReader, notices: socket.socket, *sockets: socket.socket
 ) -> None:
-    if start := pipe.read(commands, pipe.TO_SIDECAR):
+    if await _spoken_to(commands, trainer_pid) and (start := pipe.read(commands, pipe.TO_SIDECAR)):
         _, trainer = await asyncio.get_running_loop().create_unix_connection(Channel, sock=notices)
         handlers = [_LogToTrainer(trainer)]
         logging.basicConfig(level=start.log_level, handlers=handlers, format="%(message)s")

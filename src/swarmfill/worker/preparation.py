@@ -1,0 +1,67 @@
+"""The part of entering a group that needs no state, done while the program builds its own."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+from typing import Self
+
+from swarmfill.config import Config
+from swarmfill.net import forks
+from swarmfill.net.credentials import Credentials
+from swarmfill.transfer.fetch.dialer import Dialer
+from swarmfill.worker.sidecar.launcher import Launcher
+
+_lock = threading.Lock()
+_waiting: list[Preparation] = []
+
+
+class Preparation:
+    """A sidecar that waits for its worker, and open links to the neighbors."""
+
+    def __init__(self, config: Config) -> None:
+        self._key, self._owner = _key(config), forks.Owner("preparation")
+        with contextlib.ExitStack() as stack:
+            self._sidecar = stack.enter_context(contextlib.closing(Launcher(config)))
+            dialer = Dialer(Credentials.load(config.credentials))
+            self._dialer = stack.enter_context(contextlib.closing(dialer))
+            dialer.warm(config.neighbors)
+            self._exit = stack.pop_all()
+        with _lock:
+            _waiting.append(self)
+
+    def close(self) -> None:
+        """Ends the sidecar and the links. No effect once a worker has taken them."""
+        if self._claim():
+            self._exit.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _claim(self) -> bool:
+        """True only once, and never in a fork, which has neither the threads nor the sockets."""
+        if not self._owner.is_here:
+            return False
+        with _lock:
+            waiting = self in _waiting
+            if waiting:
+                _waiting.remove(self)
+        return waiting
+
+
+def take(config: Config) -> tuple[Launcher, Dialer | None]:
+    """What was prepared for this worker, or else a new sidecar. The caller closes both."""
+    for each in list(_waiting):
+        if each._key == _key(config) and each._claim():
+            if not each._sidecar.failed:
+                return each._sidecar, each._dialer
+            each._exit.close()
+    return Launcher(config), None
+
+
+def _key(config: Config) -> object:
+    """The other settings are read only when the worker starts."""
+    return str(config.credentials), config.listen, config.advertise

@@ -1,0 +1,149 @@
+"""`prepare`, with real sidecars and sockets."""
+
+import dataclasses
+import os
+import socket
+import subprocess
+import sys
+import threading
+import time
+
+import psutil
+import pytest
+import uvloop
+
+import swarmfill
+from swarmfill.net import address as addresses
+from swarmfill.transfer.fetch import dialer, peer
+from swarmfill.worker import rolling
+from tests.worker.test_api import Trainer, group  # noqa: F401
+
+FORGETS_IT = """
+import os, sys, swarmfill
+swarmfill.prepare(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0"))
+print("torch" in sys.modules, flush=True)
+sys.stdin.read()
+"""
+
+
+def until(condition):
+    deadline = time.monotonic() + 30
+    while not condition():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.01)
+
+
+def children():
+    return set(psutil.Process().children())
+
+
+@pytest.fixture
+def dials(monkeypatch):
+    """The links that this process has opened for pulls."""
+    made, connect = [], peer.connect
+
+    async def noting(*arguments):
+        made.append(await connect(*arguments))
+        return made[-1]
+
+    monkeypatch.setattr(peer, "connect", noting)
+    return made
+
+
+@pytest.fixture
+def config(group):  # noqa: F811
+    group.start("a")
+    return group.config("new")
+
+
+def prepared(config, dials):
+    """Returns once the link is open, with the sidecar's process."""
+    before = children()
+    preparation = swarmfill.prepare(config)
+    until(lambda: dials and children() - before)
+    (sidecar,) = children() - before
+    return preparation, sidecar
+
+
+@pytest.mark.parametrize("enter", [swarmfill.join, swarmfill.standby])
+def test_a_join_takes_over_the_sidecar_and_the_links(config, dials, enter):
+    preparation, sidecar = prepared(config, dials)
+    trainer, before = Trainer(9), children()
+    with enter(trainer.state, trainer.apply, dataclasses.replace(config, region="r")) as worker:
+        preparation.close()
+        assert (children(), len(dials)) == (before, 1) and sidecar.is_running()
+        assert trainer.state["steps"] == worker.step
+    assert not sidecar.is_running()
+
+
+def test_a_rolling_join_takes_them_over_too(group, dials, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(rolling, "worth_rolling", lambda *_: True)
+    ours, theirs = ({"a": Trainer(seed).state["weights"]} for seed in (1, 2))
+    with swarmfill.found(theirs, print, group.config("a"), parts={"a": "a"}) as founder:
+        config = group.config("new", neighbors=[founder.address])
+        prepared(config, dials)
+        with swarmfill.join(ours, print, config, parts={"a": "a"}) as worker:
+            assert (len(dials), worker.report.fallback) == (1, "")
+    assert ours["a"].tobytes() == theirs["a"].tobytes()
+
+
+def test_a_sidecar_and_a_link_that_have_died_are_made_again(config, dials):
+    preparation, sidecar = prepared(config, dials)
+    sidecar.kill()
+    dials[0]._loop.call_soon_threadsafe(dials[0].abort)
+    until(lambda: dials[0].closed and preparation._sidecar.failed)
+    trainer = Trainer(9)
+    with swarmfill.join(trainer.state, trainer.apply, config) as worker:
+        assert trainer.state["steps"] == worker.step
+
+
+def test_one_that_is_closed_leaves_nothing_and_never_took_a_call(config, dials):
+    uvloop.new_event_loop().close()  # libuv keeps a pipe from its first loop on.
+    files, threads = set(os.listdir("/proc/self/fd")), set(threading.enumerate())
+    preparation, sidecar = prepared(config, dials)
+    with preparation, pytest.raises(ConnectionRefusedError):
+        socket.create_connection(addresses.parse(preparation._sidecar.address))
+    assert not sidecar.is_running()
+    until(lambda: set(threading.enumerate()) <= threads)
+    until(lambda: set(os.listdir("/proc/self/fd")) <= files)
+
+
+def test_links_that_are_not_used_are_closed_after_a_while(config, dials, monkeypatch):
+    monkeypatch.setattr(dialer, "UNUSED_S", 2.0)
+    with prepared(config, dials)[0]:
+        until(lambda: dials[0].closed)
+
+
+def test_a_founder_closes_the_links_that_it_has_no_use_for(config, dials):
+    prepared(config, dials)
+    trainer, before = Trainer(9), children()
+    with swarmfill.found(trainer.state, trainer.apply, config):
+        assert children() == before
+        until(lambda: dials[0].closed)
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_one_that_is_forgotten_ends_with_its_program(group, killed):  # noqa: F811
+    command = [sys.executable, "-c", FORGETS_IT, group.keys["new"]]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        assert program.stdout.readline() == b"False\n"
+        until(psutil.Process(program.pid).children)
+        (sidecar,) = psutil.Process(program.pid).children()
+        if killed:
+            program.kill()
+
+    def ended():
+        try:
+            return sidecar.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    until(ended)
+    assert program.returncode == (-9 if killed else 0)
+
+
+def test_bad_credentials_are_refused_at_once_and_leave_no_sidecar(tmp_path):
+    before = children()
+    with pytest.raises(swarmfill.CredentialsError):
+        swarmfill.prepare(swarmfill.Config(credentials=tmp_path, listen="127.0.0.1:0"))
+    assert children() == before
