@@ -247,7 +247,7 @@ class Probed(Message, frozen=True):
 
 
 class Warm(Message, frozen=True):
-    """Its payload is only there to open the link's window, and with `echo` the way back too."""
+    """Its payload only opens the link's window. `echo` asks for an empty one back."""
 
     echo: bool
 

@@ -14,7 +14,7 @@ from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
 from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
 from swarmfill.group.catchup.pace import CLOSE_STEPS
-from swarmfill.group.catchup.sender import feed, serve
+from swarmfill.group.catchup.sender import feed, preview, serve
 from swarmfill.group.consensus import recovery
 from swarmfill.group.consensus.acceptor import Replica
 from swarmfill.group.consensus.agreement import AgreementFactory
@@ -165,7 +165,8 @@ class Node:
         """A link was lost, or could not be made. `refused`: the host says nobody is there."""
         if peer := self.context.peers.table.get(address):
             if not (refused or peer.broken):  # Dial again at once, to learn whether it has died.
-                peer.told, peer.warmed = None, 0
+                peer.told, peer.previewed = None, b""
+                peer.chill()
                 peer.sent.clear()
                 peer.unacknowledged.clear()
             peer.broken, peer.refused = True, refused
@@ -307,6 +308,7 @@ class Node:
         elif isinstance(body, messages.Part):
             replica.take_part(peer, body, payload)
         elif isinstance(body, messages.Offer):
+            self._follower.pushed(len(payload))
             replica.take_offer(body, payload)
         elif isinstance(body, messages.Decided):
             self._follower.pushed(len(payload))
@@ -321,9 +323,7 @@ class Node:
         elif isinstance(body, messages.Probe):
             self.context.send(peer, messages.Probed(body.index, body.attempt))
         elif isinstance(body, messages.Warm):
-            if body.echo:
-                peer.warmed = max(peer.warmed, 1)
-                self.context.send(peer, messages.Warm(echo=False), payload)
+            replica.warmer.receive(peer, body, payload)
         elif isinstance(body, messages.Probed):
             replica.survey.answered(peer, body)
         elif isinstance(body, messages.Note):
@@ -383,6 +383,8 @@ class Node:
         for peer in context.peers.table.values():
             if peer.stance.feed and context.peers.hears(peer):
                 feed(context, peer)
+                if replica.proposal and context.member:
+                    preview(context, peer, replica.proposal)
                 needed_index = min(needed_index, peer.stance.index)
                 fetching |= peer.stance.listed > peer.stance.index
         applied = self._delivery.applied if self._delivery else -1

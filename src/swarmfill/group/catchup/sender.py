@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from swarmfill.group.context import Context
+from swarmfill.group.context import Context, Proposal
 from swarmfill.group.membership.failure_detector import Peer
-from swarmfill.group.messages import MAX_LISTED, Decided, Fetch, Listed, Slice, Start, TooOld
+from swarmfill.group.messages import MAX_LISTED, Decided, Fetch, Listed, Offer, Slice, Start, TooOld
 
 _WINDOW_BYTES = 4 << 20
 _WINDOW_RECORDS = 512
@@ -42,6 +42,10 @@ def feed(context: Context, peer: Peer) -> None:
     # Once a record has gone without its update, a whole one could not be applied as it arrives.
     listing = stance.listed > stance.index or any(size == _LISTED for _, size, _ in pending)
     while entry := log.after(pending[-1][0] if pending else known):
+        if entry.view.head == peer.previewed:  # It holds the update, and the beat tells the rest.
+            peer.previewed = b""
+            pending.append((entry.record.index, len(entry.payload), now))
+            continue
         listing = listing or len(entry.payload) > stance.whole_bytes
         if listing:
             if len(pending) >= MAX_LISTED or 0 <= stance.index < entry.record.index - MAX_LISTED:
@@ -59,6 +63,19 @@ def feed(context: Context, peer: Peer) -> None:
             return
         context.send(peer, Decided(entry.record), entry.payload)
         pending.append((entry.record.index, len(entry.payload), now))
+
+
+def preview(context: Context, peer: Peer, proposal: Proposal) -> None:
+    """Sends a learner that is level the next update while it is voted on, as members get it."""
+    stance, pending = peer.stance, peer.unacknowledged
+    level = (pending[-1][0] if pending else stance.index) == context.view.index
+    unburdened = stance.listed <= stance.index and not any(size for _, size, _ in pending)
+    wanted = (
+        0 < len(proposal.payload) <= stance.whole_bytes and peer.name not in context.view.ranked
+    )
+    if level and unburdened and wanted and peer.previewed != proposal.view.head:
+        peer.previewed = proposal.view.head
+        context.send(peer, Offer(proposal.ballot, proposal.record), proposal.payload)
 
 
 def serve(context: Context, peer: Peer, fetch: Fetch) -> None:

@@ -11,7 +11,7 @@ from swarmfill.group.consensus.agreement import AgreementFactory
 from swarmfill.group.consensus.proposer import Leader
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.io.link_quality import Survey
-from swarmfill.group.io.warming import warm, warm_downstream
+from swarmfill.group.io.warming import Warmer
 from swarmfill.group.log import records
 from swarmfill.group.log.records import Payload, Record, View
 from swarmfill.group.log.store import Entry
@@ -33,13 +33,15 @@ class Replica:
         self._context, self._trainer, self._on_entry = context, trainer, on_entry
         self.agreement = agreement(context, self._hold)
         self.survey = Survey(context)
+        self.warmer = Warmer(context)
         self.round = Round(context, trainer, opening=True)
         self.office: Leader | None = None
         """Set while this worker leads."""
         self.proposal: Proposal | None = None
         self._early: dict[tuple[str, bool], tuple[int, Part, Payload]] = {}
         """Parts from members that heard of the last step first."""
-        self._update_bytes = 0
+        self._early_offer: tuple[Offer, Payload] | None = None
+        """It has overtaken the record before it, which comes by another way."""
 
     @property
     def leader(self) -> str:
@@ -63,7 +65,9 @@ class Replica:
     def take_offer(self, offer: Offer, payload: Payload) -> None:
         self.learn(offer.record.previous)
         view = self._context.view
-        if offer.record.index == view.index + 1 and not (
+        if offer.record.index > view.index + 1:
+            self._early_offer = offer, payload
+        elif offer.record.index == view.index + 1 and not (
             self.proposal and self.proposal.ballot >= offer.ballot
         ):
             after = records.advance(view, offer.record, payload)
@@ -94,10 +98,17 @@ class Replica:
         self.survey.poll()
         while self._decide_one(leaving):
             pass
+        if self.warmer.update_bytes is None and self._trainer.contribution:
+            self.warmer.update_bytes = len(self._trainer.contribution.payload)
+        self.warmer.poll()
 
     def _decide_one(self, leaving: bool) -> bool:
         context, agreement = self._context, self.agreement
         view = context.view
+        if (early := self._early_offer) and early[0].record.index <= view.index + 1:
+            self._early_offer = None
+            with contextlib.suppress(ProtocolError):  # Its sender is not the current one.
+                self.take_offer(*early)
         for peer in context.peers.table.values():
             stance = peer.stance
             if stance.index == view.index:
@@ -143,7 +154,7 @@ class Replica:
         if proposal:
             relay(context, proposal, direct)
         else:
-            warm_downstream(context, (*direct, *context.children()), self._update_bytes)
+            self.warmer.downstream((*direct, *context.children()))
 
     def _admit_part(self, name: str, incarnation: int, part: Part, payload: Payload) -> None:
         """The commit gate: only a member with a rank can put anything into a round."""
@@ -155,7 +166,7 @@ class Replica:
         context, me = self._context, self._context.me
         used = False
         if record.update:
-            self._update_bytes = len(payload)
+            self.warmer.update_bytes = len(payload)
             contributors = bits.unpack(record.update.contributors, len(context.view.slots))
             own = self.round.entered and not self.round.superseded
             used = own and bool(contributors & context.topology.mask(me.name))
@@ -165,9 +176,7 @@ class Replica:
         self.proposal = None
         self.agreement.open()
         if record.survey and context.member:
-            self.survey.begin(self._update_bytes)
-        elif context.member and (not context.ranked or (record.update and self.survey.brisk)):
-            warm(context, self._update_bytes)
+            self.survey.begin(self.warmer.update_bytes or 0)
         self._on_entry(entry)
         if view.round != self.round.number:
             self._next_round(opening=record.update is None)

@@ -34,7 +34,7 @@ def choose(
     chosen = sorted(turns, key=turns.__getitem__)[:count]
     if first in pool and first not in chosen and count == 1:
         chosen = [first]
-    return tuple(sorted(chosen, key=lambda name: (name not in current, pool.index(name))))
+    return tuple(sorted(chosen, key=(*current, *pool).index))
 
 
 def eligible(

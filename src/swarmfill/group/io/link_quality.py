@@ -19,7 +19,6 @@ _PROBES = 3
 _PROBING_S = 3.0
 _REPORTING_S = 6.0
 _NOISE_S = 0.012
-_BRISK_S = 0.06
 _SLOWER = 1.3
 _INTERVAL_S = (3.0, 120.0)
 
@@ -35,11 +34,6 @@ class Survey:
         self._attempt, self._sent_at = 0, 0.0
         self._delays_s: dict[str, float | None] = {}
         self._best: Cost | None = None
-
-    @property
-    def brisk(self) -> bool:
-        """This worker has been measured, and its links have room for more than the steps."""
-        return self._best is not None and not self._delays_s and self._best.median_s < _BRISK_S
 
     def begin(self, update_bytes: int) -> None:
         self.index, self.began = self._context.view.index, self._context.clock.now

@@ -5,57 +5,102 @@ Cold, an update of 256 KB needs five round trips. Warm, it needs one, and the li
 
 from __future__ import annotations
 
+import itertools
+import math
 from collections.abc import Iterable
 
 from swarmfill.group.context import Context
+from swarmfill.group.log.records import Payload
+from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.messages import Offer, Warm
 from swarmfill.group.reduce import tree
 
-_MOST_BYTES = 512 << 10
-_LEAST_BYTES = 16 << 10
+_MOST_BYTES = 1 << 20
+_LEAST_BYTES = 14 << 10
 """So much fits a new connection's first window."""
+_GUESSED_BYTES = 256 << 10
+"""An update's size, until one has been seen."""
+_GROWTH = 3
 _FAR_S = 0.01
-_TIMES = 2
+_PROMPT_TRIPS, _PROMPT_S = 3, 0.05
+_HEIRS = 3
+"""In each region, so many members are ready to be its head. They know so many proposers ahead."""
 
 
-def warm(context: Context, update_bytes: int) -> None:
-    """Call just after a record, when the trainers are computing and the links are idle."""
-    view = context.view
-    if update_bytes <= _LEAST_BYTES or context.me.name in view.slow:
-        return
-    for name in _future_edges(context):
-        if name == context.me.name or name in view.slow:
-            continue
-        peer = context.peer(name)
-        # A link that has yet to be made may be far.
-        if peer.warmed < _TIMES and not 0 < peer.rtt_s < _FAR_S and context.trusts(name):
-            peer.warmed += 1
-            context.send(peer, Warm(echo=True), bytes(min(update_bytes, _MOST_BYTES)))
-            return
+class Warmer:
+    """Payloads grow with the window, one for each answer, so that no vote waits long behind one.
 
+    A late answer shows that the rate is the limit and not the window, and then it stops.
+    """
 
-def warm_downstream(context: Context, names: Iterable[str], update_bytes: int) -> None:
-    """A new edge carries contributions up first, which leaves time to open the way down."""
-    view = context.view
-    for name in names if update_bytes > _LEAST_BYTES else ():
-        if name == context.me.name or (peer := context.peer(name)).warmed or Offer in peer.sent:
-            continue
-        far = peer.rtt_s >= _FAR_S or (
-            not peer.rtt_s and view.members[name].region != context.me.region
-        )
-        if far and name not in view.slow and context.trusts(name):
-            peer.warmed += 1
-            context.send(peer, Warm(echo=False), bytes(min(update_bytes, _MOST_BYTES)))
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.edges: list[str] = []
+        """The members that this one may soon have to send a step's bytes to."""
+        self.update_bytes: int | None = None
+        self._planned_for: tuple[object, ...] = ()
 
+    def poll(self) -> None:
+        context, view = self._context, self._context.view
+        roles = view.members, view.voters, view.proposer, view.trees, view.slow
+        if roles != self._planned_for:
+            self._planned_for, self.edges = roles, self._future_edges()
+        enough = self._enough_bytes()
+        for name in self.edges if enough > _LEAST_BYTES else ():
+            peer = context.peer(name)
+            ready = peer.warming_since is None and peer.rtt_s >= _FAR_S
+            if ready and peer.warmed_bytes < enough and context.confirms(name):
+                size = int(min(enough, max(_LEAST_BYTES, _GROWTH * peer.warmed_bytes)))
+                peer.warmed_bytes, peer.warming_since = size, context.clock.now
+                context.send(peer, Warm(echo=True), bytes(size))
 
-def _future_edges(context: Context) -> list[str]:
-    view, me = context.view, context.me
-    if context.voter:  # It may become a head, under this proposer or the next.
-        successor = next((name for name in view.voters if name != view.proposer), view.proposer)
-        parent = context.topology.parent(me.name)
-        return [successor, view.proposer] if parent else [successor]
-    if context.ranked:
-        return []
-    regions = {name: view.members[name].region for name in (*view.ranked, me.name)}
-    coming = tree.Topology((), tree.refill(view.trees, regions), view.fan_out)
-    return [coming.parent(me.name) or view.proposer]
+    def receive(self, peer: Peer, warm: Warm, payload: Payload) -> None:
+        context = self._context
+        if warm.echo:
+            context.send(peer, Warm(echo=False))
+        elif peer.warming_since is not None and not payload:
+            took_s, peer.warming_since = context.clock.now - peer.warming_since, None
+            if took_s > _PROMPT_TRIPS * peer.least_rtt_s + _PROMPT_S:
+                peer.warmed_bytes = math.inf
+
+    def downstream(self, names: Iterable[str]) -> None:
+        """A new edge carries contributions up first, which leaves time to open the way down."""
+        context, view = self._context, self._context.view
+        size = min(self.update_bytes or 0, _MOST_BYTES)
+        for name in names if size > _LEAST_BYTES else ():
+            if name == context.me.name or name in view.slow:
+                continue
+            peer = context.peer(name)
+            far = peer.rtt_s >= _FAR_S or (
+                not peer.rtt_s and view.members[name].region != context.me.region
+            )
+            cold = _GROWTH * peer.warmed_bytes < size and Offer not in peer.sent
+            if far and cold and context.trusts(name):
+                peer.warmed_bytes = size
+                context.send(peer, Warm(echo=False), bytes(size))
+
+    def _enough_bytes(self) -> int:
+        """Twice an update, since BBR paces by the most that it has seen carried."""
+        known = self.update_bytes
+        return _GUESSED_BYTES if known is None else min(2 * known, _MOST_BYTES)
+
+    def _future_edges(self) -> list[str]:
+        context, view, me = self._context, self._context.view, self._context.me
+        if not context.member or me.name in view.slow:
+            return []
+        proposers = list(dict.fromkeys((view.proposer, *view.voters)))
+        if context.voter:
+            names = [name for name in proposers if name != me.name]
+        else:
+            names = proposers[:_HEIRS] if self._is_heir() else []
+            if not context.ranked:
+                regions = {name: view.members[name].region for name in (*view.ranked, me.name)}
+                coming = tree.Topology((), tree.refill(view.trees, regions), view.fan_out)
+                names.insert(0, coming.parent(me.name) or view.proposer)
+        return [name for name in dict.fromkeys(names) if name not in view.slow]
+
+    def _is_heir(self) -> bool:
+        """A region's next voter, and so its next head, is its senior member."""
+        me = self._context.me
+        fellows = (m.name for m in self._context.view.members.values() if m.region == me.region)
+        return me.name in itertools.islice(fellows, _HEIRS)

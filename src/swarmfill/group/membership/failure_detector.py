@@ -36,7 +36,7 @@ class Peer:
     def meet(self, name: str, incarnation: int, now: float) -> None:
         """Another worker or incarnation is there now. An empty name: nobody has answered yet."""
         self.name, self.incarnation, self.met_at = name, incarnation, now
-        self.warmed = 0
+        self.chill()
         self.refused = False
         self.broken = False
         """Its link has failed since it was last heard."""
@@ -48,6 +48,13 @@ class Peer:
         self.sent: dict[object, tuple[object, float]] = {}
         self.unacknowledged: deque[tuple[int, int, float]] = deque()
         """The index, size and time of each record fed to it."""
+        self.previewed = b""
+        """The hash of a record that it was fed as a proposal."""
+
+    def chill(self) -> None:
+        """Its link is a new one."""
+        self.warmed_bytes = 0.0
+        self.warming_since: float | None = None
 
     def take(self, beat: Beat, now: float) -> bool:
         """Says whether the beat holds anything that should be acted on at once."""

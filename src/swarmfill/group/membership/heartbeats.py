@@ -130,6 +130,7 @@ class Beats:
         if upstream != parent or not parent:
             names.append(replica.leader)
         lost = upstream is None and replica.office is None
+        names += replica.warmer.edges
         if context.voter:
             names += context.core
         elif lost or (context.member and me in context.core) or (leaving and not context.member):

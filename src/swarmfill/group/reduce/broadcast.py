@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.log.records import Payload
 from swarmfill.group.messages import Note, Noted, Offer
+from swarmfill.group.reduce.tree import Topology
 
 
 def relay(context: Context, proposal: Proposal, direct: Iterable[str]) -> None:
@@ -22,7 +23,9 @@ def relay(context: Context, proposal: Proposal, direct: Iterable[str]) -> None:
     )
     tag = (proposal.record.index, proposal.ballot)
     # The far members come first: their copies take longest.
-    for name in dict.fromkeys((*direct, *context.children(), *adopted)):
+    for name in dict.fromkeys(
+        (*direct, *context.children(), *adopted, *_newcomers(context, proposal))
+    ):
         if name in (context.me.name, proposal.ballot[1]):
             continue
         peer = context.peer(name)
@@ -34,6 +37,16 @@ def relay(context: Context, proposal: Proposal, direct: Iterable[str]) -> None:
             continue
         if context.trusts(name) and peer.due(Offer, tag, now, lacking=level):
             context.send(peer, Offer(proposal.ballot, proposal.record), proposal.payload)
+
+
+def _newcomers(context: Context, proposal: Proposal) -> list[str]:
+    """Those that it ranks below this worker. Their first step then starts with everybody's."""
+    if not proposal.record.ranked:
+        return []
+    after, me = proposal.view, context.me.name
+    coming = Topology((), after.trees, after.fan_out)
+    names = (name for name in proposal.record.ranked if name in context.view.members)
+    return [name for name in names if (coming.parent(name) or proposal.ballot[1]) == me]
 
 
 def route(context: Context, note: Note, payload: Payload, upstream: str | None) -> None:

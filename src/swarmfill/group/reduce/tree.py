@@ -48,8 +48,8 @@ def refill(trees: Trees, regions: Mapping[str, str]) -> Trees:
 def promote(
     trees: Trees, proposer: str, voters: tuple[str, ...], slow: tuple[str, ...], fan_out: int
 ) -> Trees:
-    """Heads are voters, whose links to each other are warm, and slow members are leaves."""
-    arranged = {}
+    """Heads are the senior voters, whose links have had time to warm. Slow members are leaves."""
+    arranged, seniority = {}, {name: place - len(voters) for place, name in enumerate(voters)}
     for region, before in trees.items():
         names = list(before)
         inner = (len(names) + fan_out - 2) // fan_out
@@ -57,7 +57,7 @@ def promote(
             if names[position] in slow:
                 leaves = (leaf for leaf in range(inner, len(names)) if names[leaf] not in slow)
                 _swap(names, position, next(leaves, position))
-        head = min(names, key=lambda name: (name != proposer, name in slow, name not in voters))
+        head = min(names, key=lambda name: (name != proposer, name in slow, seniority.get(name, 0)))
         _swap(names, 0, names.index(head))
         arranged[region] = tuple(names)
     return trees if arranged == trees else arranged

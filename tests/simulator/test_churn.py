@@ -1,0 +1,79 @@
+"""What keeps steps on time while members come and go, in simulated time."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from swarmfill.group.messages import Decided, Offer, Part, Warm
+from swarmfill.lab.simulator.model import Host
+from tests.simulator.staging import group, hosts, run_briskly_until, take_steps, view
+
+
+def watch(world, see):
+    """Calls `see` with the sender, the receiver, the body and the size of each message."""
+    send = world.network.send
+
+    def watched(source, message):
+        see(source.host.name, message.address, message.envelope.body, len(message.payload))
+        send(source, message)
+
+    world.network.send = watched
+
+
+@pytest.fixture(autouse=True)
+def updates_seem_large(monkeypatch):
+    """The simulator's payloads are a few bytes, which stand for 256 KB."""
+    monkeypatch.setattr("swarmfill.group.io.warming.Warmer._enough_bytes", lambda _: 256 << 10)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_sum_crosses_a_cold_link_while_the_seniors_leave_one_by_one(seed):
+    world, cold = group("abcd" * 5, seed), []
+    take_steps(world, 5)
+
+    def see(sender, receiver, body, size):
+        far = world.network.rtt_s(sender, receiver) > 0.01
+        if far and isinstance(body, Part):
+            peer = world.workers[sender].sidecar.node.context.peers.table[receiver]
+            cold.extend([(sender, receiver)] * (peer.warmed_bytes < 100_000))
+
+    watch(world, see)
+    for number, host in enumerate(hosts("abcd" * 7, first=20)):
+        world.leave(f"w{number}")
+        world.join(host, [f"w{number + each}" for each in range(8, 14)])
+        world.timeline.run(0.7)
+    assert not cold and not {f"w{number}" for number in range(20)} & view(world).members.keys()
+
+
+def test_warming_stops_where_the_rate_is_the_limit():
+    world, warmed = group("ab"), Counter()
+    watch(world, lambda a, b, body, size: warmed.update({a: size * isinstance(body, Warm)}))
+    world.fault("w3", "has a slow link")
+    for host in (Host("w2", "c"), replace(Host("w3", "d"), gbps=0.008)):
+        world.join(host)
+    take_steps(world, 12)
+    assert warmed["w3"] < warmed["w2"] / 2
+
+
+def test_a_learner_holds_an_update_before_it_is_decided_and_is_sent_it_once():
+    world, sent = group("abc"), Counter()
+    learner = world.join(Host("w3", "d"), ["w0"], standby=True).sidecar.node
+    take_steps(world, 6)
+    run_briskly_until(world, lambda: not learner.replica.proposal)
+    run_briskly_until(world, lambda: learner.replica.proposal)
+    assert world.workers["w0"].sidecar.node.view.index == learner.view.index
+    watch(world, lambda a, b, body, size: sent.update([type(body)] * (b == "w3" and size > 0)))
+    step = learner.view.step
+    take_steps(world, 6)
+    assert learner.view.step >= step + 5 and sent[Offer] >= 5 and not sent[Decided]
+
+
+def test_a_newcomer_with_a_far_source_starts_its_first_step_with_its_parent():
+    world = group("aabbcc")
+    take_steps(world, 6)
+    joiner = world.join(Host("w6", "c"), ["w2"]).sidecar.node
+    parent = world.workers[view(world).trees["c"][0]].sidecar.node
+    run_briskly_until(world, lambda: "w6" in parent.view.ranked)
+    world.timeline.run(0.005)
+    assert "w6" in joiner.view.ranked
