@@ -22,6 +22,8 @@ from swarmfill.state.placement import Place, Places, Plan, Strides, c_strides
 Array = NDArray[Any]
 
 _BYTE = np.dtype(np.uint8)
+_CASTABLE = frozenset(map(np.dtype, "?bBhHiIlLfd"))
+"""Python itself can view these as bytes, in half of the time."""
 dtype_name = functools.cache(str)
 _first_byte = ctypes.c_char.from_buffer
 
@@ -36,9 +38,11 @@ def spec_of(name: str, array: Array) -> Tensor:
 
 def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
     """What `bytes_of` gives, if that is the array's own memory."""
-    if array.flags.c_contiguous and _value_mask(array.dtype) is None:
-        return (array if array.ndim == 1 else array.ravel()).view(_BYTE).data
-    return otherwise
+    if not array.flags.c_contiguous:
+        return otherwise
+    if array.dtype in _CASTABLE and array.size and array.flags.aligned:
+        return array.data.cast("B")
+    return array.ravel().view(_BYTE).data if _value_mask(array.dtype) is None else otherwise
 
 
 def bytes_of(array: Array | np.generic) -> memoryview:

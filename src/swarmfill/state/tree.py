@@ -52,11 +52,14 @@ class Tree:
         self.load_seeded(seeded)
         return _Load(self, filling)
 
-    def prepare(self) -> None:
-        """Called as a run is founded, and while a pull waits for its first answer."""
-        self._replicated.begin()
+    def prepare(self) -> tuple[Tensor, ...]:
+        """Called as a run is founded, and while a pull waits for its first answer.
+
+        Gives the layout that was last seen, which is likely to be the group's.
+        """
         if self._seeded:
             self._seeded.begin()
+        return self._replicated.begin().memory.tensors
 
     def load_seeded(self, seeded: Any) -> tuple[_Filling, bytes, list[bytes]] | None:
         """Checks and allocates. Gives the values and contents with which to finish."""
@@ -99,8 +102,8 @@ class _Root:
             return self._flat
 
     def begin(self) -> Flat:
-        """Like `flatten`, and the first call notes what the tree began as."""
-        flat = self.flatten()
+        """The tree as it was last seen. The first call notes that it began so."""
+        flat = self._flat or self.flatten()
         if not self._origin:
             self._origin = self.placement(flat).origin
             self._first_ids = set(map(id, flat.arrays.values()))
@@ -117,7 +120,8 @@ class _Root:
         return Placement(self._origin or placement.fingerprint(flat.memory.tensors, places), places)
 
     def load(self, specs: Sequence[Tensor], theirs: Placement | None) -> _Filling:
-        flat = self.begin()
+        flat = self.flatten()
+        self.begin()
         ours = self.placement(flat)
         follows = theirs is not None and theirs.origin == ours.origin
         same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -82,6 +83,10 @@ class Division:
             for buffer, (first, last) in zip(own, edges, strict=True)
             if first < stop and start < last and first < last
         ]
+
+
+divided = functools.lru_cache(1)(Division)
+"""A joiner divides its own layout while it waits, the group's, and then as a donor its own."""
 
 
 class Hashing:

@@ -192,7 +192,7 @@ class PartReader:
         tensors, known = description.tensors, self._division
         if known and (known.tensors is tensors or known.tensors == tensors):
             return known
-        division = Division(tensors, self._parts)
+        division = bundles.divided(tensors, self._parts)
         largest = max(each.nbytes for each in division.bundles)
         usual, most = pool.sizes(division.nbytes, largest, self._budget_bytes)
         ready = bundles.worth_rolling(division.nbytes, self._budget_bytes) and not division.obstacle

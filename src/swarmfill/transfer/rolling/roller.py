@@ -6,6 +6,8 @@ import contextlib
 from collections.abc import Iterator, Sequence
 from typing import Self
 
+import msgspec
+
 from swarmfill.errors import LayoutMismatch
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Description, State
@@ -13,7 +15,7 @@ from swarmfill.state.parts import PartLoad, Parts
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.puller import OnPinned, checked_neighbors
 from swarmfill.transfer.report import Progress, Pulled
-from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing
+from swarmfill.transfer.rolling.bundles import COMMON, Division, Hashing, divided
 from swarmfill.transfer.rolling.check import Faults, Outlook, Remedy
 from swarmfill.transfer.rolling.fetcher import Fetcher, Restart, Unrollable
 
@@ -63,11 +65,13 @@ class Roller:
         """Loads the common state, and starts on the parts. Returns its run and step."""
         fetcher = self._fetcher
         self._background.run(fetcher.start(run, min_step, own_bytes))
-        if prepare := getattr(self._state, "prepare", None):  # While the first dial is in flight.
-            prepare()
+        prepare = getattr(self._state, "prepare", None)
+        if prepare and (own := prepare()):  # While the first dial is in flight.
+            divided(own, self._parts)
         outline = self._background.run(fetcher.outline())
-        description = outline.description
-        self._division = division = Division(description.tensors, self._parts)
+        self._division = division = divided(outline.description.tensors, self._parts)
+        # Where these are our own, every later comparison finds the same objects.
+        description = msgspec.structs.replace(outline.description, tensors=division.tensors)
         self._load = self._open(description)
         if division.digest != outline.layout:
             raise Unrollable("the group declares other parts than this worker")
