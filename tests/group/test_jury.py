@@ -1,4 +1,7 @@
-"""Which contributions make a step. In a round, a capital is a juror, and a dot an unheard juror."""
+"""Which contributions make a step.
+
+In a round, a capital is a juror, a dot an unheard juror, and a dash a juror that has left.
+"""
 
 import random
 
@@ -6,6 +9,7 @@ import msgspec
 import pytest
 
 from swarmfill.group import bits
+from swarmfill.group.context import Context
 from swarmfill.group.events import Contribute, Flaw, Found, Verdict
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.reduce import jury, sums
@@ -18,12 +22,26 @@ def ruled(round, contribution, reduction="mean", **view):
     first = genesis(Member("w0", 1, "w0", "a"), Found(0, reduction, 1, 0))
     total = Sum(reduction)
     for rank, letter in enumerate(round):
-        if letter != ".":
+        if letter not in ".-":
             part, payload = Sum.of(reduction, rank, contribution(letter.lower())).encode(0)
             total.add(Sum.decode(reduction, len(round), part, payload), keep=True)
     total.shed()
-    jurors = sum(1 << rank for rank, letter in enumerate(round) if not letter.islower())
-    return jury.rule(msgspec.structs.replace(first, **view), jurors, total)
+    names = {f"w{rank}": letter for rank, letter in enumerate(round)}
+    staying = {name: 0 for name, letter in names.items() if letter != "-"}
+    context = Context(first.members["w0"])
+    context.begin(
+        msgspec.structs.replace(
+            first,
+            members={name: Member(name, 1, name, "a") for name in staying},
+            slots=tuple(names),
+            ranked=staying,
+            trees={"a": tuple(names)},
+            unproven=tuple(name for name, letter in names.items() if letter.islower()),
+            **view,
+        ),
+        0,
+    )
+    return jury.rule(context.view, context.jury, total)
 
 
 def letters(round, mask):
@@ -53,7 +71,11 @@ def with_length(letter):
         ("AABC", "AA", Verdict(0, b"a")),
         ("AABB", "", Verdict(0, None)),
         ("AAB", "AA", Verdict(0, b"a")),
-        ("Abbbb", "A", Verdict(0, b"a")),
+        ("AAB-", "AA", Verdict(0, b"a")),
+        ("AB-", "", Verdict(0, None)),
+        ("Abbbb", "A", Verdict(0, b"a", "w0", ("w1", "w2", "w3", "w4"))),
+        ("A--", "A", Verdict(0, b"a", "w0")),
+        ("Aabbbb", "Aa", Verdict(0, b"a")),
         ("ABa", "Aa", Verdict(0, b"a")),
         ("A.bbb", "A", None),
     ],
@@ -61,8 +83,16 @@ def with_length(letter):
 def test_a_verdict_is_given_only_once_the_unheard_could_not_change_it(round, used, verdict):
     ruling = ruled(round, with_root, audited=True, length=8)
     assert (letters(round, ruling.used), ruling.verdict) == (used, verdict)
-    outvoted = "".join(each for each in round if each not in f"{used}.") if verdict else ""
+    outvoted = "".join(each for each in round if each not in f"{used}.-") if verdict else ""
     assert letters(round, ruling.outvoted) == outvoted
+
+
+@pytest.mark.parametrize(("round", "verdict"), [("Abb", b"b"), ("Ab", None), ("Aab", b"a")])
+def test_a_newcomer_whose_apply_has_matched_has_its_say_before_it_has_a_seat(round, verdict):
+    def proven(letter):
+        return msgspec.structs.replace(with_root(letter), proven=True)
+
+    assert ruled(round, proven, audited=True, length=8).verdict == Verdict(0, verdict)
 
 
 @pytest.mark.parametrize("round", ["AB..", ".bbb", "AB.a", "A.."])

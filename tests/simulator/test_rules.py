@@ -59,7 +59,7 @@ def old_run_meets_the_recovered_one():
     world = group("aaa")
     world.cut(["w2"], ["w0", "w1"])
     world.timeline.run(1.5)
-    world.checker.recoveries += 1
+    world.checker.recovered(world.workers["w2"], [])
     world.workers["w2"].sidecar.node.recover([], world.workers["w2"].sidecar.now)
     world.heal()
     world.timeline.run(0.1)
@@ -221,7 +221,7 @@ def odd_joiners_outnumber_the_members(defect="apply"):
     for number in range(2, 7):
         world.join(Host(f"w{number}", defect=defect), ["w0", "w1"])
     world.timeline.run(10)
-    assert not world.checker.unwitnessed and world.workers["w0"].life.pulls == 0
+    assert not world.checker.truth.excuses and world.workers["w0"].life.pulls == 0
     world.settle()
 
 
@@ -239,7 +239,7 @@ def only_juror_pauses_beside_a_wrong_length():
     assert all(each.sidecar.status.stall_cause == "jury" for each in world.live())
     assert "Waiting for: w0" in world.workers["w1"].sidecar.stalled
     world.settle()
-    assert not world.checker.unwitnessed
+    assert not world.checker.truth.excuses
 
 
 def commonest_length(kinds, *_):
@@ -266,7 +266,7 @@ def survivor_is_corrupt():
     world.timeline.run(3)
     world.workers["w0"].flip_bit()
     world.settle()
-    assert world.checker.recoveries == 1 and not world.checker.unwitnessed
+    assert world.checker.recoveries == 1 and not world.checker.truth.excuses
 
 
 def cut_off_member_is_recovered_and_the_cut_heals():

@@ -19,12 +19,6 @@ def test_a_member_that_is_evicted_while_it_repairs_itself_is_admitted_again():
     assert result.exit_code == 0, result.output
 
 
-@pytest.mark.parametrize("seed", ["15247", "16561"], ids=["operator chooses", "one against one"])
-def test_what_nobody_can_decide_is_no_broken_promise(seed):
-    result = CliRunner().invoke(main, f"lab simulate --seed {seed}")
-    assert result.exit_code == 0, result.output
-
-
 @pytest.mark.parametrize("seed", ["247", "248"], ids=["whole", "in parts"])
 def test_a_seed_replays_exactly_whatever_the_hash_seed(seed):
     def trace(hash_seed):

@@ -91,8 +91,10 @@ def test_changing_waits_for_a_read_under_way(rig):
     assert order == ["read", "changed"] and pulled.result().root == transfer.root_of(capture)
 
 
-def test_a_bit_that_flips_after_the_publication_is_outvoted(rig):
+def test_a_bit_that_flips_between_a_hash_and_the_freeze_is_outvoted(rig):
     members, ours = rig.start(STATE, STATE, STATE), blank(STATE)
+    with rig.puller(members[:1], "j1") as asker:
+        assert asker.witness(5) == (5, [transfer.root_of(Tree(STATE).capture())])
     members[0].state["arrays"][0][0] += 1
     assert rig.pull(ours, members).outvoted == ("w0",) and same(ours, STATE)
 

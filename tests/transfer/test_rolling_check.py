@@ -96,6 +96,16 @@ def test_one_corrupt_member_gets_no_wrong_bundle_through_and_is_the_one_blamed(s
         assert (faults.wrong, faults.corrupt) == (wrong, {bad} if wrong else set())
 
 
+def test_a_donor_that_gave_a_wrong_part_vouches_alone_for_nothing():
+    """An update over its part may have spoiled the common state just as it spoiled its own."""
+    ledger, theirs = landed("a", "b"), {"a": [b"right"] * 2, "b": [b"wrong"] * 2}
+    check = Check(ledger)
+    assert verdict(check, [b"wrong", b"wrong"], theirs, [*"ab"]).corrupt == {"b"}
+    ledger.recall(1)
+    land(ledger, 1, "a")
+    assert COMMON in verdict(check, [b"wrong", b"right"], theirs, [*"ab"]).wrong
+
+
 @pytest.mark.parametrize("same", [False, True])
 def test_one_byte_stands_for_a_bundle_only_if_the_rest_is_the_same(same):
     ledger = Ledger([1, 10], 5, "a")

@@ -18,8 +18,10 @@ def stepped(step, used=False):
     return events.Stepped(step, ("a",), used, 1.0, b"", ())
 
 
-def standing(step, member=True, rank=None, members=3, audited=False):
-    return events.Standing(RUN, step, "mean", True, member, rank, 2, members, audited=audited)
+def standing(step, member=True, rank=None, members=3, audited=False, **more):
+    return events.Standing(
+        RUN, step, "mean", True, member, rank, 2, members, audited=audited, **more
+    )
 
 
 def commit(life, payload, weight=1.0):
@@ -217,11 +219,20 @@ def test_a_dropped_member_replays_is_checked_and_asks_again():
 def test_a_proven_member_is_not_overwritten_on_one_jurors_word():
     world, life = member(World(snapshot=5, head=6))
     world.head += 1
-    world.news += [standing(world.head, member=False), stepped(world.head)]
+    world.news += [standing(world.head, member=False, sole_juror=True), stepped(world.head)]
     world.witness = lambda effect: (world.head, [b"other"])
     with pytest.raises(NotReproducible, match="only juror"):
         world.run(commit(life, b""))
     assert life.pulls == 1
+
+
+def test_one_juror_of_several_that_differs_is_asked_again_with_the_others():
+    world, life = member()
+    world.head += 1
+    world.news += [standing(world.head, member=False), stepped(world.head)]
+    answers = iter([[b"other"]] * 4)
+    world.witness = lambda effect: (world.head, next(answers, [root(world.head)]))
+    assert not world.run(commit(life, b"")).reloaded and life.rank is not None
 
 
 def test_a_standby_asks_only_when_the_group_is_short():

@@ -43,7 +43,7 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     others = {status.name: at for at, status in survivors.items()}
     others |= {member.name: member.address for member in best.members}  # The missing may wake.
     del others[best.name]
-    asyncio.run(reserve(survivors, credentials, origin.name))
+    asyncio.run(reserve(survivors, credentials, origin))
     asyncio.run(exchange(list(survivors), credentials))  # Some may have missed a revocation.
     request = wire.Recover(best.run, tuple(others.values()))
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group

@@ -11,6 +11,7 @@ from swarmfill.group.log.records import Member, Payload, Record, View
 from swarmfill.group.log.store import Entry, Log
 from swarmfill.group.membership.failure_detector import Peer, Peers
 from swarmfill.group.messages import Ballot, Body, Disconnect, Envelope, Noted, Send
+from swarmfill.group.reduce.conduct import Conduct
 from swarmfill.group.reduce.tree import Topology
 
 Output = Send | Disconnect | Noted | Notice
@@ -47,12 +48,13 @@ class Context:
         """The active ranks of the jurors, or all of them if no juror has a rank."""
         self.absentees: set[str] = set()
         """Who had a rank in the last step and gave nothing."""
+        self.conduct = Conduct()
         self.core: tuple[str, ...] = ()
         """The voters and the heads. They count the votes themselves, which saves a crossing."""
 
     def begin(self, view: View, log_bytes: int) -> None:
         self.run, self.log = view.run, Log(view, log_bytes)
-        self.absentees = set()
+        self.absentees, self.conduct = set(), Conduct()
         self.topology = Topology(view.slots, view.trees, view.fan_out)
         self._adopt(view)
 
@@ -63,7 +65,10 @@ class Context:
         if update := entry.record.update:
             slots = self.view.slots
             self.absentees = {slots[rank] for rank in bits.ranks(update.absent(len(slots)))}
-        self.absentees -= {member.name for member in entry.record.admitted}
+            self.conduct = self.conduct.after(slots, update)
+        if admitted := {member.name for member in entry.record.admitted}:
+            self.absentees -= admitted
+            self.conduct = self.conduct.without(admitted)
         self._adopt(entry.view)
 
     def _adopt(self, view: View) -> None:

@@ -133,6 +133,8 @@ class Standing(Event, frozen=True):
     """This standby's turn among the standbys, so that one vacancy promotes one of them."""
     audited: bool = False
     """Every trainer hashes its state at this step."""
+    sole_juror: bool = False
+    """The group has at most one juror besides this worker."""
 
 
 class Stepped(Event, frozen=True):
@@ -169,6 +171,10 @@ class Verdict(Event, frozen=True):
 
     step: int
     root: bytes | None
+    sole: str = ""
+    """The one worker that gave this root, if no second did. No copy is overwritten on its word."""
+    against: tuple[str, ...] = ()
+    """Those that gave another root than the `sole` worker."""
 
 
 class Rejected(Event, frozen=True):
@@ -189,7 +195,8 @@ class Behind(Event, frozen=True):
     member: bool = False
     """It keeps its place, so joiners must not be offered its old step."""
     recovered_step: int | None = None
-    """The step that `run` was recovered from. A trainer that is at it may replay, and not pull."""
+    """The step that `run` was recovered from. A trainer that is at it may replay, and not pull.
+    None also if the operator has found this worker's state to differ."""
 
 
 class Crowded(Event, frozen=True):

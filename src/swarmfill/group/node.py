@@ -424,7 +424,8 @@ class Node:
     ) -> None:
         context = self.context
         self._reset(())
-        context.run, step = (moved.run, moved.first_step) if moved else (context.run, None)
+        step = moved.first_step if moved and not self.succession.outvoted else None
+        context.run = moved.run if moved else context.run
         context.outputs.append(
             events.Behind(failure.reason, context.run, sources, failure.hopeless, False, step)
         )

@@ -106,7 +106,7 @@ class Admin:
             held = await self._donor.examine()
             return msgspec.structs.replace(self.status(), held=held)
         if isinstance(request, wire.Reserve):
-            self._group.reserve(request.origin)
+            self._group.reserve(request.origin, request.differing)
         if isinstance(request, wire.Recover):
             # The majority may have come back since the operator looked.
             now = self._group.status()

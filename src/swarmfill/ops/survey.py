@@ -48,10 +48,12 @@ async def choose_origin(
     return recovery.choose(_survivors({**found, **examined}), wanted)
 
 
-async def reserve(found: Mapping[str, Status], credentials: Credentials, origin: str) -> None:
+async def reserve(
+    found: Mapping[str, Status], credentials: Credentials, origin: recovery.Origin
+) -> None:
     """In the order of their names, so that of two operators the second is refused at once."""
     for address in sorted(found, key=lambda address: found[address].name):
-        await ask(address, credentials, Reserve(origin), Status)
+        await ask(address, credentials, Reserve(origin.name, origin.differing), Status)
 
 
 def _survivors(found: Mapping[str, Status]) -> list[recovery.Survivor]:

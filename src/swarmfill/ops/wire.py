@@ -35,6 +35,8 @@ class Reserve(Message, frozen=True):
     """Back a recovery from this worker and no other, for a while."""
 
     origin: str
+    differing: tuple[str, ...] = ()
+    """Those with other bytes at its step, which are to be replaced."""
 
 
 class Recover(Message, frozen=True):

@@ -40,6 +40,17 @@ _REPRODUCIBLE = (
     "`apply` must give the same bits on every worker, and nothing else may change the state. "
     "Look for random numbers, threaded sums, and different CPUs, GPUs or library versions."
 )
+_SOLE_JUROR = (
+    "At step %d, %s held other bytes than %s, the only juror, and will stop. If their `apply` is "
+    "the same as the juror's, a bit has flipped in one of the states, and it may be the run's."
+)
+
+
+def _one_against_one(step: int, juror: str) -> NotReproducible:
+    return NotReproducible(
+        f"This worker differs at step {step} from {juror}, and nobody can say which is right. Its "
+        "state was left as it is: save it if the juror's may be corrupt. " + _REPRODUCIBLE
+    )
 
 
 class _Reload(Exception):
@@ -359,11 +370,10 @@ class Life:
                 if self._has_applied:
                     self._strikes, self._proven = 0, True
                 return
-        if self._trusted and self._proven and len(roots) == 1 and self.step == step:
-            raise NotReproducible(
-                f"This worker differs at step {step} from the only juror that answers, and nobody "
-                "can say which is right. Its state was left as it is. " + _REPRODUCIBLE
-            )
+        if self._trusted and len(roots) == 1 and self.step == step:
+            if self.standing and self.standing.sole_juror:
+                raise _one_against_one(step, "the only juror")
+            raise JoinRefused(f"the one juror that answers differs at step {step}", True)
         raise self._strike(f"replay gave other bytes than the members hold at step {self.step}")
 
     def _reach(self, step: int) -> Flow[None]:
@@ -410,8 +420,8 @@ class Life:
                     f"The members' states differ at step {step}, and none has a majority. "
                     + _REPRODUCIBLE
                 )
-            case events.Verdict(step=step, root=bytes(root)):
-                yield from self._judge(step, root)
+            case events.Verdict():
+                yield from self._judge(news)
             case events.Rejected(step=step) if step == self._computed_on and self.rank is not None:
                 self._outcome = news
             case events.Behind():
@@ -461,14 +471,20 @@ class Life:
             log.warning(text, stepped.step, ", ".join(sorted(names)))
         self._named = names
 
-    def _judge(self, step: int, root: bytes) -> Flow[None]:
+    def _judge(self, verdict: events.Verdict) -> Flow[None]:
+        step = verdict.step
         if not self._trusted or step != self.step:
             return
-        if (self._root or (yield effects.Hash())) != root:
+        if (self._root or (yield effects.Hash())) == verdict.root:
+            if self._has_applied:
+                self._strikes, self._proven = 0, True
+            if verdict.against:
+                log.error(_SOLE_JUROR, step, ", ".join(verdict.against), verdict.sole)
+        elif not verdict.sole:
             self._sent &= step != self._computed_on  # The group has left that gradient out.
             raise self._strike(f"this worker's state differs from the group's at step {step}")
-        if self._has_applied:
-            self._strikes, self._proven = 0, True
+        elif self._name in verdict.against or not self.member:  # Any other has yet to have its say.
+            raise _one_against_one(step, f"the only juror, {verdict.sole}")
 
     def _strike(self, what: str) -> Exception:
         self._strikes, self._proven = self._strikes + 1, False
@@ -484,6 +500,6 @@ class Life:
         if self.run != behind.run:
             reload.replayable = self._trusted and behind.recovered_step == self.step
             # A recovered run may be at any step, and its operator has chosen whose state counts.
-            self.run, self._proven = behind.run, False
+            self.run, self._proven = behind.run, self._proven and reload.replayable
             self.step = self.step if reload.replayable else 0
         return reload

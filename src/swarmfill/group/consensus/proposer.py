@@ -73,6 +73,7 @@ class Leader:
         self._quorate_since = self._quorate_since or now if context.quorate() else None
         settled = now - (self._quorate_since or now) > _REGAINED_S
         evicted = self.inquiry.evictable() if settled else []
+        evicted = [] if self._holds_last_copies(evicted, round) else evicted
         if not (stepping or urgent or evicted or self._requests):
             return None
 
@@ -165,16 +166,27 @@ class Leader:
         context, collection, self.undecided = self._context, round.collection, ""
         if not self._complete(round):
             return None
-        ruling = jury.rule(context.view, context.jury, collection.total())
-        if isinstance(ruling, jury.Ruling):
-            return ruling
-        self._jury_needed = ruling.contested
-        names = (context.view.slots[rank] for rank in bits.ranks(ruling.awaited))
+        view = context.view
+        ruling = jury.rule(view, context.jury, collection.total())
+        if isinstance(ruling, jury.Undecided):
+            names = [view.slots[rank] for rank in bits.ranks(ruling.awaited)]
+            self._wait_for(names, ruling.question, ruling.contested)
+            return None
+        unranked = [name for name in view.members if name not in view.ranked]
+        if ruling.verdict and ruling.verdict.root is None and unranked:
+            # They may break the tie, and get their say only with a step, which uses no gradient.
+            if any(map(context.confirms, self._wishing(Wish.RANK))):
+                return ruling._replace(verdict=None, outvoted=0)
+            self._wait_for(unranked, "whose state is right", contested=True)
+            return None
+        return ruling
+
+    def _wait_for(self, names: list[str], question: str, contested: bool) -> None:
+        self._jury_needed = contested
         self.undecided = (
-            f"the members that have answered cannot tell {ruling.question}. Training goes on when "
+            f"the members that have answered cannot tell {question}. Training goes on when "
             f"another answers or is stopped. Waiting for: {', '.join(names)}"
         )
-        return None
 
     def _unproven(
         self, ruling: jury.Ruling | None, members: dict[str, Member], admitted: tuple[Member, ...]
@@ -189,9 +201,20 @@ class Leader:
         names |= dict.fromkeys(member.name for member in admitted)
         unproven = tuple(name for name in names if name in members)
         if unproven and len(unproven) == len(members):
-            heir = min(unproven, key=lambda n: (n not in view.ranked, n in self._context.absentees))
+            heir = min(unproven, key=lambda name: self._flaws(name, ruling))
             return tuple(name for name in unproven if name != heir)
         return unproven
+
+    def _flaws(self, name: str, ruling: jury.Ruling | None) -> tuple[bool, ...]:
+        """What speaks against leaving the run to this member, the worst first."""
+        context = self._context
+        conduct, ranked = context.conduct, name in context.view.ranked
+        dissents, misfits = name in conduct.dissenters, name in conduct.misfits
+        if ruling and ranked:
+            mask = context.topology.mask(name)
+            dissents = bool(ruling.outvoted & mask) or (dissents and not ruling.used & mask)
+            misfits = bool(ruling.rejected & mask) or (misfits and not ruling.used & mask)
+        return dissents, misfits, not ranked, name in context.absentees
 
     def _reduce(
         self, round: Round, ruling: jury.Ruling, unproven: tuple[str, ...], ranked: tuple[str, ...]
@@ -222,6 +245,14 @@ class Leader:
             known = name in self._context.view.unproven  # Otherwise it has just been outvoted.
             return known and bool(total.proven & self._context.topology.mask(name))
         return name in self._requests and self._requests[name].petition.proven
+
+    def _holds_last_copies(self, evicted: list[str], round: Round) -> bool:
+        """Everybody else is in mid-repair, and could never take them back if they returned."""
+        context, offered = self._context, round.collection.contributors
+        if not (evicted and (dissenters := context.conduct.dissenters)):
+            return False
+        others = context.view.members.keys() - {*evicted}
+        return others <= dissenters and not any(offered & context.topology.mask(n) for n in others)
 
     def _removals(self, evicted: list[str], stepping: bool, offered: int) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from swarmfill.errors import SwarmfillError
@@ -41,7 +41,16 @@ class Origin(NamedTuple):
 
 def require_stopped(survivors: Sequence[Survivor]) -> None:
     for each in survivors:
-        if (each.member or each.held) and each.cause not in STOPPED_FOR_GOOD:
+        # A learner whose source has died sees that steps have stopped, but not why.
+        informed = (
+            each.member
+            or not each.cause
+            or not any(
+                other.member and other.run == each.run and other.step >= each.step
+                for other in survivors
+            )
+        )
+        if (each.member or each.held) and informed and each.cause not in STOPPED_FOR_GOOD:
             raise SwarmfillError(
                 f"The run is alive: {each.name} is at step {each.step} and has not lost the "
                 "majority. Nothing was changed."
@@ -83,10 +92,11 @@ def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
     def standing(held: tuple[int, bytes]) -> tuple[int, int, int]:
         return held[0], sum(each.juror for each in camps[held]), len(camps[held])
 
+    # No copy is replaced on one worker's word, be it a juror's.
     best, *others = sorted(camps, key=standing, reverse=True)
     tied = bool(others) and standing(others[0]) == standing(best)
     lone = len(camps[best]) == 1 and any(
-        len(camps[each]) > 1 for each in others if each[0] < best[0]
+        each[0] == best[0] or len(camps[each]) > 1 for each in others
     )
     if tied or lone:
         listed = "; ".join(
@@ -112,15 +122,22 @@ class Succession:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._backed = (b"", "", 0.0)
+        self._outvoted_in = b""
         self._summoned: dict[str, tuple[Former, float]] = {}
 
-    def reserve(self, origin: str) -> None:
+    def reserve(self, origin: str, differing: Collection[str] = ()) -> None:
         """Operators reserve the survivors in the order of their names, so only one gets all."""
         context = self._context
         run, backed, until = self._backed
         if run == context.run and backed != origin and context.clock.now < until:
             raise SwarmfillError(f"Another recovery, from {backed}, is under way.")
         self._backed = (context.run, origin, context.clock.now + _RESERVATION_S)
+        self._outvoted_in = context.run if context.me.name in differing else b""
+
+    @property
+    def outvoted(self) -> bool:
+        """The operator has compared this worker's state, and has chosen another."""
+        return self._outvoted_in == self._context.run
 
     def summon(self, address: str, run: bytes) -> None:
         """Whoever still speaks of a former run is told of this one, however late it wakes."""

@@ -98,9 +98,9 @@ class GroupService:
         self._node.context.clock.advance(time.monotonic())  # It may only just have woken.
         return status.describe(self._node, msgspec.structs.replace(self._links.traffic))
 
-    def reserve(self, origin: str) -> None:
+    def reserve(self, origin: str, differing: tuple[str, ...] = ()) -> None:
         """Raises `SwarmfillError` if this worker backs a recovery from another."""
-        self._node.succession.reserve(origin)
+        self._node.succession.reserve(origin, differing)
 
     def recover(self, survivors: Sequence[str]) -> None:
         """Raises `SwarmfillError` if this worker cannot be the start of a new run."""

@@ -95,6 +95,7 @@ class Delivery:
 
     def _announce(self, view: View) -> None:
         name = self._context.me.name
+        seated = name in view.members and name not in view.unproven
         standing = Standing(
             run=view.run,
             step=view.step,
@@ -106,6 +107,7 @@ class Delivery:
             members=len(view.members),
             shortfall_rank=0 if self.member else self._turn,
             audited=view.audited,
+            sole_juror=len(view.members) - len(view.unproven) - seated < 2,
         )
         if (
             not self._standing

@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Callable
 from typing import NamedTuple
 
+from swarmfill.group import bits
 from swarmfill.group.events import Flaw, Verdict
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import Kind
@@ -77,13 +78,24 @@ def rule(view: View, jury: int, total: Sum) -> Ruling | Undecided:
         kind=chosen if used else None,
         used=used,
         length=view.length if length is None else length,
-        verdict=Verdict(view.step, choice.root) if choice.final else None,
+        verdict=_verdict(view, choice.root, total.contributors, differing)
+        if choice.final
+        else None,
         outvoted=differing if choice.final else 0,
         seated=used & (total.proven | (total.applied if choice.final else 0)),
         rejected=rejected,
         nonfinite=ranks_with(lambda kind: kind.flaw in (Flaw.NONFINITE, Flaw.DECLARED)),
         declared=ranks_with(lambda kind: kind.flaw is Flaw.DECLARED),
     )
+
+
+def _verdict(view: View, root: bytes | None, heard: int, differing: int) -> Verdict:
+    def names(ranks: int) -> tuple[str, ...]:
+        return tuple(view.slots[rank] for rank in bits.ranks(ranks))
+
+    if (backers := heard & ~differing).bit_count() == 1:
+        return Verdict(view.step, root, names(backers)[0], names(differing))
+    return Verdict(view.step, root)
 
 
 def _choose_root(kinds: dict[Kind, int], jury: int, unheard: int) -> _Choice | None:
@@ -116,7 +128,7 @@ def _choose_length(kinds: dict[Kind, int], usual: int | None, jury: int, proven:
     new = max(votes, key=votes.__getitem__, default=None)
     if new is None:
         heard = any(ranks & jury or kind.length == usual for kind, ranks in kinds.items())
-        return usual if heard else None
+        return usual if heard or not jury else None
     if votes[new] >= 2 * kept and 2 * votes[new] > jury.bit_count():
         return new
     if kept >= votes[new] or cast == jury.bit_count():

@@ -16,6 +16,9 @@ class Outcome(NamedTuple):
     failure: str | None
     simulated_s: float = 0.0
     steps: int = 0
+    excused: bool = False
+    """Something went wrong that no protocol could have decided."""
+    contested: bool = False
 
 
 def outcome(seed: int) -> Outcome:
@@ -25,7 +28,9 @@ def outcome(seed: int) -> Outcome:
         return Outcome(seed, str(violation))
     except Exception as error:
         return Outcome(seed, f"a worker crashed: {error!r}")
-    return Outcome(seed, None, world.timeline.now, len(world.checker.step_times))
+    steps, excuses = len(world.checker.step_times), world.checker.truth.excuses
+    contested = any(each.contested for each in excuses)
+    return Outcome(seed, None, world.timeline.now, steps, bool(excuses), contested)
 
 
 def outcomes(seeds: range, processes: int) -> Iterator[Outcome]:

@@ -3,14 +3,15 @@
 from __future__ import annotations
 
 import array
-from dataclasses import dataclass, field
 from typing import TYPE_CHECKING
 
-from swarmfill.group import events
+from swarmfill.errors import NotReproducible
+from swarmfill.group import bits, events
 from swarmfill.group.consensus.recovery import Survivor
-from swarmfill.group.log.records import View
+from swarmfill.group.log.records import Record, View
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.part_checker import PartChecker
+from swarmfill.lab.simulator.truth import Run, Truth
 from swarmfill.lab.simulator.violation import Violation
 
 if TYPE_CHECKING:
@@ -21,36 +22,31 @@ if TYPE_CHECKING:
 __all__ = ["Checker", "Violation"]
 
 _JOIN_S = 2.0
-_SECOND_OPINIONS = 2
-
-
-@dataclass
-class _Run:
-    views: dict[int, View] = field(default_factory=dict)
-    updates: dict[int, tuple[tuple[str, ...], bytes]] = field(default_factory=dict)
-    states: dict[int, model.Blocks] = field(default_factory=dict)
-    """What every worker should hold at each step."""
 
 
 class Checker:
     def __init__(self, world: World) -> None:
         self._world = world
-        self.runs: dict[bytes, _Run] = {}
+        self.runs: dict[bytes, Run] = {}
+        self.truth = Truth(world)
         self.parts = PartChecker()
         self.latest: View | None = None
         self.step_times: list[float] = []
         self.calm = True
         """No fault has been played, so the promises about healthy runs apply."""
         self.recoveries = 0
-        self.unwitnessed = False
-        """A state was corrupt while too few members were left to outvote it."""
         self.flipped = False
         """Some worker's state has been wrong."""
         self._seen: dict[Sidecar, tuple[bytes, int]] = {}
         self._gradients: dict[tuple[str, int], list[tuple[float, bytes]]] = {}
-        self._tainted: set[tuple[str, int, bytes]] = set()
-        """Gradients that were offered with the root of a wrong state."""
+        self._offered: dict[tuple[bytes | None, str, int], set[bytes]] = {}
+        """The roots that went out with each worker's gradients, by run and step."""
+        self._wrong: set[tuple[int, model.Blocks]] = set()
+        """The wrong states that workers have had on offer."""
         self._verified: set[str] = set()
+        self._bequeathed = False
+        self._origin = world.job.first_state
+        """The state that the next run starts from."""
 
     def polled(self, sidecar: Sidecar) -> None:
         view = sidecar.node.view
@@ -62,7 +58,7 @@ class Checker:
         index = max(log.base.index, seen[1] if seen and seen[0] == view.run else 0)
         self._check_record(log.base)
         while entry := log.after(index):
-            self._check_record(entry.view, bytes(entry.payload))
+            self._check_record(entry.view, entry.record, bytes(entry.payload))
             index += 1
 
     def told(self, worker: Worker, command: events.Command) -> None:
@@ -73,13 +69,41 @@ class Checker:
         elif isinstance(command, events.Contribute) and command.payload and worker.life.member:
             gradients = self._gradients.setdefault((worker.name, command.step), [])
             gradients.append((command.weight, command.payload))
-            if worker.corrupt and command.root:
-                self._tainted.add((worker.name, command.step, command.payload))
-                self.note_corruption(voting=command.proven)
+            offer = (worker.life.run, worker.name, command.step)
+            self._offered.setdefault(offer, set()).add(command.root)
 
-    def loaded(self, worker: Worker, run: bytes, step: int) -> None:
+    def published(self, worker: Worker) -> None:
+        if worker.corrupt:
+            self._wrong.add((worker.step, worker.state))
+
+    def loaded(self, worker: Worker, run_id: bytes, step: int) -> None:
         """Promise 3: a pull ends with every block of one step, or not at all."""
-        self._check_state(worker, run, step, "3: finished a pull")
+        run = self.runs[run_id]
+        if (step, worker.state) in self._wrong and not (
+            worker.corrupt or run.knows(step, worker.state)
+        ):
+            what = f"promise 3: {worker.name} copied a wrong step {step}"
+            self.truth.adopt(run, step, worker.state, what, self.truth.jurors(run.view))
+        self._check_state(worker, run_id, step, "3: finished a pull")
+
+    def outvoted(self, worker: Worker) -> None:
+        """A verified copy that is right is never given up on one worker's word."""
+        run = self.runs.get(worker.life.run or b"")
+        others = [w for w in self._world.workers.values() if w.state and not w.corrupt]
+        if run and run.has_lost(worker.step, worker.state) and len(others) == 1:
+            raise Violation(f"{worker.name} gives up a right copy on {others[0].name}'s word")
+
+    def stopped(self, worker: Worker, error: NotReproducible) -> None:
+        """Only a wrong `apply` stops a worker, or two states of which neither can be outvoted."""
+        run = self.runs[worker.life.run or b""]
+        if worker.defect or run.tied:
+            return
+        if not any(each.corrupt or each.misbuilt for each in self._world.workers.values()):
+            raise Violation(f"{worker.name} is sound, and was stopped: {error}")
+        others = [each for each in self.truth.jurors(run.view) if each is not worker]
+        self.truth.excuse(
+            f"{worker.name} was stopped", () if worker.step in run.unseconded else others
+        )
 
     def fell_back(self, worker: Worker, reason: str) -> None:
         """Only a wrong `apply` or a wrong bit is a reason to stop rolling."""
@@ -102,7 +126,6 @@ class Checker:
         if run.updates.get(stepped.step) is None:
             run.updates[stepped.step] = (stepped.contributors, stepped.payload)
             self._check_sum(stepped)
-            self._check_sources(stepped)
         if run.updates[stepped.step] != (stepped.contributors, stepped.payload):
             raise Violation(f"promise 6: {worker.name} applied another update {stepped.step}")
         if scope is None:
@@ -122,39 +145,17 @@ class Checker:
             if sum(bool(each and each.index >= removed_at) for each in holders) < view.majority:
                 raise Violation(f"{sidecar.host.name} left before the next voters held its record")
 
-    def note_corruption(self, voting: bool = False) -> None:
-        """It takes two sound jurors to outvote a corrupt one, and one to stop any newcomer.
-
-        `voting`: a corrupt newcomer has proven its `apply`, so its root counts as a juror's.
-        """
-        live, view = self._world.live(), self.latest
-        jurors = [
-            w for w in live if view and w.name in view.members and w.name not in view.unproven
-        ]
-        sound = [w for w in jurors if w.sidecar.node.member and not (w.corrupt or w.misbuilt)]
-        if voting or any(each.corrupt for each in jurors):
-            self.unwitnessed |= sum(each.training for each in sound) < _SECOND_OPINIONS
-        if any(w.sidecar.node.member and (w.corrupt or w.misbuilt) for w in live):
-            self.unwitnessed |= not sound
-
     def recovered(self, origin: Worker, survivors: list[Survivor]) -> None:
         """A wrong copy starts a run only if no two survivors held a right one."""
         self.recoveries, self.calm = self.recoveries + 1, False
-        if origin.corrupt and not self.unwitnessed:
-            if self._sound_copies(survivors) >= _SECOND_OPINIONS:
-                raise Violation(f"the run was recovered from {origin.name}'s wrong state")
-            self.unwitnessed = True
-
-    def refused_recovery(self, survivors: list[Survivor]) -> None:
-        """No copy is left, or the operator has to choose between some that nothing tells apart."""
-        workers = self._world.workers
-        self.unwitnessed |= not any(each.held for each in survivors)
-        if any(each.held and workers[each.name].corrupt for each in survivors):
-            self.unwitnessed |= self._sound_copies(survivors) < _SECOND_OPINIONS
-
-    def _sound_copies(self, survivors: list[Survivor]) -> int:
-        workers = self._world.workers
-        return sum(bool(s.held) and s.juror and not workers[s.name].corrupt for s in survivors)
+        self._origin = origin.state
+        if origin.corrupt:
+            workers = [self._world.workers[each.name] for each in survivors if each.held]
+            right = [w for w in workers if w.proven and not w.corrupt and w.step >= origin.step]
+            what = f"the run was recovered from {origin.name}'s wrong state"
+            self.truth.adopt(
+                self.runs[origin.life.run or b""], origin.step, origin.state, what, right
+            )
 
     @staticmethod
     def _has(view: View, sidecar: Sidecar) -> bool:
@@ -164,27 +165,24 @@ class Checker:
         """Promise 6: only a founder or an operator starts a history."""
         if len(self.runs) > self.recoveries:
             raise Violation(f"promise 6: {sidecar.host.name} started a second run")
-        known = [run.states[view.step] for run in self.runs.values() if view.step in run.states]
-        first = known[-1] if known else self._world.job.first_state
-        self.runs[view.run] = _Run(states={view.step: first})
+        self.runs[view.run] = Run(self._world.job, {view.step: self._origin})
         self.latest = view
 
-    def _check_record(self, view: View, payload: bytes | None = None) -> None:
+    def _check_record(self, view: View, record: Record | None = None, payload: bytes = b"") -> None:
         run = self.runs[view.run]
         if known := run.views.get(view.index):
             if known.head != view.head:
                 raise Violation(f"promise 6: two records were decided at index {view.index}")
             return
         run.views[view.index], before = view, run.views.get(view.index - 1)
-        if before is None or payload is None:
+        if before is None or record is None:
             return
-        self.note_corruption()
         if self.latest and self.latest.run == view.run:
             self.latest = view
         self._world.trace("group", _change(before, view))
-        self.note_corruption()
+        self._check_jury(run, before, record)
         if view.step > before.step:
-            run.states[view.step] = model.applied(self._world.job, run.states[before.step], payload)
+            run.extend(view.step, payload)
             self.step_times.append(self._world.timeline.now)
         if view.members is not before.members:
             for name, member in view.members.items():
@@ -211,16 +209,52 @@ class Checker:
         if self.calm:
             self._check_attendance(stepped)
 
-    def _check_sources(self, stepped: events.Stepped) -> None:
+    def _check_jury(self, run: Run, before: View, record: Record) -> None:
         """One worker cannot ruin the run: the length stays, and an audit stops a wrong gradient."""
-        if self.unwitnessed or not stepped.contributors:
-            return
-        if self._world.job.reduction == "mean" and len(stepped.payload) != model.GRADIENT.size:
-            raise Violation(f"step {stepped.step} has a gradient of the wrong length")
-        for name in stepped.contributors:
-            given = self._gradients[name, stepped.step - 1]
-            if all((name, stepped.step - 1, payload) in self._tainted for _, payload in given):
-                raise Violation(f"step {stepped.step} uses a gradient from {name}'s wrong state")
+        truth, step, update = self.truth, before.step, record.update
+        self._check_heir(before)
+        used = bits.unpack(update.contributors, len(before.slots)) if update else 0
+        absent = bits.ranks(update.absent(len(before.slots))) if update else ()
+        unheard = {before.slots[rank] for rank in absent} & {*before.unproven}
+        say = truth.witnesses(before, before.ranked.keys() - unheard) if before.audited else []
+        if verdict := record.verdict:
+            if used.bit_count() < 2:
+                run.unseconded.add(step)
+            if verdict.root is None:
+                truth.excuse(f"step {step} was declared a tie", truth.witnesses(before))
+                run.tied = True
+            elif not run.is_right(step, state := model.state_of(verdict.root)):
+                if not ((step, state) in self._wrong or run.has_lost(step, state)):
+                    raise Violation(f"a wrong step {step} that no fault explains won its audit")
+                what = f"a wrong state won the audit of step {step}"
+                truth.adopt(run, step, state, what, say)
+        for rank in bits.ranks(used):
+            roots = self._offered.get((before.run, before.slots[rank], step), {b""})
+            if not any(not root or run.is_right(step, model.state_of(root)) for root in roots):
+                what = f"step {step + 1} uses a gradient from {before.slots[rank]}'s wrong state"
+                truth.excuse(what, say)
+        usual = (None, before.length, model.GRADIENT.size)
+        if (
+            update
+            and before.reduction == "mean"
+            and update.length not in usual
+            and not self._bequeathed
+        ):
+            raise Violation(f"step {step + 1} has a gradient of the wrong length")
+
+    def _check_heir(self, view: View) -> None:
+        """A run that is left to a misbuilt worker is that worker's. All are then built alike."""
+        jurors = [self._world.workers[name] for name in view.members if name not in view.unproven]
+        if jurors and all(each.misbuilt and each.sidecar.node.member for each in jurors):
+            what = f"the run was left to {jurors[0].name}, which is misbuilt"
+            if sound := [
+                each.name for each in self.truth.witnesses(view, view.ranked) if not each.misbuilt
+            ]:
+                raise Violation(f"{what}, though {sound[0]} has shown that it is not")
+            self.truth.concede(what)
+            self._bequeathed = True
+            for each in self._world.live():
+                each.defect = ""
 
     def _check_attendance(self, stepped: events.Stepped) -> None:
         """Promise 2: serving a join, like being slow, costs nobody its place in a step."""
@@ -238,10 +272,12 @@ class Checker:
         sums = (a + weight * b for a, b in zip(so_far, values, strict=False))
         return array.array("f", sums).tobytes()
 
-    def _check_state(self, worker: Worker, run: bytes | None, step: int, promise: str) -> None:
-        self.note_corruption()
-        right = self.runs[run].states.get(step) if run in self.runs else None
-        if worker.state != right and not (worker.corrupt or self.unwitnessed):
+    def _check_state(self, worker: Worker, run_id: bytes | None, step: int, promise: str) -> None:
+        run = self.runs.get(run_id or b"")
+        if worker.corrupt or (run and run.is_right(step, worker.state)):
+            return
+        worker.corrupt = bool(run and run.has_lost(step, worker.state))
+        if not worker.corrupt:
             number, deed = promise.split(": ")
             raise Violation(f"promise {number}: {worker.name} {deed} with a wrong step {step}")
 

@@ -63,6 +63,11 @@ class Donor:
             self._take(snapshot)
         self._settle()
 
+    def alter(self, state: Blocks) -> None:
+        """What is on offer is the trainer's own memory, so a bit that flips there flips here."""
+        self._published = self._published and state
+        self._sidecar.part_donor.alter(state)
+
     def enter(self, phase: leases.Phase) -> None:
         self._sidecar.part_donor.expect(changing=phase is leases.Phase.CHANGING)
         if self._published:

@@ -85,6 +85,10 @@ def root_of(state: Blocks) -> bytes:
     return struct.pack(f"={len(state)}Q", *state)
 
 
+def state_of(root: bytes) -> Blocks:
+    return struct.unpack(f"={len(root) // 8}Q", root)
+
+
 def contribution(serial: int, step: int, defect: str) -> Contribute:
     """Differs between processes and between steps."""
     weight = 1.0 + serial % 3

@@ -66,6 +66,9 @@ class PartDonor:
         self._state = state
         self._move(step, True)
 
+    def alter(self, state: Blocks) -> None:
+        self._state = self._state and state
+
     def expect(self, changing: bool) -> None:
         if self._position and self._state:
             self._move(self._position[0], False)

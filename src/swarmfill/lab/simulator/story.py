@@ -93,7 +93,7 @@ class _Story:
             *(self._join, self._join, self._leave, self._kill, self._restart, self._corrupt),
             *(self._pause, self._hang, self._jump, self._world.heal),
             *(self._partition, self._isolate, self._cut_link, self._weather),
-            *(self._odd_join, self._overflow, self._kill_most),
+            *(self._odd_join, self._overflow, self._kill_most, self._flip_beside_newcomers),
         )
         # Each run has its own mix, so that some have many faults of one kind.
         weights = [chance.choice((0, 1, 1, 4)) + 0.01 for _ in deeds]
@@ -142,6 +142,23 @@ class _Story:
         if self._world.live():
             self._corrupt()
 
+    def _flip_beside_newcomers(self) -> None:
+        """A juror's bit flips after they have copied it, and before they have a seat."""
+        world, chance = self._world, self._chance
+        jurors = [each for each in world.live() if each.training]
+        for worker in jurors[chance.choice((1, 2, len(jurors))) :]:
+            world.leave(worker.name)
+        world.fault("the jurors", "are few")
+        joiners = [
+            world.join(self.new_host(), standby=chance.random() < 0.2)
+            for _ in range(chance.randint(1, 3))
+        ]
+        for _ in range(300):
+            if not all(each.sidecar.donor.held for each in joiners):
+                world.timeline.run(0.01)
+        if jurors:
+            self._corrupt(jurors[0])
+
     def _leave(self) -> None:
         self._world.leave(self._victim().name)
 
@@ -160,14 +177,13 @@ class _Story:
         self._world.kill(name, silent=self._chance.random() < 0.5)
         self._world.join(self._world.network.hosts[name])
 
-    def _corrupt(self) -> None:
-        world, worker = self._world, self._victim()
+    def _corrupt(self, victim: Worker | None = None) -> None:
+        world, worker = self._world, victim or self._victim()
         if worker.state and not any(each.corrupt for each in world.workers.values()):
             world.fault(worker.name, "has a bit flipped")
             worker.flip_bit(
                 self._chance.randrange(len(worker.state)) if world.job.part_bytes else 0
             )
-            world.checker.note_corruption()
 
     def _pause(self) -> None:
         self._world.pause(self._victim().name, self._chance.choice((0.3, 1.2, 2.0, 3.5, 7.0)))

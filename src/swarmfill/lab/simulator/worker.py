@@ -51,8 +51,10 @@ class Worker:
         self.serial = next(world.serials)
         self.lane = Lane(world.timeline)
         self.sidecar = Sidecar(world, host, self._noticed)
-        self.life = Life()
+        self.life = Life(name=host.name)
         self.state: model.Blocks = world.job.first_state if founding_size else ()
+        self.step = 0
+        """Of `state`, which is a step ahead of the life while `apply` runs."""
         self.began_at = world.timeline.now
         self.join_s: float | None = None
         self.retries = 0
@@ -73,6 +75,15 @@ class Worker:
     @property
     def training(self) -> bool:
         return not self.lane.dead and self.join_s is not None and self.life.rank is not None
+
+    @property
+    def rolling(self) -> bool:
+        return self._roller is not None
+
+    @property
+    def proven(self) -> bool:
+        """Its `apply` is right, and has been seen to give the bytes that another worker's gave."""
+        return self.life._proven
 
     @property
     def misbuilt(self) -> bool:
@@ -108,6 +119,8 @@ class Worker:
     def flip_bit(self, place: int = 0) -> None:
         self.state = (*self.state[:place], self.state[place] ^ 1, *self.state[place + 1 :])
         self.corrupt = self._world.checker.flipped = True
+        self.sidecar.donor.alter(self.state)
+        self._world.checker.published(self)
 
     def _program(self, founding_size: int) -> Generator[Any, Any, None]:
         life, job, timeline = self.life, self._world.job, self._world.timeline
@@ -160,8 +173,11 @@ class Worker:
                 self._apply(stepped, None if scope is None else {*map(int, scope)})
                 return self._block(max(0.0, donor.frozen_until - now) + _APPLY_S, None)
             case effects.Publish(step=step):
+                self._world.checker.published(self)
                 donor.publish(step, self.state)
             case effects.Withdraw():
+                if donor.held and self.life._strikes and not self.life._proven:
+                    self._world.checker.outvoted(self)
                 donor.withdraw()
             case effects.Hash():
                 return model.root_of(self.state)
@@ -195,6 +211,7 @@ class Worker:
         job = self._world.job
         self._world.checker.applied(self, stepped, scope)
         self.state = model.applied(job, self.state, stepped.payload, scope)
+        self.step = stepped.step
         place = self.serial % len(job.bundle_bytes)
         if self.defect == "apply" and (scope is None or place in (COMMON, *scope)):
             self.flip_bit(place)
@@ -272,6 +289,7 @@ class Worker:
                 checker.fell_back(self, reason)
             return effects.Spoiled(reason)
         if outcome:
+            self.step = self.life.step
             self.setbacks.passed()
             checker.parts.checked(self)
             checker.loaded(self, self.life.run or b"", self.life.step)
@@ -294,7 +312,7 @@ class Worker:
             elif witnesses:
                 self._resume(wait, (result.step, result.roots))
             else:
-                self.state, self.corrupt = result.state, False
+                self.state, self.step, self.corrupt = result.state, result.step, False
                 self.retries += result.retries
                 self._world.checker.loaded(self, result.run, result.step)
                 self._resume(wait, effects.Loaded(result.run, result.step, result.roots[0]))

@@ -5,6 +5,7 @@ from __future__ import annotations
 import dataclasses
 import itertools
 import random
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import NotReproducible, SwarmfillError
@@ -68,14 +69,12 @@ class World:
         self.trace(name, "leaves")
         self.departed.add(name)
         self.workers[name].terminate()
-        self.checker.note_corruption()
 
     def kill(self, name: str, silent: bool = False) -> None:
         self.fault(name, "dies silently" if silent else "dies")
         if silent:
             self.network.unplugged.add(name)
         self.workers[name].kill()
-        self.checker.note_corruption()
 
     def pause(self, name: str, for_s: float, trainer_only: bool = False) -> None:
         self.fault(name, f"{'hangs' if trainer_only else 'is paused'} for {for_s:.2f} s")
@@ -102,15 +101,14 @@ class World:
         self.trace(worker.name, f"fails: {error}")
         if self.checker.calm and (not self.checker.latest or self.checker.latest.members):
             raise Violation(f"{worker.name} failed in a healthy run: {error}")
-        if isinstance(error, NotReproducible) and not (worker.defect or self.checker.unwitnessed):
-            raise Violation(f"{worker.name} is sound, and was stopped: {error}")
+        if isinstance(error, NotReproducible):
+            self.checker.stopped(worker, error)
         worker.terminate()
         self.timeline.later(_RESTART_S, self._restart, worker)
 
     def closed(self, worker: Worker, error: SwarmfillError) -> None:
         """It says that it cannot go on, which is right only if its run has no members left."""
-        views = self.checker.runs[worker.life.run or b""].views
-        if views[max(views)].members:
+        if self.checker.runs[worker.life.run or b""].view.members:
             raise Violation(f"{worker.name} gave up on a live run: {error}")
         self.trace(worker.name, f"ends: {error}")
         worker.terminate()
@@ -140,8 +138,10 @@ class World:
                 if worker.standby and worker.join_s is None:
                     worker.promote()
             survivors = [each for each in self.live() if each.sidecar.node.member]
-            if self.checker.unwitnessed or not (survivors or self._admitted()):
+            if not (survivors or self._admitted()):
                 return True  # Nobody holds the state, so only a checkpoint can help.
+            if survivors and self._orphaned(survivors):
+                return True
             if survivors and not self._quorate():
                 paused = any(each.sidecar.lane.stops or each.lane.stops for each in survivors)
                 lost_at = self.timeline.now if paused or not lost_at else lost_at
@@ -153,6 +153,12 @@ class World:
             return len(self.checker.step_times) > steps + 1 and self._whole()
 
         self.run_until(settled, "liveness: the healed group did not get everyone training")
+
+    def _orphaned(self, survivors: list[Worker]) -> bool:
+        """The last copy has died in the middle of the survivors' repairs, and they say so."""
+        if any(each.sidecar.donor.held for each in self.live()):
+            return False
+        return all(each.sidecar.stalled and (each.corrupt or each.rolling) for each in survivors)
 
     def _admitted(self) -> bool:
         """Somebody is a member, and may not know it yet."""
@@ -190,22 +196,23 @@ class World:
         recoveries, live = self.checker.recoveries, self.live()
         self.recover(live)
         holders = [each for each in live if each.sidecar.donor.held]
-        if recoveries == self.checker.recoveries and not any(each.corrupt for each in holders):
-            # The refusal may ask the operator to choose, who then takes the newest.
-            newest = max(holders, key=lambda each: each.life.step, default=None)
-            self.recover(live, newest.name if newest else None)
+        if recoveries == self.checker.recoveries:
+            # The refusal may ask the operator to choose, who takes the state that most hold.
+            copies = Counter(each.sidecar.donor.held for each in holders if not each.misbuilt)
+            best = max(holders, key=lambda w: (copies[w.sidecar.donor.held], w.step), default=None)
+            self.recover(live, best.name if best else None)
 
     def recover(self, reached: Sequence[Worker], wanted: str | None = None) -> None:
         """As `swarmfill recover` does, by an operator who asks these workers."""
         found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in reached]
         try:
-            origin = self.workers[recovery.choose(found, wanted).name]
+            chosen = recovery.choose(found, wanted)
+            origin = self.workers[chosen.name]
             for worker in reached:
-                worker.sidecar.node.succession.reserve(origin.name)
+                worker.sidecar.node.succession.reserve(chosen.name, chosen.differing)
             origin.sidecar.node.recover(list(self.workers), origin.sidecar.now)
         except SwarmfillError as refusal:
             self.trace("operator", f"is refused: {refusal}")
-            self.checker.refused_recovery(found)
             return
         self.trace(origin.name, "is where an operator recovers the run")
         self.checker.recovered(origin, found)

@@ -70,6 +70,8 @@ class Check:
         self._doubted: set[int] = set()
         self._failures: Counter[int] = Counter()
         self._jurors: set[str] = set()
+        self._corrupt: set[str] = set()
+        """What they gave may have spoiled other bundles, in the same way as their own."""
         self._alone = False
         self._uncovered = True
 
@@ -83,7 +85,7 @@ class Check:
         near = {*jurors[: max(_LEAST_WITNESSES, sum(sizes) // _BYTES_PER_WITNESS)]}
         load = dict.fromkeys(jurors, 0)
         for bundle in sorted(sources, key=lambda bundle: -sizes[bundle]):
-            given = sources[bundle]
+            given = sources[bundle] | self._corrupt
             order = sorted(
                 jurors,
                 key=lambda n: (n in given, bundle not in before.get(n, ()), n not in near, load[n]),
@@ -93,7 +95,7 @@ class Check:
             self._uncovered |= not self._suffices({*chosen}, bundle)
             for name in chosen:
                 load[name] += sizes[bundle]
-            for name in (*chosen, *(given if bundle in self._doubted else ())):
+            for name in (*chosen, *(sources[bundle] if bundle in self._doubted else ())):
                 self.watched.get(name, set()).add(bundle)
         self._jurors = {*jurors}
 
@@ -132,6 +134,7 @@ class Check:
             self._doubted |= wrong
             return None
         corrupt = {name for bundle in wrong for name in agreeing[bundle] & sources[bundle]}
+        self._corrupt |= corrupt
         # Whether a donor that has gone, or has come back, was corrupt cannot be told.
         known = {b for b in wrong - self._ledger.orphans if sources[b] <= self.watched.keys()}
         own = {bundle for bundle in known if len(sources[bundle]) == 1 and not agreeing[bundle]}
@@ -145,5 +148,5 @@ class Check:
         return Remedy.PULL_WHOLE if COMMON in own or len(own) > 1 or again else Remedy.REFETCH
 
     def _suffices(self, jurors: set[str], bundle: int) -> bool:
-        independent = jurors - self._ledger.sources[bundle]
+        independent = jurors - self._ledger.sources[bundle] - self._corrupt
         return bool(independent) or len(jurors) >= (1 if self._alone else 2)

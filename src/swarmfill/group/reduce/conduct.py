@@ -1,0 +1,33 @@
+"""Whose gradients the records have left out, and so who must not be left alone with the run."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from swarmfill.group import bits
+from swarmfill.group.log.records import Update
+
+
+class Conduct(NamedTuple):
+    """As of each member's last gradient."""
+
+    dissenters: frozenset[str] = frozenset()
+    """Their root was not the jury's, so they may hold no state until they give another."""
+    misfits: frozenset[str] = frozenset()
+    """Their length was not the run's."""
+
+    def after(self, slots: Sequence[str], update: Update) -> Conduct:
+        if not (update.unused or self.dissenters or self.misfits):
+            return self
+
+        def names(packed: bytes) -> set[str]:
+            return {slots[rank] for rank in bits.ranks(bits.unpack(packed, len(slots)))}
+
+        absent = {*slots} - names(update.contributors) - names(update.unused)
+        misfits = names(update.rejected)
+        dissenters = names(update.unused) - misfits - names(update.nonfinite)
+        return Conduct(self.dissenters & absent | dissenters, self.misfits & absent | misfits)
+
+    def without(self, names: set[str]) -> Conduct:
+        return Conduct(self.dissenters - names, self.misfits - names)

@@ -1,0 +1,206 @@
+"""A bit flips in a group that has one or two jurors, and no right copy may be lost in silence."""
+
+import functools
+
+import msgspec
+import pytest
+
+from swarmfill.group.consensus import recovery
+from swarmfill.group.consensus.proposer import Leader
+from swarmfill.group.events import Verdict
+from swarmfill.group.reduce import jury
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.violation import Violation
+from tests.simulator.staging import group, hosts, run_briskly_until, take_steps, view
+
+
+def flip(world, name):
+    world.fault(name, "has a bit flipped")
+    world.workers[name].flip_bit()
+
+
+def listen(world):
+    lines = []
+    world._tracer = lines.append
+    return lambda text: [line.split()[1][:-1] for line in lines if text in line]
+
+
+def joined(world, regions, proven, first=1, **options):
+    """Newcomers that have just been verified. The `proven` have replayed an update."""
+    take_steps(world, 3)
+    run_briskly_until(world, lambda: world.timeline.now > world.checker.step_times[-1] + 0.01)
+    steps = len(world.checker.step_times)
+    run_briskly_until(world, lambda: len(world.checker.step_times) > steps)
+    world.timeline.run(1.45 if proven else 0.05)
+    joiners = [world.join(host, **options) for host in hosts(regions, first)]
+    run_briskly_until(world, lambda: all(each.sidecar.donor.held for each in joiners))
+    world.timeline.run(0.05)
+    assert [each.proven for each in joiners] == [proven] * len(joiners)
+    return joiners
+
+
+def proven_newcomers_repair_the_founder():
+    world = group("a", step_s=1.5)
+    joiners = joined(world, "aaa", proven=True)
+    flip(world, "w0")
+    world.settle()
+    assert world.workers["w0"].life.pulls == 1
+    assert all(each.training and each.life.pulls == 1 for each in joiners)
+
+
+def unproven_newcomers_keep_their_copies(standby=False):
+    world = group("a", step_s=1.5)
+    joiners, said = joined(world, "aaa", proven=False, standby=standby), listen(world)
+    flip(world, "w0")
+    take_steps(world, 3)
+    run = world.checker.runs[view(world).run]
+    assert sorted(said("from the only juror, w0")) == ["w1", "w2", "w3"]
+    assert all(run.has_lost(each.step, each.state) for each in joiners)
+    world.settle()
+
+
+def misbuilt_newcomers_cost_the_founder_nothing():
+    world = group("a", step_s=1.5)
+    said = listen(world)
+    world.fault("the joiners", "have a wrong apply")
+    for number in range(1, 5):
+        world.join(Host(f"w{number}", defect="apply"))
+    world.timeline.run(5)
+    world.settle()
+    assert sorted(said("from the only juror")) == ["w1", "w2", "w3", "w4"]
+    assert world.workers["w0"].life.pulls == 0 and not world.checker.truth.excuses
+
+
+def newcomer_breaks_a_pairs_tie():
+    world = group("aa", step_s=1.5)
+    joined(world, "a", proven=True, first=2)
+    flip(world, "w1")
+    world.settle()
+    assert len(view(world).members) == 3 and not world.checker.truth.excuses
+
+
+def stopped(regions, dead):
+    world = group(regions)
+    take_steps(world, 3)
+    standbys = [world.join(host, standby=True) for host in hosts("aa", first=len(regions))]
+    world.timeline.run(3)
+    for name in dead:
+        world.kill(name, silent=True)
+    world.timeline.run(5)
+    return world, standbys
+
+
+def origin_flips_once_it_has_been_chosen():
+    world, standbys = stopped("aaa", ["w1", "w2"])
+    world.recover(world.live())
+    said = listen(world)
+    flip(world, "w0")
+    world.pause("w3", 1.0), world.pause("w4", 1.0)
+    world.timeline.run(3)
+    assert said("from the only juror") and all(each.life.pulls == 1 for each in standbys)
+
+
+def last_juror_is_corrupt_beside_two_standbys():
+    world, _ = stopped("aaa", ["w1", "w2"])
+    flip(world, "w0")
+    world.settle()
+    assert world.checker.recoveries == 1 and not world.checker.truth.excuses
+
+
+def outvoted_voter_is_cut_off_from_the_last_copies():
+    world = group("a", step_s=1.5, transfer_s=0.2)
+    joined(world, "aa", proven=True)
+    flip(world, "w0")
+    run_briskly_until(world, lambda: "w0" in view(world).unproven)
+    world.cut(["w0"], ["w1", "w2"])
+    world.timeline.run(8)
+    world.settle()
+    assert len(view(world).slots) == 3
+
+
+def last_juror_leaves_a_misfit_and_a_sound_newcomer():
+    world = group("a", step_s=1.5)
+    world.fault("w1", "has a wrong length")
+    world.join(Host("w1", defect="length"))
+    take_steps(world, 4)
+    joined(world, "a", proven=True, first=2)
+    world.leave("w0")
+    run_briskly_until(world, lambda: "w0" not in view(world).members)
+    assert view(world).unproven == ("w1",)
+
+
+def plain_verdict(view, root, *_):
+    return Verdict(view.step, root)
+
+
+def rule_at_once(leader, round, rule=Leader._rule):
+    context = leader._context
+    view = context.view
+    context.view = msgspec.structs.replace(view, members={n: view.members[n] for n in view.ranked})
+    try:
+        return rule(leader, round)
+    finally:
+        context.view = view
+
+
+def most_jurors(camps):
+    return max(camps, key=lambda held: sum(each.juror for each in camps[held]))
+
+
+STANDBYS = functools.partial(unproven_newcomers_keep_their_copies, standby=True)
+RULES = {
+    "the proven have a say": (proven_newcomers_repair_the_founder, jury, "_verdict", plain_verdict),
+    "members": (unproven_newcomers_keep_their_copies, jury, "_verdict", plain_verdict),
+    "standbys": (STANDBYS, jury, "_verdict", plain_verdict),
+    "a tie waits": (newcomer_breaks_a_pairs_tie, Leader, "_rule", rule_at_once),
+    "survivors": (origin_flips_once_it_has_been_chosen, recovery.Succession, "outvoted", True),
+    "no lone origin": (last_juror_is_corrupt_beside_two_standbys, recovery, "_best", most_jurors),
+    "the last copies stay": (
+        outvoted_voter_is_cut_off_from_the_last_copies,
+        Leader,
+        "_holds_last_copies",
+        lambda *_: False,
+    ),
+    "the heir": (last_juror_leaves_a_misfit_and_a_sound_newcomer, Leader, "_flaws", lambda *_: ()),
+}
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_the_story_holds_with_its_rule_and_fails_without(rule, monkeypatch):
+    story, owner, name, mutant = RULES[rule]
+    story()
+    monkeypatch.setattr(owner, name, mutant)
+    with pytest.raises((Violation, AssertionError)):
+        story()
+
+
+def test_misbuilt_newcomers_look_the_same_and_cost_the_founder_nothing(caplog):
+    misbuilt_newcomers_cost_the_founder_nothing()
+    assert "other bytes than w0, the only juror" in caplog.text
+
+
+def test_a_pair_that_differs_stops_and_is_excused_once():
+    world = group("aa")
+    take_steps(world, 3)
+    flip(world, "w1")
+    world.settle()
+    assert [each.what for each in world.checker.truth.excuses] == ["step 5 was declared a tie"]
+
+
+def test_states_are_judged_again_after_an_excuse():
+    world = group("a")
+    flip(world, "w0")
+    world.settle()
+    assert len(world.checker.truth.excuses) == 1
+    world.workers["w0"].state = (0, 0, 0, 0)
+    with pytest.raises(Violation, match="wrong step"):
+        take_steps(world, 2)
+
+
+def test_a_learner_that_does_not_know_why_steps_have_stopped_holds_up_no_recovery():
+    member = recovery.Survivor("w0", "run", True, True, "majority", 7, (7, b"a"))
+    learner = member._replace(name="w1", member=False, juror=False, cause="waiting")
+    assert recovery.choose([member, learner]).name == "w0"
+    for survivors in ([learner], [member, learner._replace(step=8)]):
+        with pytest.raises(recovery.SwarmfillError, match="alive"):
+            recovery.choose(survivors)
