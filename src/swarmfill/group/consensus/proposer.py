@@ -172,14 +172,23 @@ class Leader:
             names = [view.slots[rank] for rank in bits.ranks(ruling.awaited)]
             self._wait_for(names, ruling.question, ruling.contested)
             return None
-        unranked = [name for name in view.members if name not in view.ranked]
-        if ruling.verdict and ruling.verdict.root is None and unranked:
-            # They may break the tie, and get their say only with a step, which uses no gradient.
+        if ruling.verdict and ruling.verdict.root is None and (unheard := self._unheard(round)):
+            # They may break the tie. A rank comes only with a step, which then uses no gradient.
             if any(map(context.confirms, self._wishing(Wish.RANK))):
                 return ruling._replace(verdict=None, outvoted=0)
-            self._wait_for(unranked, "whose state is right", contested=True)
+            self._wait_for(unheard, "whose state is right", contested=True)
             return None
         return ruling
+
+    def _unheard(self, round: Round) -> list[str]:
+        """The members that hold a state, and have not offered its root."""
+        context, offered = self._context, round.collection.contributors
+        return [
+            name
+            for name in context.view.members
+            if name not in context.conduct.dissenters
+            and not (name in context.view.ranked and offered & context.topology.mask(name))
+        ]
 
     def _wait_for(self, names: list[str], question: str, contested: bool) -> None:
         self._jury_needed = contested
@@ -251,8 +260,12 @@ class Leader:
         context, offered = self._context, round.collection.contributors
         if not (evicted and (dissenters := context.conduct.dissenters)):
             return False
-        others = context.view.members.keys() - {*evicted}
-        return others <= dissenters and not any(offered & context.topology.mask(n) for n in others)
+        others = context.view.members.keys() - {*evicted, *self._wishing(Wish.LEAVE)}
+        return (
+            bool(others)
+            and others <= dissenters
+            and not any(offered & context.topology.mask(n) for n in others)
+        )
 
     def _removals(self, evicted: list[str], stepping: bool, offered: int) -> tuple[str, ...]:
         """A leaver with children goes with a step if one comes soon, and relays until then."""

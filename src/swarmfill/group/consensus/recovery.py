@@ -103,7 +103,8 @@ def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
             f"{', '.join(each.name for each in camps[held])} at step {held[0]}"
             for held in (best, *others)
         )
-        trouble = "differ, and none has a majority" if tied else "cannot confirm the newest"
+        differ = others[0][0] == best[0]
+        trouble = "differ, and none has a majority" if differ else "cannot confirm the newest"
         raise SwarmfillError(
             f"The survivors' states {trouble}: {listed}. Choose one with `--from NAME`. Nothing "
             "was changed."

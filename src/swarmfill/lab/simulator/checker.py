@@ -45,8 +45,7 @@ class Checker:
         """The wrong states that workers have had on offer."""
         self._verified: set[str] = set()
         self._bequeathed = False
-        self._origin = world.job.first_state
-        """The state that the next run starts from."""
+        self._next = Run(world.job, {0: world.job.first_state})
 
     def polled(self, sidecar: Sidecar) -> None:
         view = sidecar.node.view
@@ -148,14 +147,13 @@ class Checker:
     def recovered(self, origin: Worker, survivors: list[Survivor]) -> None:
         """A wrong copy starts a run only if no two survivors held a right one."""
         self.recoveries, self.calm = self.recoveries + 1, False
-        self._origin = origin.state
+        run, view = self.runs[origin.life.run or b""], origin.sidecar.node.context.view
         if origin.corrupt:
             workers = [self._world.workers[each.name] for each in survivors if each.held]
             right = [w for w in workers if w.proven and not w.corrupt and w.step >= origin.step]
             what = f"the run was recovered from {origin.name}'s wrong state"
-            self.truth.adopt(
-                self.runs[origin.life.run or b""], origin.step, origin.state, what, right
-            )
+            self.truth.adopt(run, origin.step, origin.state, what, right)
+        self._next = run.successor(origin.step, origin.state, view.step)
 
     @staticmethod
     def _has(view: View, sidecar: Sidecar) -> bool:
@@ -165,7 +163,7 @@ class Checker:
         """Promise 6: only a founder or an operator starts a history."""
         if len(self.runs) > self.recoveries:
             raise Violation(f"promise 6: {sidecar.host.name} started a second run")
-        self.runs[view.run] = Run(self._world.job, {view.step: self._origin})
+        self.runs[view.run] = self._next
         self.latest = view
 
     def _check_record(self, view: View, record: Record | None = None, payload: bytes = b"") -> None:

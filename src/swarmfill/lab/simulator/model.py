@@ -48,6 +48,8 @@ class Job:
     """What each part weighs on the links. With none, the state is pulled whole."""
     separable: bool = True
     budget_bytes: int | None = None
+    sliced: bool = False
+    """Half of the learners take every update for a large one, and fetch it in slices."""
 
     @property
     def first_state(self) -> Blocks:

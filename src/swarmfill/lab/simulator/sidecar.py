@@ -7,6 +7,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from swarmfill.group import events, status
+from swarmfill.group.catchup.learner import LARGE_BYTES
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Disconnect, Noted, Send
 from swarmfill.group.node import TICK_S, Node
@@ -30,7 +31,8 @@ class Sidecar:
         self.links: dict[str, Link] = {}
         self.clock_offset_s = world.chance.uniform(0, 1e4)
         me = Member(host.name, world.chance.getrandbits(56), host.name, host.region)
-        self.node = Node(me, log_bytes=world.job.log_steps * GRADIENT.size)
+        large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
+        self.node = Node(me, log_bytes=world.job.log_steps * GRADIENT.size, large_bytes=large_bytes)
         self.donor, self.part_donor = Donor(world, self), PartDonor(world, self)
         self.deciding_s = 0.0
         """Real time, for benchmarks. Nothing simulated depends on it."""

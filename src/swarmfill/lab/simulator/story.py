@@ -27,6 +27,7 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         hash_s=chance.choice((0.001, 0.001, 0.04)),
         transfer_s=chance.choice((0.05, 0.2, 1.5)),
         log_steps=chance.choice((10, 400)) if kind == "storm" else 400,
+        sliced=True,
     )
     if seed % 2 == 0:
         job = _with_parts(job, chance)

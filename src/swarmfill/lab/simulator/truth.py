@@ -62,6 +62,14 @@ class Run:
         for later in range(step + 1, last + 1):
             self.extend(later, self.payloads[later])
 
+    def successor(self, step: int, state: model.Blocks, last: int) -> Run:
+        """A recovered run. Its origin may have yet to apply the updates up to `last`."""
+        run = Run(self.job, {step: state}, losers=[*self.losers])
+        run.payloads |= {at: payload for at, payload in self.payloads.items() if at <= last}
+        for later in range(step + 1, last + 1):
+            run.extend(later, self.payloads[later])
+        return run
+
     def _meet(self, *pair: tuple[int, model.Blocks]) -> bool:
         """Whether the run's updates lead from the earlier state to the later."""
         (step, state), (last, goal) = sorted(pair)

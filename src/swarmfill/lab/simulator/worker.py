@@ -61,6 +61,7 @@ class Worker:
         self.standby = standby
         self.corrupt = False
         self.defect = host.defect
+        self._sent_wrong_length = False
         self._news: list[object] = []
         self._follows = self._follows_heard = 0
         self._wait = 0
@@ -88,7 +89,7 @@ class Worker:
     @property
     def misbuilt(self) -> bool:
         """It would ruin a run that was left to it."""
-        return self.defect in ("apply", "length")
+        return self.defect in ("apply", "length") or self._sent_wrong_length
 
     def describe(self) -> str:
         node = self.sidecar.node
@@ -138,6 +139,7 @@ class Worker:
                 yield _Sleep(max(0.0, next_at - timeline.now))
                 next_at = timeline.now + job.step_s
                 yield _Sleep(self._host.compute_s)
+            self._sent_wrong_length = self.defect == "length"
             yield from life.commit(model.contribution(self.serial, life.step, self.defect))
 
     def _resume(self, wait: int, result: object) -> None:

@@ -156,7 +156,7 @@ class World:
 
     def _orphaned(self, survivors: list[Worker]) -> bool:
         """The last copy has died in the middle of the survivors' repairs, and they say so."""
-        if any(each.sidecar.donor.held for each in self.live()):
+        if any(each.sidecar.donor.held and each.sidecar.node.view for each in self.live()):
             return False
         return all(each.sidecar.stalled and (each.corrupt or each.rolling) for each in survivors)
 
