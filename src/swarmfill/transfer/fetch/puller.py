@@ -9,7 +9,6 @@ import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field
 from typing import Self, TypeVar
 
 from swarmfill.errors import ConfigError, CredentialsError, JoinRefused
@@ -43,19 +42,38 @@ LINGER_S = 0.1
 """After a pull its streams idle for this long, while the caller replays and hashes."""
 
 
-@dataclass
 class _Tally:
-    """What adds up over the attempts of one pull."""
+    """What adds up over the attempts of one pull, and whether there is to be another."""
 
-    began: float = field(default_factory=time.monotonic)
-    since: int = field(default_factory=lambda: time.time_ns() // 1_000_000)
-    """Its place in donors' queues. A wrong clock costs a joiner that much priority, and no more."""
-    retries: int = 0
-    wasted_bytes: int = 0
-    wire_bytes: int = 0
-    state_changed: bool = False
-    reason: str = ""
-    """Why the last attempt that got as far as a step was given up."""
+    def __init__(self, patience_s: float, reuse: bool = False) -> None:
+        self.began, self.reuse, self._patience_s = time.monotonic(), reuse, patience_s
+        self.since = time.time_ns() // 1_000_000
+        """Its place in donors' queues. A wrong clock costs a joiner only that much priority."""
+        self.retries = self.wasted_bytes = self.wire_bytes = 0
+        self.state_changed = self.compare = self._differs = self._striped = False
+        self.reason = self._gave_up = ""
+        self._give_up_at, self._pause_s = self.began + patience_s, 0.0
+
+    def failed(self, pinning: Pinning, failure: str, known_members: int) -> float | None:
+        """How long to pause before the next attempt. None if the pull is refused."""
+        # Too few donors to give the state can still say that we have it already.
+        self._differs |= bool(self.compare and pinning.verdict)
+        self.compare = self.reuse and not self._differs and pinning.donors_needed > 0
+        self._striped |= any(each.offer for each in pinning.candidates.values())
+        self._give_up_at += pinning.queued_s
+        self._pause_s = min(2 * self._pause_s + 0.01, 0.25)
+        if pinning.chosen:
+            log.info("Gave up step %d: %s", pinning.chosen.step, failure)
+            self.retries, self._gave_up = self.retries + 1, failure
+            self._give_up_at = time.monotonic() + self._patience_s
+            # Joiners that took each other's slots must not do so again in step.
+            longest_s = 0.03 * 2 ** min(self.retries, 6) * (self.retries > 1)
+            self._pause_s = random.uniform(longest_s / 3, longest_s)
+        self.reason = "; then ".join(dict.fromkeys(filter(None, (self._gave_up, failure))))
+        late = time.monotonic() + self._pause_s > self._give_up_at + 1
+        hopeless = (late or pinning.donors_needed > known_members) and not self.compare
+        most = MAX_RETRIES * (3 if self._striped else 1)  # Stripes' slots are contended.
+        return None if hopeless or self.retries > most else self._pause_s
 
 
 def checked_neighbors(neighbors: Sequence[str]) -> tuple[str, ...]:
@@ -130,11 +148,11 @@ class Puller:
 
         Raises `JoinRefused`, `LayoutMismatch` or `CredentialsError`.
         """
-        tally = _Tally()
+        tally = _Tally(self._patience_s, reuse)
 
         async def attempt(hearing: Hearing) -> Pulled:
             try:
-                return await self._load(hearing, state, reuse, tally, on_pinned, on_progress)
+                return await self._load(hearing, state, tally, on_pinned, on_progress)
             except AttemptFailed:
                 for feed in hearing.all_feeds():
                     feed.refresh(time.monotonic())
@@ -143,7 +161,7 @@ class Puller:
                     tally.state_changed |= feed.counters.stored_bytes > 0
                 raise
 
-        return self._background.run(self._persist(attempt, tally, min_step, None, not reuse))
+        return self._background.run(self._persist(attempt, tally, min_step, None))
 
     def witness(self, min_step: int, count: int = 1) -> tuple[int, list[bytes]]:
         """A step from `min_step` on, and its root from `count` members, or all that answer."""
@@ -152,7 +170,9 @@ class Puller:
             verdict = await hearing.until(lambda: hearing.pinning.verdict)
             return verdict.step, [vote.root for vote in hearing.pinning.votes][:count]
 
-        return self._background.run(self._persist(attempt, _Tally(), min_step, count, False))
+        return self._background.run(
+            self._persist(attempt, _Tally(self._patience_s), min_step, count)
+        )
 
     async def _persist(
         self,
@@ -160,12 +180,10 @@ class Puller:
         tally: _Tally,
         min_step: int,
         witnesses: int | None,
-        dial_early: bool,
     ) -> T:
-        give_up_at, pause_s, striped = time.monotonic() + self._patience_s, 0.01, False
-        may_be_equal, compare = not dial_early, False
         while True:
-            pinning = self._pinning(min_step, witnesses, compare, tally)
+            pinning = self._pinning(min_step, witnesses, tally)
+            dial_early = not (witnesses or tally.reuse)
             hearing = Hearing(next(self._attempts), pinning, self._reach, dial_early)
             linger_s = 0.0
             try:
@@ -176,41 +194,15 @@ class Puller:
                 errors = [peer.error for peer in hearing.peers.values()]
                 if errors and all(isinstance(error, CredentialsError) for error in errors):
                     raise CredentialsError(str(errors[0])) from None
-                # Too few donors to give the state can still say that we have it already.
-                may_be_equal &= not (compare and pinning.verdict)
-                compare = may_be_equal and pinning.donors_needed > 0
-                if not compare and pinning.donors_needed > len(
-                    {*self._neighbors, *pinning.members}
-                ):
-                    raise JoinRefused(str(failure), tally.state_changed) from None
-                striped |= any(each.offer for each in pinning.candidates.values())
-                give_up_at += pinning.queued_s
-                if pinning.chosen:
-                    log.info("Gave up step %d: %s", pinning.chosen.step, failure)
-                    tally.retries, tally.reason = tally.retries + 1, str(failure)
-                    give_up_at = time.monotonic() + self._patience_s
-                    # Joiners that took each other's slots must not do so again in step.
-                    pause_s = (
-                        random.uniform(0.01, 0.03)
-                        * 2 ** min(tally.retries, 6)
-                        * (tally.retries > 1)
-                    )
-                most = MAX_RETRIES * (3 if striped else 1)  # Stripes' slots are contended.
-                late = time.monotonic() + pause_s > give_up_at + 1 and not compare
-                if tally.retries > most or late:
-                    reason = "; then ".join(
-                        dict.fromkeys(filter(None, (tally.reason, str(failure))))
-                    )
-                    raise JoinRefused(reason, tally.state_changed) from None
+                known = len({*self._neighbors, *pinning.members})
+                if (pause_s := tally.failed(pinning, str(failure), known)) is None:
+                    raise JoinRefused(tally.reason, tally.state_changed) from None
                 min_step = pinning.newest_step
             finally:
                 self._remember(hearing, linger_s)
             await asyncio.sleep(pause_s)
-            pause_s = min(2 * pause_s + 0.01, 0.25)
 
-    def _pinning(
-        self, min_step: int, witnesses: int | None, compare: bool, tally: _Tally
-    ) -> Pinning:
+    def _pinning(self, min_step: int, witnesses: int | None, tally: _Tally) -> Pinning:
         shunned = {*self._outvoted, *self._unfit}
         members = [each for each in self._members if each not in self._outvoted]
         neighbors = [each for each in self._neighbors if each not in shunned]
@@ -227,7 +219,7 @@ class Puller:
             time.monotonic(),
             own_name=self._credentials.name,
             copy=not witnesses,
-            compare=compare,
+            compare=tally.compare,
             members=members,
             doubted=self._doubted,
             unfit=shunned,
@@ -270,7 +262,6 @@ class Puller:
         self,
         hearing: Hearing,
         state: State,
-        reuse: bool,
         tally: _Tally,
         on_pinned: OnPinned | None,
         on_progress: Callable[[Progress], None] | None,
@@ -303,7 +294,7 @@ class Puller:
             on_caller=on_caller,
             on_progress=report,
         )
-        load, description, verdict = await attempt.run(state, reuse)
+        load, description, verdict = await attempt.run(state, tally.reuse)
         self._run = chosen.run
         for feed in hearing.all_feeds():
             feed.refresh(time.monotonic())
