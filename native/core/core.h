@@ -120,7 +120,11 @@ void crew_disband(Crew *crew);
 /* transport.c: a stream's bytes on the wire. A server buffers what it sends, and a client what it gets. */
 enum { MAX_BATCH_BLOCKS = 8 }; /* So many can be written before a flush, without blocking. */
 typedef struct { uint8_t *data; size_t start, stop; } Buffer;
-typedef struct { Buffer in, out; uint64_t received_bytes; } Transport;
+typedef struct {
+    Buffer in, out;
+    uint64_t received_bytes;
+    size_t due_bytes; /* At least so many more are needed by the read under way. */
+} Transport;
 struct Stream;
 
 BIO_METHOD *transport_method(void); /* For a BIO whose data is its stream. */

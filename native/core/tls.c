@@ -120,13 +120,13 @@ void stream_end(Stream *stream, Crew *crew) {
     gate_leave();
 }
 
-static bool read_all(SSL *ssl, uint8_t *data, size_t size) {
-    for (size_t part; size; data += part, size -= part)
-        if (!SSL_read_ex(ssl, data, size, &part)) return false;
+static bool read_all(Stream *stream, uint8_t *data, size_t size) {
+    for (size_t part; (stream->transport.due_bytes = size); data += part, size -= part)
+        if (!SSL_read_ex(stream->ssl, data, size, &part)) return false;
     return true;
 }
 
-bool stream_read(Stream *stream, void *data, size_t size) { return GATED(read_all(stream->ssl, data, size)); }
+bool stream_read(Stream *stream, void *data, size_t size) { return GATED(read_all(stream, data, size)); }
 
 bool stream_write(Stream *stream, const void *data, size_t size) {
     return GATED((stream->deadline_s ? SSL_write_early_data : SSL_write_ex)(stream->ssl, data, size, &(size_t){0}));

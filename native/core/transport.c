@@ -2,11 +2,14 @@
    OpenSSL's own read-ahead would too, but it moves all that it holds again for each record. */
 #include "core.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 enum { MAX_HANDSHAKE_BYTES = 16 << 10 };
 enum { FLIGHT_BYTES = 256 }; /* What a server sends in the handshake, or just over. */
 enum { FRAME_BYTES = BLOCK_BYTES + 256 }; /* With its header, and those of its records. */
+/* For more than the most, the kernel would resize the receive window. */
+enum { LEAST_AWAITED_BYTES = 4 << 10, MOST_AWAITED_BYTES = 60 << 10, AWAIT_MS = 25 };
 enum { RECEIVE_BYTES = 2 * FRAME_BYTES, SEND_BYTES = MAX_BATCH_BLOCKS * FRAME_BYTES };
 
 /* A thread waits outside the fork gate. Stopping and continuing a process can interrupt a call,
@@ -41,13 +44,27 @@ static bool flush(Stream *stream) {
     return send_all(stream, out->data, size);
 }
 
+/* A paced stream delivers a few KB at a time, and waking for each costs more than the cipher.
+   The wait is short, so that a slow link still shows progress. */
+static void await_bytes(int fd, size_t size) {
+    setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){LESSER(size, MOST_AWAITED_BYTES)}, sizeof(int));
+    (void)BLOCKING(poll(&(struct pollfd){fd, POLLIN}, 1, AWAIT_MS));
+    setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof(int));
+}
+
 static int on_read(BIO *bio, char *data, size_t room, size_t *size) {
     Stream *stream = BIO_get_data(bio);
     Buffer *in = &stream->transport.in;
     if (!in->data) return (*size = receive(stream, data, room)) > 0;
-    if (in->start == in->stop) in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
+    size_t *due = &stream->transport.due_bytes;
+    if (in->start == in->stop) {
+        bool drained = in->stop < RECEIVE_BYTES;
+        if (drained && GREATER(room, *due) > LEAST_AWAITED_BYTES) await_bytes(stream->hand.fd, GREATER(room, *due));
+        in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
+    }
     memcpy(data, in->data + in->start, *size = LESSER(room, in->stop - in->start));
     in->start += *size;
+    *due -= LESSER(*due, *size);
     return *size > 0;
 }
 
