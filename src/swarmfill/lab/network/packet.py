@@ -18,7 +18,8 @@ _PORT = 7400
 _DEVICE = "eth0"
 _FIRST_DEVICE = 100  # the index of the hub's device for the first host
 _HEADER_BYTES, _DATAGRAM_BYTES = 80, 0xFFFF
-_MAX_LANES = 12  # More of them wake more often for the same packets; fewer fall behind at 75 Gbps.
+_MAX_LANES = 24
+"""Lanes run every host's TCP. Fewer fall behind when hundreds of far streams are in slow start."""
 _CLONE_NEWUSER, _CLONE_NEWNET = 0x10000000, 0x40000000
 
 

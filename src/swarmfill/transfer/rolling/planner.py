@@ -22,7 +22,8 @@ from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
 from swarmfill.transfer.wire import UNLIMITED_BYTES
 
 COVER_S = 0.1
-"""Orders cover this much more than the round trips, since a donor copies nothing in `apply`."""
+"""Orders cover this much more than the round trips, since a donor copies nothing in `apply`.
+They cover more while the end is far, when nothing is lost by it."""
 HOLD_S = 0.4
 HOLD_SHARE = 0.7
 """A bundle holds the joiner's step back, so it takes at most `HOLD_S` or this share of the rest."""
@@ -164,10 +165,11 @@ class Planner:
         self._compare(now, able, plan)
         free = sorted((ledger.sizes[b], b) for b in ledger.free if b not in ledger.own_roots)
         self._cut_largest(now, free, able, plan)
+        cover_s = max(COVER_S, min(self.finish_s / 6, 2.5 * COVER_S))
         for name, donor in sorted(able.items(), key=lambda each: -each[1].rate):
             supply = donor.supply
             window, width = donor.window()
-            target = window + (0 if supply.meter.ramping else COVER_S * donor.rate)
+            target = window + (0 if supply.meter.ramping else cover_s * donor.rate)
             while free and (owed := sum(job.left_bytes for job in donor.jobs)) < target:
                 if (at := self._pick(donor, free, able, target - owed)) is None:
                     break

@@ -1,8 +1,9 @@
 """How fast a donor may send in all. Pure: TCP's counters and the time go in, a rate comes out.
 
 TCP fills whatever queue it is given, and a hundred streams keep a NIC's queue overflowing, so that
-a step's packets are dropped again and again. Nothing is configured: once every joiner's path shows
-loss together with delay, the queue is the donor's own, and it stays just under what got through.
+a step's packets are dropped again and again. Nothing is configured: once most joiners' paths show
+loss together with delay, the queue is the donor's own. The delay at that moment is its depth, and
+from then on the rate holds it partly full, which keeps the NIC busy and leaves room for steps.
 """
 
 from __future__ import annotations
@@ -12,18 +13,19 @@ from collections import deque
 from collections.abc import Hashable, Mapping
 from typing import NamedTuple
 
-LOSS = 0.02
+LOSS = 0.01
 QUEUE_S = 0.002
-SHARE = 0.88
-"""Of the rate that got through. The rest is for step traffic, and to drain the queue."""
-GROWTH_PER_S = 0.1
-STEADY_S = 1.5
-"""With no overflow for this long, the limit doubles every half second, and soon ends."""
-LONE_S = 0.4
-"""With few joiners the queue may be one link's, which can speed up, so a limit ends this soon."""
-CROWD = 3
-"""So many paths do not overflow together by chance."""
+FILL = 0.35
+"""Of the queue's depth. It is drained from there on."""
+SHARE = 0.96
+LEAST_SHARE = 0.7
+"""Of the capacity, however much is being sent again."""
+GROWTH_PER_S = 0.05
+_CLEARLY_MORE = 1.03
+_ESCAPE_S = 0.15
+"""Once more gets through than the capacity that was seen, the limit doubles this often."""
 _MIN_SPAN_S = 0.045
+_KEPT_SPANS = 8
 
 
 class Path(NamedTuple):
@@ -37,44 +39,74 @@ class Path(NamedTuple):
     """How far above that the streams at work are now."""
 
 
+class _Span(NamedTuple):
+    rate: float
+    resent_rate: float
+    queue_s: float
+    """What most paths have at least, and so what they may share."""
+    rtt_s: float
+
+
 class Pacer:
     def __init__(self) -> None:
         self.rate = math.inf
         """In bytes a second."""
         self._before: Mapping[Hashable, Path] = {}
-        self._seen_at = self._cut_at = -math.inf
-        self._got_through: deque[float] = deque(maxlen=6)
-        self._overflowed = False
+        self._seen_at, self._ceded_bytes = -math.inf, 0
+        self._spans: deque[_Span] = deque(maxlen=_KEPT_SPANS)
+        self._full_s = self._capacity = 0.0
 
-    def observe(self, now: float, paths: Mapping[Hashable, Path]) -> None:
+    def observe(self, now: float, paths: Mapping[Hashable, Path], ceded_bytes: int = 0) -> None:
+        """`ceded_bytes` is the total of the step traffic, which the limit also covers."""
         span_s = now - self._seen_at
-        newcomers = paths.keys() - self._before.keys()
-        if not paths or (newcomers and len(self._before) < CROWD):  # Theirs may be faster paths.
-            self.rate, self._overflowed = math.inf, False
-            self._got_through.clear()
-        elif span_s < max(_MIN_SPAN_S, 2 * min(path.rtt_s for path in paths.values())):
-            return
-        else:
-            unused = Path(0, 0, 0.0, 0.0)
-            self._adjust(now, span_s, [(paths[k], self._before.get(k, unused)) for k in paths])
-        self._before, self._seen_at = paths, now
-
-    def _adjust(self, now: float, span_s: float, pairs: list[tuple[Path, Path]]) -> None:
-        busy = [(path, old) for path, old in pairs if path.delivered_bytes > old.delivered_bytes]
-        delivered = sum(path.delivered_bytes - old.delivered_bytes for path, old in busy)
-        resent = sum(path.resent_bytes - old.resent_bytes for path, old in busy)
-        self._got_through.append(delivered / span_s)
-        queued = sum(path.queue_s > QUEUE_S for path, _ in busy) > 0.7 * len(busy)
-        overflowing = queued and resent > LOSS * delivered
-        lapsed = len(pairs) < CROWD and not queued and now - self._cut_at > LONE_S
-        # Slow start always ends in one overflow, and a cut takes a span to show.
-        if overflowing and (self._overflowed or self.rate < math.inf or len(busy) >= CROWD):
-            if now - self._cut_at > max(2.5 * span_s, 0.25):
-                self.rate, self._cut_at = SHARE * max(self._got_through), now
-        elif lapsed or (self.rate > 2 * max(self._got_through) and now - self._cut_at > STEADY_S):
+        if not paths or not self._before:
             self.rate = math.inf
-        elif now - self._cut_at > STEADY_S:
-            self.rate *= 4**span_s
+            self._spans.clear()
+        elif span_s < _MIN_SPAN_S:
+            return
+        elif span := self._measure(span_s, paths):
+            span = span._replace(rate=span.rate + (ceded_bytes - self._ceded_bytes) / span_s)
+            self._spans.append(span)
+            self._adjust(span, span_s)
+        self._before, self._seen_at, self._ceded_bytes = paths, now, ceded_bytes
+
+    @property
+    def _standing(self) -> bool:
+        return len(self._spans) > 1 and self._spans[-2].queue_s > self._spans[-1].queue_s / 2
+
+    def _measure(self, span_s: float, paths: Mapping[Hashable, Path]) -> _Span | None:
+        pairs = ((path, self._before.get(key, Path(0, 0, 0, 0))) for key, path in paths.items())
+        busy = [(path, old) for path, old in pairs if path.delivered_bytes > old.delivered_bytes]
+        if not busy:
+            return None
+        gains = [(path.delivered_bytes - old.delivered_bytes, path.rtt_s) for path, old in busy]
+        delivered = sum(gain for gain, _ in gains)
+        return _Span(
+            delivered / span_s,
+            max(0, sum(path.resent_bytes - old.resent_bytes for path, old in busy)) / span_s,
+            sorted(path.queue_s for path, _ in busy)[int(0.3 * len(busy))],
+            sum(gain * rtt_s for gain, rtt_s in gains) / delivered,
+        )
+
+    def _adjust(self, span: _Span, span_s: float) -> None:
+        spans = self._spans
+        overflowing = span.queue_s > QUEUE_S and span.resent_rate > LOSS * span.rate
+        # Slow start ends in a burst, which overflows a queue long before the rate is the capacity.
+        if overflowing and (self.rate < math.inf or self._standing):
+            self._full_s = FILL * max(each.queue_s for each in spans)
+        elif self.rate == math.inf:
+            return
+        else:  # A queue that does not drain when we slow down is somebody else's.
+            self._full_s = max(self._full_s, 1.2 * min(each.queue_s for each in spans))
+        # One span may be a burst of acknowledgements, and many may have lacked blocks to send.
+        best = sorted(each.rate for each in spans)[-2:][0]
+        if span.queue_s > self._full_s:
+            self._capacity = max(best, min(span.rate, 1.25 * best))
+            share = SHARE - (span.queue_s - self._full_s) / (span_s + span.rtt_s) / 2
+            rate = share * self._capacity - overflowing * span.resent_rate
+            self.rate = max(rate, LEAST_SHARE * self._capacity)
+        elif self.rate > _CLEARLY_MORE * self._capacity:
+            self.rate *= 2 ** (span_s / _ESCAPE_S)
+            self.rate = math.inf if self.rate > 2 * max(best, self._capacity) else self.rate
         else:
-            self.rate *= 1 + GROWTH_PER_S * span_s
-        self._overflowed = overflowing
+            self.rate = max(self.rate, SHARE * self._capacity) * (1 + GROWTH_PER_S * span_s)
