@@ -65,6 +65,21 @@ static PyObject *freeze_run(Freeze *self, PyObject *args) {
     return PyBool_FromLong(!self->cancelled);
 }
 
+/* Every block in order, to these runs of the slot's blocks. */
+static bool assign_homes(Freeze *self, PyObject *sequence) {
+    size_t count, block = 0, offered = 0;
+    Run *runs = runs_parse(sequence, self->slot.len / BLOCK_BYTES, &count);
+    if (!runs) return false;
+    for (Run *run = runs; run < runs + count; offered += run->stop - run->start, run++)
+        for (size_t home = run->start; home < run->stop && block < self->blocks; block++)
+            self->order[block] = block, self->places[block] = ++home;
+    free(runs);
+    self->count = self->blocks;
+    if (offered != self->blocks || index_bytes(self->blocks) > (size_t)self->index.len)
+        PyErr_SetString(PyExc_ValueError, "the homes or the index do not fit the blocks");
+    return !PyErr_Occurred();
+}
+
 static bool assign_places(Freeze *self, PyObject *sequence) {
     size_t count, place = 0;
     Run *runs = runs_parse(sequence, self->blocks, &count);
@@ -88,14 +103,16 @@ static PyObject *freeze_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     Freeze *self = (Freeze *)type->tp_alloc(type, 0);
     PyObject *memory, *runs;
     if (!self) return NULL;
+    int scattered = false;
     self->whole = true;
-    if (PyArg_ParseTuple(args, "O!w*w*O|p", &MemoryType, &memory, &self->index, &self->slot, &runs, &self->whole)) {
+    if (PyArg_ParseTuple(args, "O!w*w*O|pp", &MemoryType, &memory, &self->index, &self->slot, &runs, &self->whole,
+                         &scattered)) {
         self->memory = (Memory *)Py_NewRef(memory);
         self->blocks = block_count(self->memory->bytes);
         self->places = calloc(self->blocks + 1, sizeof *self->places);
         self->order = calloc(self->blocks + 1, sizeof *self->order);
         if (!self->places || !self->order) PyErr_NoMemory();
-        else if (assign_places(self, runs)) return (PyObject *)self;
+        else if ((scattered ? assign_homes : assign_places)(self, runs)) return (PyObject *)self;
     }
     Py_DECREF(self);
     return NULL;

@@ -1,6 +1,9 @@
 /* swarmfill._native. Its Python interface is described in _native.pyi. */
 #include "core.h"
 
+#include <fcntl.h>
+#include <sys/resource.h>
+
 #ifndef STATIC_OPENSSL
 #define STATIC_OPENSSL 0
 #endif
@@ -17,12 +20,24 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NULL, -1, functions};
 
+/* Each time that a threaded process's table of descriptors grows, all of its threads that open one
+   wait for the kernel, for tens of milliseconds. So it grows once, now, and not in mid-join. */
+static void widen_descriptor_table(void) {
+    struct rlimit files;
+    int any = open("/dev/null", O_RDONLY | O_CLOEXEC);
+    if (any < 0) return;
+    int high = getrlimit(RLIMIT_NOFILE, &files) ? -1 : fcntl(any, F_DUPFD_CLOEXEC, (int)LESSER(files.rlim_cur, 2048) - 1);
+    if (high >= 0) close(high);
+    close(any);
+}
+
 PyMODINIT_FUNC PyInit__native(void) {
     PyTypeObject *types[] = {&MemoryType, &FreezeType, &SinkType, &InletType, &OutletType};
     /* OpenSSL's exit handler would free its tables under streams that are still closing. A copy
        of our own would look for its settings in the folder where it was built, which is anyone's. */
     OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT | (STATIC_OPENSSL ? OPENSSL_INIT_NO_LOAD_CONFIG : 0), NULL);
     if (!watch_forks()) return PyErr_SetFromErrno(PyExc_OSError);
+    widen_descriptor_table();
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
         if (PyModule_AddType(module, types[at]) < 0) Py_CLEAR(module);

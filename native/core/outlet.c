@@ -35,6 +35,11 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
         free(shipment);
         return NULL;
     }
+    if (!(shipment->read = calloc(shipment->source.blocks + 1, 1))) {
+        source_release(&shipment->source);
+        free(shipment);
+        return PyErr_NoMemory();
+    }
     pthread_mutex_lock(&self->crew.lock);
     while (*last) last = &(*last)->later;
     *last = shipment;
@@ -80,6 +85,7 @@ static bool shipments_free(Shipment *shipment, PyObject *tickets) {
         }
         later = shipment->later;
         source_release(&shipment->source);
+        free(shipment->read);
         free(shipment);
     }
     return listed;
@@ -103,6 +109,20 @@ static PyObject *outlet_shipped(Outlet *self, PyObject *unused) {
     pthread_mutex_unlock(&self->crew.lock);
     if (!shipments_free(done, tickets)) Py_CLEAR(tickets);
     return tickets;
+}
+
+/* The list changes only under the GIL. */
+static PyObject *outlet_progress(Outlet *self, PyObject *unused) {
+    PyObject *pairs = require_own(self->crew.generation) ? PyList_New(0) : NULL;
+    for (Shipment *each = self->shipments; pairs && each; each = each->later) {
+        size_t before = each->sent;
+        while (each->read[each->sent]) each->sent++;
+        if (each->sent == before) continue;
+        PyObject *pair = Py_BuildValue("Kn", each->source.step, (Py_ssize_t)each->sent);
+        if (!pair || PyList_Append(pairs, pair) < 0) Py_CLEAR(pairs);
+        Py_XDECREF(pair);
+    }
+    return pairs;
 }
 
 static PyObject *outlet_order(Outlet *self, PyObject *args) {
@@ -186,6 +206,6 @@ static void outlet_dealloc(Outlet *self) {
 static PyMethodDef methods[] = {METHOD(outlet, bind, METH_VARARGS), METHOD(outlet, order, METH_VARARGS),
                                 METHOD(outlet, counters, METH_NOARGS), METHOD(outlet, path, METH_NOARGS),
                                 METHOD(outlet, ship, METH_VARARGS), METHOD(outlet, recall, METH_VARARGS),
-                                METHOD(outlet, allow, METH_VARARGS),
+                                METHOD(outlet, allow, METH_VARARGS), METHOD(outlet, progress, METH_NOARGS),
                                 METHOD(outlet, shipped, METH_NOARGS), METHOD(outlet, stop, METH_NOARGS), {NULL}};
 TYPE(Outlet, outlet, .tp_methods = methods);

@@ -20,6 +20,8 @@ typedef struct Shipment {
     size_t next;        /* The first block that no stream has taken. Under the crew's lock. */
     atomic_int senders; /* The streams that are reading it. */
     atomic_bool recalled;
+    atomic_uchar *read; /* For each block, whether its stream has done with it. */
+    size_t sent;        /* So many of the first are known to be. */
     struct Shipment *later;
 } Shipment;
 

@@ -108,11 +108,13 @@ static bool write_block(Outlet *self, Stream *stream, const Source *source, size
 static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, bool pack) {
     const Source *source = turn->shipment ? &turn->shipment->source : &self->snapshot;
     bool open = true;
-    for (size_t at = 0, place; open && at < turn->count; at++)
+    for (size_t at = 0, place; open && at < turn->count; at++) {
         if ((place = await_place(self, source, turn->shipment, turn->blocks[at])))
             open = write_block(self, stream, source, turn->blocks[at], place, pack);
         else if (turn->shipment)
             self->taken_bytes -= block_size(source->bytes, turn->blocks[at]);
+        if (turn->shipment) turn->shipment->read[turn->blocks[at]] = true;
+    }
     if (turn->shipment) turn->shipment->senders--; /* Before the flush, which a dead link holds up. */
     return open && stream_flush(stream);
 }

@@ -51,7 +51,10 @@ class Memory:
 
 @final
 class Freeze:
-    """Hashes the blocks of `runs`, or if `whole` all, into `index`. Copies `runs` into `slot`."""
+    """Hashes the blocks of `runs`, or if `whole` all, into `index`. Copies `runs` into `slot`.
+
+    If `scattered`, every block is copied, and `runs` are the blocks of `slot` that they go to.
+    """
 
     def __init__(
         self,
@@ -60,6 +63,7 @@ class Freeze:
         slot: WriteableBuffer,
         runs: Sequence[tuple[int, int]],
         whole: bool = True,
+        scattered: bool = False,
         /,
     ) -> None: ...
     def run(self, threads: int, /) -> bool:
@@ -124,6 +128,9 @@ class Outlet:
 
         Their freeze may still be under way, if the index was zeroed before it began.
         """
+
+    def progress(self) -> list[tuple[int, int]]:
+        """For each ticket that has moved, how many of its first blocks are done with."""
 
     def allow(self, total_bytes: int, /) -> None:
         """Sends no more than this of all its shipments together. At first there is no limit."""

@@ -78,24 +78,30 @@ def test_the_largest_piece_fits_and_a_pool_holds_the_part_it_was_made_for():
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_stretches_never_overlap_and_all_room_comes_back(seed):
-    dice, taken = random.Random(seed), {}
+def test_pieces_never_share_a_block_and_all_room_comes_back(seed):
+    dice, taken = random.Random(seed), []
     usual, most = 40 * BLOCK_BYTES, 70 * BLOCK_BYTES
-    room, memory = pool.Pool(usual, most), memoryview(bytearray(most))
+    rooms = pool.Pool(usual, most)
     for _ in range(300):
         size = dice.randint(1, dice.choice((3 * BLOCK_BYTES, pool.piece_bytes(most))))
-        if taken and dice.random() < 0.4:
-            offset = dice.choice([*taken])
-            room.free(offset)
-            del taken[offset]
-        elif (offset := room.take(size)) is None:
-            assert taken
-        else:
-            index, slot = pool.views(memory, offset, size)
-            assert len(index) >= block_count(size) * INDEX_BYTES and len(slot) >= size
-            assert offset not in taken
-            taken[offset] = offset + len(index) + len(slot)
-            assert all(a[1] <= b[0] for a, b in itertools.pairwise(sorted(taken.items())))
-    for offset in taken:
-        room.free(offset)
-    assert room.take(pool.piece_bytes(most)) == 0
+        used = [at for room in taken for run in (room.index, *room.runs) for at in range(*run)]
+        assert len(used) == len({*used})
+        assert rooms.top_bytes == (max(used, default=-1) + 1) * BLOCK_BYTES <= most
+        if taken and dice.random() < 0.3:
+            rooms.free(taken.pop(dice.randrange(len(taken))))
+        elif taken and dice.random() < 0.3:
+            room = dice.choice(taken)
+            homes = [at for run in room.runs for at in range(*run)]
+            rooms.shrink(room, room.sent + (count := dice.randint(0, len(homes))))
+            assert [at for run in room.runs for at in range(*run)] == homes[count:]
+        elif room := rooms.take(size):
+            assert room.nbytes == block_count(size) * BLOCK_BYTES
+            assert (room.index[1] - room.index[0]) * BLOCK_BYTES >= block_count(size) * INDEX_BYTES
+            taken.append(room)
+        else:  # Only for want of blocks, wherever they lie.
+            end = usual if pool.stretch_bytes(size) <= usual else most
+            inside = sum(at * BLOCK_BYTES < end for at in used) * BLOCK_BYTES
+            assert inside + pool.stretch_bytes(size) > end
+    for room in taken:
+        rooms.free(room)
+    assert rooms.take(pool.piece_bytes(most)) and rooms.top_bytes == most

@@ -36,7 +36,7 @@ class Donor:
             for job in self.shipping.keys() & recalled:
                 self.room.free(self.shipping.pop(job)[0])
         for job in sorted(self.waiting, key=lambda job: not job.item.exact):
-            if job.item.step <= step and (offset := self.room.take(job.size)) is not None:
+            if job.item.step <= step and (offset := self.room.take(job.size)):
                 self.waiting.remove(job)
                 self.shipping[job] = [offset, job.size]
                 self.flying.append((now + self.rtt_s / 2, job, step, 0))

@@ -185,6 +185,8 @@ class Opened(Message, frozen=True):
     usual_bytes: Bytes
     """The largest piece that its pool usually takes."""
     most_bytes: Bytes
+    joiners: Annotated[int, Meta(ge=1)] = 1
+    """How many it is serving."""
 
 
 class Reached(Message, frozen=True):

@@ -32,7 +32,7 @@ Request = wire.Open | wire.Rolling
 class Shipment:
     ticket: int
     copy: Copy
-    offset: int
+    room: pool.Room
     left_bytes: int
 
 
@@ -106,7 +106,7 @@ class PartDonor:
                     client.items.pop(ticket, None)
                 for shipment in [s for s in client.shipments if s.ticket in request.recall]:
                     client.shipments.remove(shipment)
-                    client.room.free(shipment.offset)
+                    client.room.free(shipment.room)
 
     def release(self, client: Client) -> None:
         self.clients = [each for each in self.clients if each is not client]
@@ -138,8 +138,8 @@ class PartDonor:
             return
         if item.root == root_of((copy.value,)):
             self._send(client, wire.Taken(0, item.ticket, step, True), copy)
-        elif (offset := client.room.take(size)) is not None:
-            client.shipments.append(Shipment(item.ticket, copy, offset, size))
+        elif room := client.room.take(size):
+            client.shipments.append(Shipment(item.ticket, copy, room, size))
             self._send(client, wire.Taken(0, item.ticket, step, False))
         else:
             return

@@ -70,5 +70,5 @@ class PartLink:
             self.received_bytes += size
             shipment.left_bytes -= size
             if not shipment.left_bytes:
-                client.room.free(client.shipments.popleft().offset)
+                client.room.free(client.shipments.popleft().room)
             yield shipment

@@ -12,13 +12,13 @@ from swarmfill import _native
 from swarmfill.transfer import blocks
 from swarmfill.transfer.blocks import Run
 from swarmfill.transfer.fetch.peer import Peer
-from swarmfill.transfer.schedule.donor_queue import Reading, first_width
+from swarmfill.transfer.schedule.donor_queue import FAR_S, Reading, first_width
 
 NEAR_STREAMS = 16
 MAX_STREAMS = 64
-_LONG_BYTES, _LONG_FACTOR = 8 << 30, 1.5
+_LONG_BYTES, _FACTOR, _MOST_STREAMS = 8 << 30, 2, 96
 """With stock buffers, a stream for each ms of round trip carries 20 Gbps in all. So a state that
-takes seconds gets more."""
+takes seconds gets more. So do the nearest of far donors, for a round trip less of slow start."""
 MAX_ALL_STREAMS = 768
 _STREAM_BYTES = 1 << 20
 """A stream is not worth its handshake for less."""
@@ -37,14 +37,14 @@ class Counters(NamedTuple):
     wasted_bytes: int = 0
 
 
-def stream_count(rtt_s: float, state_bytes: int | None) -> int:
+def stream_count(rtt_s: float, state_bytes: int | None, leading: bool = False) -> int:
     """A far donor needs many for slow start, and a near one as many as the cipher takes."""
     by_cores = min(NEAR_STREAMS, blocks.cores())
     count = min(MAX_STREAMS, max(by_cores, first_width(rtt_s, gentle=False)))
     if state_bytes is None:
         return count
-    if state_bytes >= _LONG_BYTES and count > by_cores:
-        return round(_LONG_FACTOR * count)
+    if rtt_s > FAR_S and (leading or state_bytes >= _LONG_BYTES):
+        count = min(_MOST_STREAMS, _FACTOR * count)
     return max(1, min(count, state_bytes // _STREAM_BYTES))
 
 
@@ -94,9 +94,9 @@ class Feed:
     def dialed(self) -> int:
         return self._dialed
 
-    def dial(self, state_bytes: int | None, most: int = MAX_STREAMS) -> None:
+    def dial(self, state_bytes: int | None, most: int = MAX_STREAMS, leading: bool = False) -> None:
         """Opens as many streams as its distance and the state's size call for."""
-        more = min(most, stream_count(self.peer.rtt_s, state_bytes)) - self._dialed
+        more = min(most, stream_count(self.peer.rtt_s, state_bytes, leading)) - self._dialed
         if more > 0 and (inlet := self._open()):
             inlet.dial(more)
             self._dialed += more

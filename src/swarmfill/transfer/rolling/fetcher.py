@@ -242,14 +242,17 @@ class Fetcher:
             if member.failure:
                 self._planner.forget(member.name)
                 self._send(Plan([], self.ledger.lose(member.name), {}), landing)
-        self._open = self.roster.open
+        self._open = list({*self.roster.open, *self.roster.suppliers})
 
     def _offers(self, now: float) -> dict[str, Offer]:
         offers, readings = {}, {}
         for each in self.roster.feeds:
             each.refresh(now)
-        for member in self.roster.donors:
-            if not (feed := member.feed) or not (opened := member.opened):
+        # Until a donor tells the size of its pool, it is taken to be like the others'.
+        known = (each.opened for each in self.roster.open if each.opened)
+        least = min(known, key=lambda each: each.usual_bytes, default=None)
+        for member in self.roster.suppliers:
+            if not (feed := member.feed) or not (opened := member.opened or least):
                 continue
             if feed.counters.bad_blocks > MAX_BAD_BLOCKS:
                 self.roster.shunned.add(member.name)
@@ -267,7 +270,7 @@ class Fetcher:
         return offers
 
     def _send(self, plan: Plan, landing: Landing) -> None:
-        members = {each.name: each for each in self.roster.open if each.feed}
+        members = {each.name: each for each in self.roster.members.values() if each.takes_orders}
         landing.end(plan.recalled)
         for name in {*plan.widths, *(job.donor for job in plan.recalled)} & members.keys():
             member, ordered = members[name], [job for job in plan.ordered if job.donor == name]

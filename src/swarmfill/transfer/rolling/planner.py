@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.schedule.donor_queue import Reading, Supply
+from swarmfill.transfer.schedule.donor_queue import FAR_S, Reading, Supply
 from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
 from swarmfill.transfer.wire import UNLIMITED_BYTES
 
@@ -39,7 +39,6 @@ _LARGE = 32
 """A piece of more than this share of a pool may have to wait for room in a crowd."""
 _ROOM_WAIT_S = 0.15
 """An order that is not taken so long after its round trip is waiting for room."""
-_FAR_S = 0.015
 _FAR_WINDOW = 0.75
 """Of a pull at one step. A lost packet costs more here, since nobody can race its block."""
 _COMPARED_AT_ONCE = 256
@@ -91,16 +90,18 @@ class _Donor:
     def window(self) -> tuple[float, int]:
         """How many bytes may be in flight, and on how many streams."""
         blocks, width = self.supply.window(gentle=False)
-        if self.offer.reading.rtt_s < _FAR_S:
+        if self.offer.reading.rtt_s < FAR_S:
             return blocks * BLOCK_BYTES, width
-        # A stream that is set aside takes its open window with it.
-        return _FAR_WINDOW * blocks * BLOCK_BYTES, max(width, self.supply.width)
+        # All of them, since a stream that is set aside takes its open window with it.
+        streams = self.offer.reading.streams
+        blocks += 2 * (streams - width) * self.supply.young
+        return _FAR_WINDOW * blocks * BLOCK_BYTES, streams
 
     def allow(self, window: float) -> bool:
         """Whether it should be told that it may send more. A near donor is left to TCP."""
         reading = self.offer.reading
         allowed = reading.received_bytes + window * (1 + reading.breaks)
-        if reading.rtt_s < _FAR_S:
+        if reading.rtt_s < FAR_S:
             allowed = UNLIMITED_BYTES
         if allowed < self.allowed_bytes + window / 8:
             return False

@@ -255,9 +255,9 @@ class PartReader:
             return ipc.Uncopied(order.serial)
         if item.root and self._roots([item.bundle], step, read) == {item.bundle: item.root}:
             return ipc.Copied(order.serial, step.number, same=True)
-        index, slot = pool.views(memoryview(self.pool or b""), order.offset, size)
+        slot = memoryview(self.pool or b"")
         memory = _native.Memory(division.window(buffers, item.bundle, item.start, item.stop))
-        freeze = _native.Freeze(memory, index, slot, [(0, blocks.block_count(size))])
+        freeze = _native.Freeze(memory, pool.view(slot, order.index), slot, order.runs, True, True)
         most = _COPY_THREADS if read.yields else blocks.thread_count(size)
         with self._running(read, freeze):
             if freeze.run(max(1, min(most, blocks.cores(), size // _BYTES_PER_THREAD))):

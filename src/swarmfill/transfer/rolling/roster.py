@@ -15,9 +15,13 @@ from swarmfill.transfer.fetch.puller import DISCOVERED_DONORS
 from swarmfill.transfer.fetch.quorum import NEIGHBOR_WAIT_S
 from swarmfill.transfer.fetch.streams import Feed, stream_share
 from swarmfill.transfer.rolling import check
+from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS
 
 _WITNESSES = 3
 _MAX_KNOWN = 64
+_STREAMS_PER_DONOR, _CROWDED_STREAMS = 256, 8
+_LEADING = 1.6
+"""Of the least round trip. Such donors give most of a state that is done within slow start."""
 _REDIAL_S = (0.05, 0.1, 0.25, 0.5, 1.0, 2.0)
 
 Dial = Callable[[str], Peer]
@@ -36,7 +40,7 @@ class Member:
         self.feed = Feed(self.peer, self.attempt, shipments=True) if donor else None
         self.since = time.monotonic()
         self.opened: wire.Opened | None = None
-        self.steady = self.asked_outline = self.reloading = False
+        self.steady = self.asked_outline = self.reloading = self._asked = False
         self.failure = ""
         self.width = 1
         self.peer.watch(self)
@@ -54,8 +58,7 @@ class Member:
                 self.feed.stop()
 
     def on_reached(self, peer: Peer) -> None:
-        if self._first:  # Otherwise it may well refuse again.
-            self._dial()
+        self._roster.open_streams()
 
     def on_connected(self, peer: Peer) -> None:
         roster = self._roster
@@ -69,6 +72,7 @@ class Member:
             key = self.feed.key if self.feed else None
             terms = roster.join, roster.run, roster.min_step, key, self.asked_outline
             peer.send(wire.Open(self.attempt, *terms))
+            self._asked = True
 
     def on_answer(self, peer: Peer, answer: wire.Answer, payload: bytes) -> None:
         if isinstance(answer, wire.Ping) or answer.attempt != self.attempt:
@@ -80,7 +84,7 @@ class Member:
             self.fail(answer.reason)
         elif isinstance(answer, wire.Opened):
             self.opened, self.reloading, self.tries = answer, False, 0
-            self._dial()
+            self._roster.open_streams()
         elif isinstance(answer, wire.Reached):
             self.steady = answer.steady
         self._roster.on_answer(self, answer, payload)
@@ -88,10 +92,15 @@ class Member:
     def on_lost(self, peer: Peer) -> None:
         self.fail(str(peer.error) or "no answer")
 
-    def _dial(self) -> None:
-        if self.feed:
-            donors = max(len(self._roster.neighbors), len(self._roster.members))
-            self.feed.dial(self._roster.state_bytes, stream_share(donors))
+    @property
+    def promising(self) -> bool:
+        """One that has refused before may well do so again, so it has to answer first."""
+        return bool(self.opened) or (self._first and not self.failure)
+
+    @property
+    def takes_orders(self) -> bool:
+        """They may follow the `Open` at once, which saves a round trip."""
+        return bool(self.feed and self.feed.dialed) and self._asked and self.promising
 
 
 class Roster:
@@ -135,6 +144,11 @@ class Roster:
         return [each for each in self.open if each.feed and each.name not in self.shunned]
 
     @property
+    def suppliers(self) -> list[Member]:
+        """The donors, and those that will most likely turn out to be."""
+        return [m for m in self.members.values() if m.takes_orders and m.name not in self.shunned]
+
+    @property
     def jurors(self) -> list[str]:
         return check.panel(self._credits, self.slow | self.shunned)
 
@@ -159,6 +173,26 @@ class Roster:
         if len(self._known) < _MAX_KNOWN:
             self._known |= dict.fromkeys(addresses)
 
+    def open_streams(self) -> None:
+        """A crowd fills a donor's NIC with few streams each, and thousands would only cost cores.
+
+        Whether there is one is heard from the nearest members, before the others could send.
+        """
+        reached = [m for m in self.members.values() if m.feed and m.promising and m.peer.endpoint]
+        nearest_s = min((each.peer.rtt_s for each in reached), default=0.0)
+        crowd = max((each.opened.joiners for each in reached if each.opened), default=0)
+        share = stream_share(max(len(self.neighbors), len(self.members)))
+        for each in reached:
+            rtt_s = each.peer.rtt_s
+            if crowd:
+                most = min(share, max(_CROWDED_STREAMS, _STREAMS_PER_DONOR // crowd**2))
+            elif rtt_s < 3 * nearest_s:
+                most = share if rtt_s > FAR_S else FEW_STREAMS
+            else:
+                continue
+            if each.feed:
+                each.feed.dial(self.state_bytes, most, leading=rtt_s < _LEADING * nearest_s)
+
     def claim_outline(self, name: str) -> bool:
         """The first to connect is asked at once, which saves a round trip."""
         claimed = not self._outline_claimed and name not in self.shunned
@@ -173,6 +207,7 @@ class Roster:
         self._served_at = now if self.donors else self._served_at
         for address in self.neighbors:
             self._dial(address, True, now)
+        self.open_streams()
         spare = [address for address in self._known if address not in self.neighbors]
         hopeful = [m for m in self.members.values() if not (m.opened or m.failure or m.tries)]
         hopeful = [each for each in hopeful if now - each.since < NEIGHBOR_WAIT_S]

@@ -8,7 +8,7 @@ import mmap
 import select
 import socket
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -18,7 +18,7 @@ from swarmfill import _native
 from swarmfill.errors import ProtocolError
 from swarmfill.net.link import Link
 from swarmfill.transfer import wire
-from swarmfill.transfer.rolling import pool
+from swarmfill.transfer.rolling import pool, turns
 from swarmfill.transfer.rolling.bundles import MAX_BUNDLES
 from swarmfill.transfer.serve.session import MAX_UNSENT_BYTES
 from swarmfill.transfer.snapshot import ipc
@@ -28,11 +28,6 @@ _AT_KEEPER = 64
 _MAX_HELD = 256
 _NOTHING = wire.Item(0, 0, 0, 0, 0, False)
 _TICK_S = 0.006
-_LARGE_SHARE = 0.75
-_TURN_S = 1.5
-"""For half of this, a large piece that waits lets others pass that do fit."""
-_FIRST_S, _GIVE_WAY_S = 0.25, 1.0
-"""In between these ages an order that has found no room lets no later one pass it."""
 
 
 @dataclass(eq=False)
@@ -40,8 +35,8 @@ class Client:
     link: Link
     request: wire.Open
     outlet: _native.Outlet | None
-    welcome: Callable[[int, int], wire.Opened]
-    """Given the usual and the largest piece."""
+    welcome: Callable[[int, int, int], wire.Opened]
+    """Given the usual and the largest piece, and the number of joiners."""
     refusal: Callable[[str], wire.Refused]
     opened: wire.Opened | None = None
     """As it was last told."""
@@ -62,12 +57,18 @@ class _Job:
     since: float
     serial: int | None = None
     """Set while the keeper has it."""
-    room: tuple[pool.Pool, int] | None = None
+    room: pool.Room | None = None
+    home: pool.Pool | None = None
+    """The pool that its room is in, which a new layout may since have replaced."""
     recalled: bool = False
 
     @property
     def size(self) -> int:
         return self.item.stop - self.item.start
+
+    @property
+    def exact(self) -> bool:
+        return self.item.exact
 
 
 class PartServer:
@@ -83,7 +84,6 @@ class PartServer:
         self._position: tuple[int, bool] | None = None
         self._roots = ipc.Rooted(-1, b"", {})
         self._watch: frozenset[int] = frozenset()
-        self._waiting: list[_Job] = []
         self._at_keeper: dict[int, _Job | Client] = {}
         self._outbox: deque[ipc.ToReader] = deque()
         self._writable = select.poll()
@@ -148,7 +148,7 @@ class PartServer:
         if client.held is None:
             client.held, serial = [], next(self._serials)
             self._at_keeper[serial] = client
-            self._outbox.append(ipc.Copy(serial, client.request.join, b"", _NOTHING, 0))
+            self._outbox.append(ipc.Copy(serial, client.request.join, b"", _NOTHING))
         if len(client.held) >= _MAX_HELD:
             raise ProtocolError("it asks faster than it is answered")
         client.held.append(request)
@@ -171,7 +171,8 @@ class PartServer:
             return
         usual, most = map(pool.piece_bytes, (self._pool.usual_bytes, self._pool.most_bytes))
         client.link.send(wire.Reached(client.request.attempt, *self._position))
-        if (opened := client.welcome(usual, most)) != client.opened:
+        joiners = max(1, sum(bool(each.outlet) for each in self.clients.values()))
+        if (opened := client.welcome(usual, most, joiners)) != client.opened:
             client.opened = opened
             client.link.send(opened)
         if client.request.outline:
@@ -189,11 +190,12 @@ class PartServer:
             self._recall(client, ticket)
         for item in order.items:
             job = _Job(client, item, time.monotonic())
-            fits = 0 < job.size <= pool.piece_bytes(self._pool.most_bytes)
-            if item.ticket in client.jobs or len(client.jobs) > MAX_BUNDLES or not fits:
+            if item.ticket in client.jobs or len(client.jobs) > MAX_BUNDLES or job.size <= 0:
                 raise ProtocolError("it orders what cannot be sent")
-            client.jobs[item.ticket] = job
-            self._waiting.append(job)
+            if job.size > pool.piece_bytes(self._pool.most_bytes):  # It has yet to hear of that.
+                client.link.send(wire.Taken(client.request.attempt, item.ticket, None, False))
+            else:
+                client.jobs[item.ticket] = job
         outlet.allow(order.allowed_bytes)
         outlet.order((), (), order.width, order.pack and self.may_pack)
 
@@ -205,7 +207,6 @@ class PartServer:
             elif job.room and client.outlet:
                 client.outlet.recall(ticket)
             else:
-                self._waiting.remove(job)
                 self._finish(job)
 
     # The keeper.
@@ -265,7 +266,9 @@ class PartServer:
             step, same = (copied.step, copied.same) if copied else (None, False)
             client.link.send(wire.Taken(client.request.attempt, ticket, step, same))
         if copied and not (copied.same or job.recalled) and job.room and client.outlet:
-            client.outlet.ship(ticket, job.size, *pool.views(self._memory, job.room[1], job.size))
+            client.outlet.ship(
+                ticket, job.size, pool.view(self._memory, job.room.index), self._memory
+            )
         else:
             self._finish(job)
 
@@ -287,11 +290,14 @@ class PartServer:
 
     def _finish(self, job: _Job) -> None:
         del job.client.jobs[job.item.ticket]
-        if job.room:
-            job.room[0].free(job.room[1])
+        if job.room and job.home:
+            job.home.free(job.room)
 
     def _settle(self) -> None:
         for client in (*self.clients.values(), *self._leaving):
+            for ticket, sent in client.outlet.progress() if client.outlet else ():
+                if (job := client.jobs[ticket]).room and job.home:
+                    job.home.shrink(job.room, sent)
             for ticket in client.outlet.shipped() if client.outlet else ():
                 self._finish(client.jobs[ticket])
         for client in list(self._leaving):
@@ -320,38 +326,14 @@ class PartServer:
         self._settle()
 
     def _grant(self) -> None:
-        """Large pieces take turns in most of the pool, and the rest keeps every link busy with
-        small ones. A piece of an exact step cannot wait."""
-        now, layout = time.monotonic(), self._made.layout if self._made else b""
-        busy = [client for client in self.clients.values() if client.jobs]
-        usual = self._pool.usual_bytes
-        small_bytes = (1 - _LARGE_SHARE) * usual / len(busy) if len(busy) > 1 else usual
-        held = Counter[Client | None]()
-        for job in (job for client in busy for job in client.jobs.values() if job.room):
-            held[job.client if job.size <= small_bytes else None] += job.size
-        queued = False
-        for job in sorted(self._waiting, key=lambda job: not job.item.exact):
-            if len(self._at_keeper) >= _AT_KEEPER:
-                return
-            owner = job.client if job.size <= small_bytes else None
-            if owner:
-                over = held[owner] >= small_bytes
-            else:
-                over = queued or (held[None] > 0 and held[None] + job.size > _LARGE_SHARE * usual)
-            top = bool(owner) and len(busy) > 1
-            offset = None if over and not job.item.exact else self._pool.take(job.size, top)
-            if offset is None:
-                queued |= not owner and (now - job.since) % _TURN_S > _TURN_S / 2
-                starving = _FIRST_S < now - job.since < _GIVE_WAY_S or job.size > usual
-                if starving and not over and job.size > small_bytes / 2:
-                    return
-                continue
-            self._waiting.remove(job)
-            held[owner] += job.size
-            job.room, job.serial = (self._pool, offset), next(self._serials)
+        layout = self._made.layout if self._made else b""
+        jobs = (job for client in self.clients.values() for job in client.jobs.values())
+        grants = turns.grants(time.monotonic(), self._pool, jobs)
+        for job, room in itertools.islice(grants, max(0, _AT_KEEPER - len(self._at_keeper))):
+            job.room, job.home, job.serial = room, self._pool, next(self._serials)
             self._at_keeper[job.serial] = job
-            copy = ipc.Copy(job.serial, job.client.request.join, layout, job.item, offset)
-            self._outbox.append(copy)
+            terms = job.client.request.join, layout, job.item, room.index, tuple(room.runs)
+            self._outbox.append(ipc.Copy(job.serial, *terms))
 
 
 def _require_reading(client: Client) -> None:

@@ -16,6 +16,7 @@ SLACK_S = 0.025
 """Orders cover this much beyond the round trips, for a late turn of either end's loop."""
 COLD_RTTS = 3
 """A new stream's first block takes three flights of slow start: 14, 29 and 58 KB."""
+FAR_S = 0.015
 FEW_STREAMS = 4
 STREAMS_PER_S = 1000
 """Of round trip, at the start. Every doubling of their number saves a round trip of slow start,

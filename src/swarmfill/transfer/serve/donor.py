@@ -204,9 +204,9 @@ class Donor:
             functools.partial(membership.refusal, request.attempt, asker),
         )
 
-        def welcome(usual_bytes: int, most_bytes: int) -> wire.Opened:
+        def welcome(usual_bytes: int, most_bytes: int, joiners: int) -> wire.Opened:
             terms = membership.credit(asker), membership.others(), usual_bytes, most_bytes
-            return wire.Opened(request.attempt, run or b"", *terms)
+            return wire.Opened(request.attempt, run or b"", *terms, joiners)
 
         if objection := membership.objection(run, request.run):
             link.send(refusal(objection))

@@ -138,7 +138,9 @@ class Copy(Message, frozen=True):
     join: bytes
     layout: bytes
     item: Item
-    offset: int
+    index: tuple[int, int] = (0, 0)
+    runs: tuple[tuple[int, int], ...] = ()
+    """The pool's blocks that the item's go to."""
 
     @property
     def step(self) -> int:
