@@ -1,6 +1,7 @@
 """The transport, by torchft's own test and under a real lighthouse and managers."""
 
 import contextlib
+import gc
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,13 @@ from torchft.coordination import LighthouseServer  # noqa: E402
 from swarmfill.torch.torchft import Transport  # noqa: E402
 
 TIMEOUT = timedelta(seconds=60)
+
+
+@pytest.fixture(autouse=True)
+def no_garbage_left():
+    """gloo's groups and torchft's servers crash a later test's forked child that collects them."""
+    yield
+    gc.collect()
 
 
 @pytest.fixture
