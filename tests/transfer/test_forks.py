@@ -30,6 +30,14 @@ CONTENT = random.Random(1).randbytes(1_000_000)
 STATE = make_state(5)
 
 
+@pytest.fixture(autouse=True)
+def others_garbage_frozen():
+    """A child collects only what the test has made. torchft's objects, for one, crash it."""
+    gc.freeze()
+    yield
+    gc.unfreeze()
+
+
 def in_child(work):
     """Fails if the work raises, crashes or hangs."""
     if not (pid := os.fork()):

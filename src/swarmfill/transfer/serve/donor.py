@@ -253,7 +253,7 @@ class Donor:
         if self._group:  # Otherwise there is no step traffic to make room for.
             outlets = [each.outlet for each in self._sessions if each.outlet and each.record]
             outlets += [c.outlet for c in self._parts.clients.values() if c.outlet and c.jobs]
-            paths = {each: Path(*each.path()) for each in outlets}
+            paths: dict[Hashable, Path] = {each: Path(*each.path()) for each in outlets}
             self._pacer.observe(time.monotonic(), paths, _native.cede_pace(0))
             _native.set_pace(self._pacer.rate)
         self._settle()
