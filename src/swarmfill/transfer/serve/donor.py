@@ -11,6 +11,7 @@ import mmap
 import socket
 import time
 from collections import deque
+from collections.abc import Hashable
 
 import msgspec
 

@@ -20,7 +20,7 @@ TURN_S = 10.0
 later pull waits for them at most this long, or as long as they have waited."""
 SMALL_BYTES = 16 << 20
 """Mapping so little costs a trainer 15 ms at worst, so nobody waits for it."""
-_STRIPE_SHARE, _STRIPE_BYTES = 16, 128 << 20
+_STRIPE_SHARE, _STRIPE_BYTES = 16, 88 << 20
 """With the pool's twelfth, this keeps a state that rolls under 1.15 of its size and 300 MB."""
 _HEADROOM_SHARE = 16
 """Addresses beyond a whole copy, so that a state that is always growing can still be copied."""
