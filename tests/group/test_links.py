@@ -153,3 +153,19 @@ def test_far_links_without_bbr_are_padded_for_a_while_and_nobody_seems_to_speak(
         assert len(pads) == before
 
     play(story)
+
+
+@pytest.mark.parametrize("timeouts", [1, 2])
+def test_a_link_that_is_backing_off_is_replaced_once_its_host_answers(play, monkeypatch, timeouts):
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: b.got)
+        monkeypatch.setattr(tcp, "timeouts", lambda _: timeouts)
+        await asyncio.sleep(0.3)
+        a.links.survey()
+        await until(lambda: a.losses) if timeouts > 1 else await asyncio.sleep(0.2)
+        a.links.send(b.address, numbered(1), b"")
+        await until(lambda: len(b.got) == 2)
+        assert a.losses == (timeouts > 1)
+
+    play(story)

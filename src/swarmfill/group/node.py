@@ -142,7 +142,8 @@ class Node:
                 peer.meet(name, envelope.incarnation, context.clock.now)
             peer.name, peer.incarnation = name, envelope.incarnation
             self.succession.arrived(address)
-        peer.heard_at, peer.refused, peer.broken = context.clock.now, False, False
+        context.peers.hear(peer)
+        peer.refused = peer.broken = False
         if isinstance(body, messages.Beat):
             news = peer.take(body, context.clock.now)
             if body.gossip.costs and self.replica and context.is_member(peer):
@@ -159,7 +160,7 @@ class Node:
             # It may creep up, since a route can change.
             peer.least_rtt_s = min(peer.rtt_s, 1.01 * peer.least_rtt_s or peer.rtt_s)
             if self.context.peers.hears(peer) or peer.watched_since is not None:
-                peer.heard_at = self.context.clock.now
+                self.context.peers.hear(peer)
 
     def disconnected(self, address: str, refused: bool) -> None:
         """A link was lost, or could not be made. `refused`: the host says nobody is there."""

@@ -74,6 +74,10 @@ class Link(Channel):
     def _open(self) -> bool:
         return not self.closed and not self._transport.is_closing()
 
+    @property
+    def timeouts(self) -> int:
+        return tcp.timeouts(self.socket) if self._open else 0
+
     def authenticate(self) -> None:
         """Sets `peer`, or tells the peer why not, closes and raises `CredentialsError`."""
         if self.closed:

@@ -30,6 +30,11 @@ def rtt_s(sock: socket.socket) -> float:
     return float(_RTT_US.unpack(info)[0]) / 1e6
 
 
+def timeouts(sock: socket.socket) -> int:
+    """How many in a row it has had. Each doubles the wait for the next try."""
+    return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2]  # tcpi_retransmits
+
+
 def window_bytes(sock: socket.socket) -> int:
     """What congestion control would let it send in one round trip."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)

@@ -91,7 +91,7 @@ class Connection:
         self.link, self.address = link, address
         self.token = 0
         """The peer's name for it, which its lanes quote."""
-        self.opened_at = time.monotonic()
+        self.opened_at = self.knocked_at = time.monotonic()
         self.outbound: list[Link] = []
         self.inbound: list[Link] = []
         self.lanes_wanted = 0
@@ -106,6 +106,11 @@ class Connection:
     @property
     def links(self) -> list[Link]:
         return [self.link, *self.outbound, *self.inbound]
+
+    @property
+    def stuck(self) -> bool:
+        """Nothing was acknowledged over two timeouts. A paused peer's host still answers."""
+        return self.link.timeouts >= 2
 
     def send(self, envelope: Envelope, payload: Payload) -> None:
         size = len(payload)

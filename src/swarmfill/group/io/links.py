@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import os
 import time
@@ -17,6 +18,7 @@ from swarmfill.group.io.connection import MAX_LANES, Connection
 from swarmfill.group.log.records import Payload, Text
 from swarmfill.group.messages import Envelope, Message
 from swarmfill.group.status import Traffic
+from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import HANDSHAKE_S, Link, Service, TurnedAway, connect, report_failure
 
@@ -28,6 +30,7 @@ _WAITING_MESSAGES = 64
 _CROSSED_S = 2.0
 """Two links made within this time of each other were dialled from both ends at once."""
 _IDLE_S = 20.0
+_KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
 _REMEMBERED_REFUSALS = 1000
 
 
@@ -96,6 +99,10 @@ class Links:
                 traffic.bytes_received += received_bytes
                 if received_bytes:
                     heard.append((address, connection.link.rtt_s))
+            first = connections[0]
+            if now - first.link.last_heard > _KNOCK_S < now - first.knocked_at and first.stuck:
+                first.knocked_at = now
+                self._spawn(self._knock(first))
             if all(now - link.last_heard > _IDLE_S for link in links):
                 self.drop(address)
         return heard
@@ -163,6 +170,19 @@ class Links:
                 self._receiver.on_disconnected(address, refused)
             return
         await self._serve(Connection(link, address), None)
+
+    async def _knock(self, connection: Connection) -> None:
+        """Across a cut, TCP tries ever more rarely, and may not notice a heal for many seconds.
+        If a new connection gets through where this one is still waiting, it is replaced."""
+        with contextlib.suppress(OSError):
+            with contextlib.suppress(ConnectionRefusedError):
+                async with asyncio.timeout(_KNOCK_PATIENCE_S):
+                    transport, _ = await asyncio.get_running_loop().create_connection(
+                        asyncio.Protocol, *addresses.parse(connection.address)
+                    )
+                transport.abort()
+            if connection.stuck:
+                connection.abort()
 
     async def _dial_lane(self, connection: Connection) -> None:
         """If it cannot be made, the connection does without."""

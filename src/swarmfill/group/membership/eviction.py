@@ -1,6 +1,6 @@
 """The leader's search for members that the trees have lost.
 
-A silent member is skipped once the leader has tried it directly. It is evicted only later, when
+A silent member is skipped once the leader has briefly tried it too. It is evicted only later, when
 other members have failed to reach it too.
 """
 
@@ -12,8 +12,14 @@ from swarmfill.group.log.records import Member
 from swarmfill.group.reduce.round import Collection
 
 _WITNESSES = 2
+_SECOND_TRY_S = 0.35
+"""For a member that somebody has found silent. It is short, so that the step ends before the next
+fault can prolong it. Those below that member get longer, since nothing is held against them."""
 _GRACE_S = 1.0
-"""Between skipping a member and evicting it."""
+"""Between the time that anybody gets to answer, and eviction."""
+_HEALING_S = 2.5
+"""Once a silent member is back, the links to the rest get this long to recover too."""
+_MOST_HEALING_S = 8.0
 _MEDIATE_S = 2.5
 _CALL_S = 600.0
 _CALL_TURN_S = 1.0
@@ -29,6 +35,9 @@ class Inquiry:
         """Members that deal with the leader, not with a parent."""
         self.given_up: list[str] = []
         self.witnesses: list[str] = []
+        self._deposed = context.view.proposer if context.view.proposer != context.me.name else None
+        """Most voters have found it silent, so it needs no second try."""
+        self._spared: dict[str, float] = {}
         self._calling: dict[Member, float] = {}
 
     @property
@@ -44,11 +53,12 @@ class Inquiry:
             watched |= dict.fromkeys(name for name in view.members if name not in view.ranked)
         for rank in bits.ranks(((1 << len(view.slots)) - 1) & ~context.active):
             direct |= dict.fromkeys(self._children(view.slots[rank]))
-        lost = [name for name in self._opened if name in view.members]
-        lost += [name for name in (*watched, *direct) if not context.trusts(name)]
+        silent = [name for name in watched if not context.trusts(name)]
+        silent += [name for name in direct if not context.relies_on(name)]
         for peer in context.peers.table.values():
             if peer.stance.missing and context.is_member(peer) and context.peers.hears(peer):
-                lost += [name for name in peer.stance.missing if name in view.members]
+                silent += [name for name in peer.stance.missing if name in view.members]
+        lost = [*(name for name in self._opened if name in view.members), *silent]
         for rank in bits.ranks(collection.closed & context.active & ~collection.covered):
             lost.append(name := view.slots[rank])
             parent = topology.parent(name)
@@ -64,7 +74,8 @@ class Inquiry:
         self._opened = {
             name: self._opened.get(name, now) for name in scope if not context.confirms(name)
         }
-        self.given_up = self._unanswered(context.peers.answer_s()) if self._opened else []
+        self.given_up = self._not_awaited(silent) if self._opened else []
+        self._deposed = self._deposed if self._deposed in self._opened else None
         self.given_up += [
             name for name in (*scope, *direct) if name in view.ranked and context.lagging(name)
         ]
@@ -88,11 +99,17 @@ class Inquiry:
         return member.address
 
     def evictable(self) -> list[str]:
-        context = self._context
-        if not self._opened:
-            return []
-        unanswered = self._unanswered(context.peers.answer_s() + _GRACE_S)
-        return [name for name in unanswered if self._corroborated(name)]
+        context, members = self._context, self._context.view.members
+        now, peers = context.clock.now, context.peers
+        unanswered = self._unanswered(peers.answer_s() + _GRACE_S) if self._opened else []
+        self._spared = {name: self._spared.get(name, now) for name in unanswered}
+        healing = now - peers.returned_at < _HEALING_S
+        return [
+            name
+            for name, since in self._spared.items()
+            if self._corroborated(name)
+            and (not healing or now - since > _MOST_HEALING_S or peers.gone(members[name]))
+        ]
 
     def mediator(self) -> str | None:
         """A witness that has long been reaching every member that this worker cannot."""
@@ -101,6 +118,21 @@ class Inquiry:
             return None
         stances = ((name, context.peer(name).stance) for name in self.witnesses)
         return next((name for name, stance in stances if not stance.failed), None)
+
+    def _not_awaited(self, silent: list[str]) -> list[str]:
+        """Nobody is waited for twice, in a second step or by a second leader."""
+        context = self._context
+        late = self._unanswered(context.peers.answer_s())
+        retried = self._unanswered(_SECOND_TRY_S + context.clock.allowance_s)
+        return [
+            name
+            for name in self._opened
+            if name in late
+            or name in context.absentees
+            or name == self._deposed
+            or context.peers.silent(context.peer(name), _SECOND_TRY_S + context.clock.allowance_s)
+            or (name in silent and (name in retried or context.peer(name).deaf_since))
+        ]
 
     def _corroborated(self, name: str) -> bool:
         """With no witness, every other member is a suspect, and the vote decides who goes on."""

@@ -83,6 +83,8 @@ class Peers:
         self._clock = clock
         self.table: dict[str, Peer] = {}
         self._watched: dict[str, None] = {}
+        self.returned_at = -math.inf
+        """When a silent peer was last heard again, as happens when a partition heals."""
 
     def at(self, address: str) -> Peer:
         peer = self.table.get(address)
@@ -109,16 +111,21 @@ class Peers:
                 peer.watched_since = self._clock.now
         self._watched = watched
 
+    def hear(self, peer: Peer) -> None:
+        if peer.heard_at > -math.inf and self.silent(peer):
+            self.returned_at = self._clock.now
+        peer.heard_at = self._clock.now
+
     def hears(self, peer: Peer) -> bool:
         """Bytes have arrived lately."""
         return self._clock.now - peer.heard_at <= self._patience_s(peer)
 
-    def silent(self, peer: Peer) -> bool:
+    def silent(self, peer: Peer, longer_s: float = 0.0) -> bool:
         since = peer.watched_since
         return (
             since is not None
             and self._clock.now - (since if since > peer.heard_at else peer.heard_at)
-            > SILENCE_S + 2 * peer.rtt_s + self._clock.allowance_s
+            > SILENCE_S + 2 * peer.rtt_s + self._clock.allowance_s + longer_s
         )
 
     def reachable(self, peer: Peer) -> bool:

@@ -39,9 +39,7 @@ class Beats:
         probes = self._probes()
         lost = self._watch(replica, follower, upstream, probes, leaving)
         quorate = not (lost or context.voter) or context.quorate()
-        self.stalls.poll(
-            replica, quorate, self._informant(upstream if attached else None, follower)
-        )
+        self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
         missing = self._missing()
         parent = context.topology.parent(context.me.name)
         orphan = attached and upstream is not None and upstream != parent
@@ -173,9 +171,10 @@ class Beats:
         place = (not learner.gossip.ready, learner.met_at)
         return sum((not p.gossip.ready, p.met_at) < place for p in self._context.learners())
 
-    def _informant(self, upstream: str | None, follower: Follower) -> Peer | None:
+    def _informant(self, upstream: str | None, attached: bool, follower: Follower) -> Peer | None:
         context = self._context
-        if upstream:
-            return context.peer(upstream)
         source = context.peers.at(follower.source) if follower.source else None
-        return source if source and not context.voter and context.is_member(source) else None
+        if not (source and not context.voter and context.is_member(source)):
+            source = None
+        fed = source and not attached and context.peers.hears(source)
+        return context.peer(upstream) if upstream and not fed else source
