@@ -10,7 +10,7 @@ import pytest
 
 import swarmfill
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.finite import Worst, worst
+from swarmfill.checkpoint.finite import Worst, worst, worst_values
 from swarmfill.checkpoint.shelf import place
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
@@ -91,6 +91,24 @@ def test_a_state_that_has_gone_bad_never_takes_the_name(shelf, run, bad):
     for step in (20, 30):
         assert "'w' has gained NaN or infinity" in shelf.save(run, step, bad).reason
         assert shelf.holds == [("x", 10), (run, step)]
+
+
+@pytest.mark.parametrize("bad", [math.nan, math.inf])
+@pytest.mark.parametrize(
+    "wrap", [float, np.float16, np.complex64, lambda x: {"rates": [1, (x,)]}, lambda x: {x}]
+)
+def test_a_plain_value_that_has_gone_bad_is_noticed_too(shelf, wrap, bad):
+    shelf.save("x", 10, scale=wrap(1.0), best=math.inf)
+    assert not shelf.save("x", 15, scale=wrap(2.0), best=math.inf).reason
+    assert "'scale" in shelf.save("x", 20, scale=wrap(bad), best=3.0).reason
+    assert shelf.holds == [("x", 15), ("x", 20)]
+
+
+def test_the_pytorch_adapters_numbers_are_scanned():
+    tensors = pytest.importorskip("swarmfill.torch.tensors")
+    bad = {"a": math.nan, "b": np.float16("nan"), "c": np.array([1, np.inf], ">f4"), "d": 1.0}
+    found = worst_values(tensors.Flat().of(bad).values)
+    assert found == {"a": Worst.NAN, "b": Worst.NAN, "c": Worst.INFINITE, "d": Worst.FINITE}
 
 
 def test_a_new_tensor_may_be_a_mask_but_not_nan(shelf):

@@ -1,13 +1,19 @@
-"""Finds NaN and infinity in a tensor's bytes, also for the types that numpy lacks."""
+"""Finds NaN and infinity in a state's plain values, and in a tensor's bytes of any type."""
 
 from __future__ import annotations
 
+import contextlib
 import enum
+import math
 import re
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
+
+from swarmfill.errors import ProtocolError
+from swarmfill.state import codec
 
 _CHUNK_BYTES = 1 << 20
 _NUMPY_FLOAT = re.compile(r"float(32|64|128)|complex(64|128|256)|>f(2|4|8|16)|>c(8|16|32)")
@@ -41,6 +47,39 @@ def worst(dtype: str, data: memoryview) -> Worst:
         if found is Worst.NAN:
             break
     return found
+
+
+def worst_values(values: bytes) -> dict[str, Worst]:
+    """For each number among the plain values, by its path. A `State` may encode them otherwise."""
+    try:
+        return dict(_numbers(codec.decode(values, _number_or_itself), ""))
+    except ProtocolError:
+        return {}
+
+
+def _number_or_itself(plain: Any) -> Any:
+    """numpy's numbers, as a tree and as the PyTorch adapter encode them."""
+    match plain:
+        case (str(dtype), bytes(data)):
+            return worst(dtype, memoryview(data))
+        case ["numpy", str(dtype), _, bytes(data)]:
+            with contextlib.suppress(TypeError):
+                kind = np.dtype(dtype)
+                return worst(kind.name if kind.isnative else dtype, memoryview(data))
+    return tuple(plain) if isinstance(plain, list) else plain  # It may be a key.
+
+
+def _numbers(value: Any, path: str) -> Iterator[tuple[str, Worst]]:
+    if isinstance(value, Worst):
+        yield path, value
+    elif isinstance(value, float):
+        yield path, Worst(math.isinf(value) + 2 * math.isnan(value))
+    elif isinstance(value, Mapping | list | tuple):
+        for key, item in value.items() if isinstance(value, Mapping) else enumerate(value):
+            yield from _numbers(item, codec.child_path(path, key))
+    elif isinstance(value, set | frozenset):
+        found = (each for item in value for _, each in _numbers(item, path))
+        yield path, max(found, default=Worst.FINITE)
 
 
 def _scan(dtype: str, data: memoryview) -> Worst:

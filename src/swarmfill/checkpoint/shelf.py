@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.finite import Worst, worst
+from swarmfill.checkpoint.finite import Worst, worst, worst_values
 from swarmfill.net import files
 
 _CONFIRMED = 2
@@ -36,7 +36,8 @@ class _Copy:
         tensors = self.contents.description.tensors
         views = form.views(file, tensors)
         self._tensors = {t.name: (t.dtype, view) for t, view in zip(tensors, views, strict=True)}
-        self._worst: dict[str, Worst] = {}
+        self._worst = worst_values(self.contents.description.values)
+        self._names = [*self._tensors, *self._worst]
 
     @classmethod
     def at(cls, path: Path) -> _Copy | None:
@@ -55,18 +56,16 @@ class _Copy:
         return not 0 < len(self.contents.witnesses) < _CONFIRMED
 
     def spoiled(self, other: _Copy, least: Worst = Worst.INFINITE) -> str | None:
-        """A tensor that is worse here than in `other`. One that always held infinity is a mask."""
-        for name in self._tensors:
+        """A tensor or value that is worse here than in `other`. Infinity all along is a mask."""
+        for name in self._names:
             if (found := self._scan(name)) >= least and found > other._scan(name):
                 return name
         return None
 
     def _scan(self, name: str) -> Worst:
-        if name not in self._tensors:
-            return Worst.INFINITE  # A new tensor may be a mask too.
-        if name not in self._worst:
+        if name not in self._worst and name in self._tensors:
             self._worst[name] = worst(*self._tensors[name])
-        return self._worst[name]
+        return self._worst.get(name, Worst.INFINITE)  # A new one may be a mask too.
 
 
 def place(draft: Path, target: Path) -> Placed:
