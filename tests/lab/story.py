@@ -17,10 +17,10 @@ FOUNDERS = ("w0", "w1", "w2")
 
 
 class Story:
-    def __init__(self, founders=FOUNDERS, gbps=10, **settings):
+    def __init__(self, founders=FOUNDERS, gbps=10, joiners=("j0",), **settings):
         hosts = [
             {"name": name, "region": "r", "nic_gbps": 25, "member": name in founders}
-            for name in (*founders, "j0")
+            for name in (*founders, *joiners)
         ]
         link = {"a": "r", "b": "r", "gbps": gbps, "rtt_ms": 2}
         times = {"step_ms": 400, "duration_ms": 1e6}
@@ -69,11 +69,11 @@ class Story:
                 self.note(name, h.Applied, self.step, held, names, len(names), update, probes)
                 self.note(name, h.Committed, self.step, name in names, False, 0.0)
 
-    def call_join(self, neighbors=FOUNDERS, defect=None):
-        event = scenario.Join("j0", tuple(neighbors), defect=defect, at_ms=1000 * self.now_s)
+    def call_join(self, neighbors=FOUNDERS, defect=None, name="j0"):
+        event = scenario.Join(name, tuple(neighbors), defect=defect, at_ms=1000 * self.now_s)
         self.fire(event)
-        self._start("j0", "join", defect)
-        self.entries.append((event, self.histories["j0"]))
+        self._start(name, "join", defect)
+        self.entries.append((event, self.histories[name]))
 
     def pull(self, name="j0", donor="w0", share=1.0):
         self.copy(name, donor)

@@ -178,3 +178,25 @@ def test_a_failure_after_the_end():
     run = story.end()
     story.note("w1", h.Ended, "failed", "KeyError(1)")
     assert unjudged(run) == {(0, "workers that failed", "w1"): 1}
+
+
+@pytest.mark.parametrize(
+    ("budget_bytes", "order", "moving_steps", "stuck"),
+    [
+        (20_000, ("j1", "j0"), 75, False),
+        (20_000, ("j1", "j0"), 10, True),
+        (20_000, ("j0", "j1"), 75, True),
+        (None, ("j1", "j0"), 75, True),
+    ],
+    ids=["its turn is to come", "the queue stands", "it is overtaken", "there is no queue"],
+)
+def test_a_joiner_may_wait_only_for_older_joins_that_move(budget_bytes, order, moving_steps, stuck):
+    story = Story(joiners=order, snapshot_budget_bytes=budget_bytes)
+    for name in order:
+        story.call_join(name=name)
+    for step in range(75):
+        story.train()
+        if step < moving_steps:
+            story.progress("j1", share=step / 100)
+    broken = {(each.promise, each.host) for each in check(story.end()).violations}
+    assert ((3, "j0") in broken) == stuck

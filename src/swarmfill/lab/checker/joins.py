@@ -16,7 +16,16 @@ from swarmfill.lab.checker.conditions import (
     no_sound_majority,
 )
 from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
-from swarmfill.lab.history import Called, Committed, Corrupted, Ended, Following, Joined, Progressed
+from swarmfill.lab.history import (
+    Called,
+    Committed,
+    Corrupted,
+    Ended,
+    Following,
+    History,
+    Joined,
+    Progressed,
+)
 from swarmfill.lab.run import Run
 
 JOIN_LIMIT_S = 2.0
@@ -51,6 +60,8 @@ def reassigned(run: Run) -> Iterator[Finding]:
         ended, progress = history.first(Ended), history.all(Progressed)
         last_s = progress[-1].at_s if progress else called.at_s
         until_s = min(run.end_s, run.last_alive_s(history))
+        if not (progress and progress[-1].verified_bytes):
+            last_s = max(last_s, _queue_moved_s(run, history, until_s))
         took_ms = _ms(until_s - called.at_s)
         if ended and ended.how == "refused":
             finding, measure = f"it was refused ({ended.reason})", "ms until a join was refused"
@@ -70,6 +81,17 @@ def reassigned(run: Run) -> Iterator[Finding]:
         else:
             reason = "no neighbor is known to have been able to serve it throughout"
             yield Unjudged(Promise.REASSIGNED, reason, measure, took_ms, history.host)
+
+
+def _queue_moved_s(run: Run, waiting: History, until_s: float) -> float:
+    """Under a budget joins take turns. It may wait for older ones, and those that share a step."""
+    if not (run.stage and run.stage.scenario.snapshot_budget_bytes):
+        return -math.inf
+    older = (each for each in run.histories if each.time_of(Called) < waiting.time_of(Called))
+    steps = {record.step for each in older for record in each.all(Progressed)}
+    others = (record for x in run.histories if x is not waiting for record in x.all(Progressed))
+    moves_s = (each.at_s for each in others if each.step in steps and each.at_s <= until_s)
+    return max(moves_s, default=-math.inf)
 
 
 def undisturbed_donors(run: Run) -> Iterator[Finding]:
