@@ -91,7 +91,9 @@ def test_run_writes_every_field_and_leaves_nothing(tmp_path, changes):
     assert all(each["peak_rss_bytes"] > 30e6 and each["steps"] for each in members)
     assert outsider["final_digest"] is None
     assert report["violations"] == []
-    assert "events that never fired" in {each["measure"] for each in report["unjudged"]}
+    unjudged = [x for x in report["unjudged"] if x["reason"] != "the machine set the pace"]
+    assert [(x["measure"], x["worst"]) for x in unjudged] == [("events that never fired", 1)]
+    assert report["machine_limited"] or unjudged == report["unjudged"]
     assert report["median_sync_ms"] > 0
     (founder,) = history.read(tmp_path / "k" / "w0-0.jsonl")
     assert min(x.took_s for x in founder.all(history.Applied)) >= changes.get("apply_ms", 0) / 1000
@@ -167,10 +169,13 @@ def test_workers_by_themselves_write_histories_that_check(tmp_path):
             founder.kill(), first.kill()
     assert code == 0, output
     assert json.loads(output.splitlines()[-1])["outcome"] == "committed"
-    code, output = finish(start(tmp_path, "lab", "check", "a", "b", "c"))
-    assert code == 0
-    # The two that were killed left no hash of their last steps.
-    assert output.splitlines()[-1].startswith(("No promise was broken.", "0 violations, and"))
+    code, output = finish(start(tmp_path, "lab", "check", "a", "b", "c", "--json", "r.json"))
+    unjudged = json.loads((tmp_path / "r.json").read_bytes())["unjudged"]
+    # The two that were killed may have left no hash of their last steps, and that is all.
+    allowed = [[], *([(host, "steps since a hash")] for host in "ab")]
+    assert [(each["host"], each["measure"]) for each in unjudged] in allowed
+    last = "0 violations, and 1 unjudged." if unjudged else "No promise was broken."
+    assert (code, output.splitlines()[-1]) == (0, last)
 
 
 @pytest.mark.parametrize(
