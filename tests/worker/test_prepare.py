@@ -97,10 +97,17 @@ def test_a_sidecar_and_a_link_that_have_died_are_made_again(config, dials):
         assert trainer.state["steps"] == worker.step
 
 
-def test_one_that_is_closed_leaves_nothing_and_never_took_a_call(config, dials):
+@pytest.fixture
+def idle_neighbor(group):  # noqa: F811
+    """One that trains, in this process, starts a thread for its hashes once they are slow."""
+    with swarmfill.found({}, print, group.config("a")) as founder:
+        yield group.config("new", neighbors=[founder.address])
+
+
+def test_one_that_is_closed_leaves_nothing_and_never_took_a_call(idle_neighbor, dials):
     uvloop.new_event_loop().close()  # libuv keeps a pipe from its first loop on.
     files, threads = set(os.listdir("/proc/self/fd")), set(threading.enumerate())
-    preparation, sidecar = prepared(config, dials)
+    preparation, sidecar = prepared(idle_neighbor, dials)
     with preparation, pytest.raises(ConnectionRefusedError):
         socket.create_connection(addresses.parse(preparation._sidecar.address))
     assert not sidecar.is_running()
