@@ -236,3 +236,17 @@ def test_nothing_grows_with_joins_and_leaves():
         world.timeline.run(0.5)
         sizes.append(held(world.workers["w0"].sidecar.node))
     assert max(sizes[20:]) <= max(sizes[:20]) + 2
+
+
+def test_a_learner_that_goes_round_dead_sources_says_that_the_majority_is_lost():
+    world = group("aaaaa")
+    spare = world.join(Host("spare"), ["w0"], standby=True)
+    world.timeline.run(3)
+    for name in ("w1", "w2", "w3", "w4"):
+        world.kill(name, silent=True)
+    world.timeline.run(5)
+    world.pause("w0", 2)
+    world.timeline.run(5)
+    for _ in range(40):
+        world.timeline.run(0.3)
+        assert spare.sidecar.status.stall_cause == "majority"

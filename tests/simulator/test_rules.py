@@ -364,7 +364,29 @@ def nothing(*_):
     return iter(())
 
 
+def member_is_evicted_while_it_repairs_itself():
+    world = group("aaa")
+    take_steps(world, 3)
+    world.fault("w2", "has a bit flipped")
+    world.workers["w2"].flip_bit()
+    run_briskly_until(world, lambda: not world.workers["w2"].sidecar.donor.held)
+    world.cut(["w2"], ["w0", "w1"])
+    world.timeline.run(4)
+    world.settle()
+
+
+def trust_a_stale_view(node, command, now, obey=Node.command):
+    if not (isinstance(command, events.Admit) and node.member):
+        obey(node, command, now)
+
+
 RULES = {
+    "a request for admission stands": (
+        member_is_evicted_while_it_repairs_itself,
+        Node,
+        "command",
+        trust_a_stale_view,
+    ),
     "newcomers have no say": (
         odd_joiners_outnumber_the_members,
         Leader,

@@ -1,3 +1,4 @@
+import logging
 import os
 import subprocess
 import sys
@@ -7,6 +8,7 @@ from click.testing import CliRunner
 
 from swarmfill.cli import main
 from swarmfill.group.reduce.sums import Sum
+from swarmfill.lab.simulator import story
 
 
 def test_a_quick_set_of_seeds_keeps_every_promise():
@@ -14,9 +16,12 @@ def test_a_quick_set_of_seeds_keeps_every_promise():
     assert result.exit_code == 0 and "100 of 100 runs" in result.output, result.output
 
 
-def test_a_member_that_is_evicted_while_it_repairs_itself_is_admitted_again():
-    result = CliRunner().invoke(main, "lab simulate --seed 92215")
-    assert result.exit_code == 0, result.output
+def test_the_faults_are_not_logged_and_later_ones_are(caplog, monkeypatch):
+    log = logging.getLogger("swarmfill.worker.life")
+    monkeypatch.setattr(story, "play", lambda *_: log.error("A fault."))
+    assert CliRunner().invoke(main, "lab simulate --trace").exit_code == 0
+    log.warning("Later.")
+    assert caplog.messages == ["Later."]
 
 
 @pytest.mark.parametrize("seed", ["247", "248"], ids=["whole", "in parts"])

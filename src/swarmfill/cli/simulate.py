@@ -22,10 +22,10 @@ def simulate(seed: int, runs: int, processes: int | None, keep_going: bool, trac
     from swarmfill.lab.simulator import batch, story
     from swarmfill.lab.simulator.checker import Violation
 
-    # The faults that are played would fill the screen with their warnings.
+    # The faults that are played would fill the screen with their warnings and errors.
     workers = logging.getLogger("swarmfill.worker")
     click.get_current_context().call_on_close(functools.partial(workers.setLevel, workers.level))
-    workers.setLevel(logging.ERROR)
+    workers.setLevel(logging.CRITICAL)
     if trace:
         if runs > 1:
             raise click.UsageError("--trace shows one run. Leave out --runs.")

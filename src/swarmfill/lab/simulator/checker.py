@@ -97,12 +97,13 @@ class Checker:
         run = self.runs[worker.life.run or b""]
         if worker.defect or run.tied:
             return
-        if not any(each.corrupt or each.misbuilt for each in self._world.workers.values()):
+        what = f"{worker.name} was stopped"
+        if self.flipped and run.unseconded & {worker.step - 1, worker.step}:
+            self.truth.concede(what)
+        elif any(each.corrupt or each.misbuilt for each in self._world.workers.values()):
+            self.truth.excuse(what, [w for w in self.truth.jurors(run.view) if w is not worker])
+        else:
             raise Violation(f"{worker.name} is sound, and was stopped: {error}")
-        others = [each for each in self.truth.jurors(run.view) if each is not worker]
-        self.truth.excuse(
-            f"{worker.name} was stopped", () if worker.step in run.unseconded else others
-        )
 
     def fell_back(self, worker: Worker, reason: str) -> None:
         """Only a wrong `apply` or a wrong bit is a reason to stop rolling."""

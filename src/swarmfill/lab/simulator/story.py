@@ -7,8 +7,10 @@ import itertools
 import random
 from collections.abc import Callable
 
+from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.network import Weather
+from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
@@ -38,6 +40,7 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
     world.found([story.new_host() for _ in range(chance.choice(sizes))])
     {"calm": story.calm, "loss": story.loss, "storm": story.storm}[kind]()
     world.settle()
+    story.save_again()
     return world
 
 
@@ -53,7 +56,7 @@ class _Story:
     def __init__(self, world: World, chance: random.Random, uneven: bool) -> None:
         self._world, self._chance, self._uneven = world, chance, uneven
         self._regions = "abc"[: chance.randint(1, 3)]
-        self._hosts = 0
+        self._hosts, self._shelf = 0, Shelf(world)
 
     def new_host(self) -> Host:
         self._hosts += 1
@@ -95,6 +98,7 @@ class _Story:
             *(self._pause, self._hang, self._jump, self._world.heal),
             *(self._partition, self._isolate, self._cut_link, self._weather),
             *(self._odd_join, self._overflow, self._kill_most, self._flip_beside_newcomers),
+            *(self._promote_in_repair, self._save, self._diverge),
         )
         # Each run has its own mix, so that some have many faults of one kind.
         weights = [chance.choice((0, 1, 1, 4)) + 0.01 for _ in deeds]
@@ -154,11 +158,39 @@ class _Story:
             world.join(self.new_host(), standby=chance.random() < 0.2)
             for _ in range(chance.randint(1, 3))
         ]
-        for _ in range(300):
-            if not all(each.sidecar.donor.held for each in joiners):
-                world.timeline.run(0.01)
+        self._run_until(lambda: all(each.sidecar.donor.held for each in joiners))
         if jurors:
             self._corrupt(jurors[0])
+
+    def _promote_in_repair(self) -> None:
+        """The promotion comes with the verdict against a standby, or during its repair."""
+        world = self._world
+        standby = world.join(self.new_host(), standby=True)
+        self._run_until(lambda: bool(standby.sidecar.donor.held))
+        self._corrupt(standby)
+        if self._chance.random() < 0.5:
+            standby.promoted_by = events.Verdict
+        else:
+            self._run_until(lambda: not standby.sidecar.donor.held)
+            standby.promote()
+
+    def _save(self) -> None:
+        """From whomever the operator's timer reaches, be they stale or of a former run."""
+        self._shelf.save([each for each in self._world.live() if self._chance.random() < 0.6])
+
+    def save_again(self) -> None:
+        """A run that was recovered meanwhile is now another."""
+        if self._shelf.saved:
+            self._shelf.save(self._world.live())
+
+    def _diverge(self) -> None:
+        self._save()
+        self._shelf.diverge(in_tensor=self._chance.random() < 0.5)
+
+    def _run_until(self, done: Callable[[], bool]) -> None:
+        for _ in range(300):
+            if not done():
+                self._world.timeline.run(0.01)
 
     def _leave(self) -> None:
         self._world.leave(self._victim().name)
@@ -180,7 +212,12 @@ class _Story:
 
     def _corrupt(self, victim: Worker | None = None) -> None:
         world, worker = self._world, victim or self._victim()
-        if worker.state and not any(each.corrupt for each in world.workers.values()):
+        # Three in a row are rightly taken for `apply`'s doing.
+        if (
+            worker.state
+            and worker.flips < 2
+            and not any(each.corrupt for each in world.workers.values())
+        ):
             world.fault(worker.name, "has a bit flipped")
             worker.flip_bit(
                 self._chance.randrange(len(worker.state)) if world.job.part_bytes else 0

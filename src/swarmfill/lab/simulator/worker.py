@@ -59,7 +59,10 @@ class Worker:
         self.join_s: float | None = None
         self.retries = 0
         self.standby = standby
-        self.corrupt = False
+        self.corrupt = self._promoted = False
+        self.flips = 0
+        self.promoted_by: type[events.Notice] | None = None
+        """The standby's promotion comes together with the next notice of this kind."""
         self.defect = host.defect
         self._sent_wrong_length = False
         self._news: list[object] = []
@@ -102,7 +105,10 @@ class Worker:
         )
 
     def promote(self) -> None:
-        self.lane.later(0.0, self._post, effects.Promoted(), None)
+        """An operator does so once."""
+        if not self._promoted:
+            self._promoted = True
+            self.lane.later(0.0, self._post, effects.Promoted(), None)
 
     def terminate(self) -> None:
         """The trainer ends, and its sidecar leaves the group."""
@@ -120,6 +126,7 @@ class Worker:
     def flip_bit(self, place: int = 0) -> None:
         self.state = (*self.state[:place], self.state[place] ^ 1, *self.state[place + 1 :])
         self.corrupt = self._world.checker.flipped = True
+        self.flips += 1
         self.sidecar.donor.alter(self.state)
         self._world.checker.published(self)
 
@@ -258,6 +265,9 @@ class Worker:
         if follows not in (None, self._follows):
             return
         self._news.append(news)
+        if self.promoted_by and isinstance(news, self.promoted_by) and not self._promoted:
+            self._promoted = True
+            self._news.append(effects.Promoted())
         if self._receiving:
             self._receiving = False
             self._wait += 1  # The rest of what the sidecar said at once comes with it.

@@ -1,0 +1,77 @@
+"""Checkpoints and promotions. Each check is shown to find a planted fault."""
+
+import pytest
+
+from swarmfill.checkpoint import shelf as production
+from swarmfill.group import events
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.shelf import Shelf
+from swarmfill.lab.simulator.violation import Violation
+from swarmfill.worker.life import Life
+from tests.simulator.staging import group, take_steps
+
+
+def stale_member_is_saved(recovered=False):
+    world = group("aaaaa")
+    shelf, stale = Shelf(world), world.workers["w4"]
+    world.cut(["w4"], world.workers)
+    world.timeline.run(8)
+    shelf.save(world.live())
+    if recovered:
+        world.recover([stale])
+        world.timeline.run(1)
+    shelf.save([stale])
+    assert len({each.run for each in shelf.saved.values()}) == 1 + recovered
+
+
+def recovered_run_overtakes():
+    world = group("aaa")
+    shelf = Shelf(world)
+    shelf.save(world.live())
+    world.kill("w1"), world.kill("w2")
+    world.settle()
+    shelf.save(world.live())
+
+
+def run_diverges(in_tensor):
+    world = group("aaa")
+    shelf = Shelf(world)
+    shelf.diverge(in_tensor)
+    shelf.save(world.live())
+    take_steps(world, 3)
+    shelf.save(world.live())
+
+
+def standby_is_promoted_as_it_is_outvoted():
+    world = group("aaa")
+    standby = world.join(Host("w3"), standby=True)
+    world.timeline.run(3)
+    world.fault("w3", "has a bit flipped")
+    standby.flip_bit()
+    standby.promoted_by = events.Verdict
+    world.timeline.run(3)
+    world.settle()
+    assert standby.training and standby.life.pulls == 2
+
+
+def drop_all_news(life):
+    life._news.clear()
+
+
+RULES = {
+    "older": (stale_member_is_saved, production, "_objection", lambda *_: ""),
+    "foreign": (lambda: stale_member_is_saved(True), production, "_objection", lambda *_: ""),
+    "a former run is kept": (recovered_run_overtakes, production, "_supersedes", lambda *_: True),
+    "NaN tensor": (lambda: run_diverges(True), production, "worst", lambda *_: 0),
+    "NaN value": (lambda: run_diverges(False), production, "worst_values", lambda _: {}),
+    "promotion": (standby_is_promoted_as_it_is_outvoted, Life, "_forget_news", drop_all_news),
+}
+
+
+@pytest.mark.parametrize("rule", RULES)
+def test_the_story_holds_with_its_rule_and_the_checker_objects_without(rule, monkeypatch):
+    story, owner, name, mutant = RULES[rule]
+    story()
+    monkeypatch.setattr(owner, name, mutant)
+    with pytest.raises(Violation):
+        story()
