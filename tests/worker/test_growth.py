@@ -1,6 +1,7 @@
 """A run whose `apply` adds and replaces arrays can repair a member, be joined and be saved."""
 
 import contextlib
+import dataclasses
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -39,7 +40,7 @@ class Trainer:
 @pytest.fixture
 def config(tmp_path):
     """Of a further worker, while a founder and two more members train."""
-    keys, addresses = throwaway_run(tmp_path / "run", ["a", "b", "c", "new"]), []
+    keys, addresses = throwaway_run(tmp_path / "run", ["a", "b", "c", "new", "late"]), []
     stop = threading.Event()
 
     def config(name="new"):
@@ -83,3 +84,31 @@ def test_its_checkpoint_restores_into_the_state_that_it_began_with(config, tmp_p
     checkpoint.pull(config(), path)
     assert swarmfill.restore(trainer.state, path) == trainer.state["steps"]
     trainer.assert_whole()
+
+
+def test_a_worker_that_has_left_joins_again_with_the_state_that_it_has(config):
+    trainer = Trainer()
+    for _ in range(2):
+        with swarmfill.join(trainer.state, trainer.apply, config()):
+            trainer.assert_whole()
+        with swarmfill.join((other := Trainer()).state, other.apply, config()) as worker:
+            worker.commit(GRADIENT)  # So the layout has grown again.
+
+
+@pytest.mark.parametrize("restored", [True, False], ids=["from a checkpoint", "from memory"])
+def test_a_run_that_is_founded_again_can_be_joined_and_restored(config, tmp_path, restored):
+    founder, joiner, last, path = Trainer(), Trainer(), Trainer(), tmp_path / "step.safetensors"
+    if restored:
+        checkpoint.pull(config(), path)
+        swarmfill.restore(founder.state, path)
+    else:
+        swarmfill.join(founder.state, founder.apply, config()).close()
+    alone = dataclasses.replace(config(), neighbors=[])
+    with swarmfill.found(founder.state, founder.apply, alone, step=founder.state["steps"]) as first:
+        first.commit(GRADIENT)
+        beside = dataclasses.replace(config("late"), neighbors=[first.address])
+        checkpoint.pull(beside, path)
+        with swarmfill.join(joiner.state, joiner.apply, beside):
+            joiner.assert_whole()
+    assert swarmfill.restore(last.state, path) == first.step
+    last.assert_whole()

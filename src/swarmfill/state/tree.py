@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import threading
 from collections.abc import Sequence
@@ -19,6 +20,8 @@ log = logging.getLogger(__name__)
 
 _Odd = dict[str, tuple[Array, Place | None, Place | None]]
 """Arrays that the caller laid out in a way of its own: each with its place, and the group's."""
+_began_as: dict[int, tuple[bytes, bytes]] = {}
+"""By the id of a root that has grown: its layout as a `Tree` left it, and as it was built."""
 
 
 class Tree:
@@ -61,6 +64,12 @@ class Tree:
             self._seeded.begin()
         return self._replicated.begin().memory.tensors
 
+    def release(self) -> None:
+        """A later `Tree` of the same objects still counts as built the way that they first were."""
+        for root in filter(None, (self._replicated, self._seeded)):
+            with contextlib.suppress(UnsupportedValue):
+                root.release()
+
     def load_seeded(self, seeded: Any) -> tuple[_Filling, bytes, list[bytes]] | None:
         """Checks and allocates. Gives the values and contents with which to finish."""
         if (self._seeded is None) != (seeded is None):
@@ -87,7 +96,8 @@ class _Root:
         self.failure: UnsupportedValue | None = None
         self._flat: Flat | None = None
         self._lock = threading.Lock()
-        self._origin = b""
+        self._origin = self._built = b""
+        """The layout that the run began with, and the one that this tree did."""
         self._first_ids: set[int] = set()
         self._read_only: list[str] = []
         self._odd: _Odd = {}
@@ -105,10 +115,18 @@ class _Root:
         """The tree as it was last seen. The first call notes that it began so."""
         flat = self._flat or self.flatten()
         if not self._origin:
-            self._origin = self.placement(flat).origin
+            now = self.placement(flat).origin
+            left, built = _began_as.pop(id(self._root), (now, now))
+            self._origin = self._built = built if left == now else now
             self._first_ids = set(map(id, flat.arrays.values()))
             self._read_only = [name for name, a in flat.arrays.items() if not a.flags.writeable]
         return flat
+
+    def release(self) -> None:
+        if self._built:
+            memory = self.flatten().memory
+            if (now := placement.fingerprint(memory.tensors, memory.places)) != self._built:
+                _began_as[id(self._root)] = now, self._built
 
     def placement(self, flat: Flat) -> Placement:
         """An odd array is given the group's place, or the others would replace theirs."""

@@ -197,7 +197,10 @@ def standby(
 
 def restore(state: Any, path: Path | str, seeded: Any = None) -> int:
     """Loads a checkpoint of `swarmfill pull` into `state`, and returns its step, for `found`."""
-    return checkpoint.restore(_as_state(state, seeded), path)
+    step = checkpoint.restore(loaded := _as_state(state, seeded), path)
+    if isinstance(loaded, Tree):
+        loaded.release()
+    return step
 
 
 def _enter(

@@ -15,6 +15,7 @@ from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
+from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.worker import effects, preparation
@@ -104,6 +105,8 @@ class Engine:
             self.closed = True
             self._release_puller()
             self._exit.close()
+            if isinstance(self._state, Tree):
+                self._state.release()
             # Cycles, here and in finished pulls, must not keep the caller's arrays alive.
             del self._state, self._apply, self._on_progress
             self._rolling.forget()
