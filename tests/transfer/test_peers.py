@@ -168,17 +168,23 @@ def test_streams_that_close_early_or_are_tampered_with_cost_no_retry(rig, spoil)
 
 def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig):
     members, ours = rig.start(STATE, STATE), blank(STATE)
+    rig.pull(blank(STATE), members[1:])  # A donor that is cold has no copy to offer at first.
 
-    def rot(*_):
-        while not members[0].server.statistics().snapshots:
-            pass
+    class Done(Exception):
+        pass
+
+    def rot_and_pull(_):
+        """Another joiner keeps the copy, which is then shared."""
         with members[0].server.changing():  # The freeze is over.
             slot = members[0].server.keeper._slots.memories[0]
             np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
+        raise Done(rig.pull(ours, members))
 
-    pulled = rig.pull(ours, members, on_pinned=rot)
+    with rig.puller(members[:1], "j1") as holder, pytest.raises(Done) as done:
+        holder.pull(Tree(blank(STATE)), on_progress=rot_and_pull)
+    (pulled,) = done.value.args
     assert same(ours, STATE) and pulled.retries == 0
-    assert pulled.bytes_by_source.get("w0", 0) <= 8 * BLOCK_BYTES  # Its opening, at most.
+    assert pulled.bytes_by_source.get("w0", 0) == 0
 
 
 @pytest.mark.parametrize("kind", ["fp32", "bf16", "zeros", "noise"])
