@@ -2,16 +2,13 @@
 
 import contextlib
 import functools
-import itertools
 import json
 import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
-import time
 import urllib.request
 from pathlib import Path
 
@@ -27,8 +24,8 @@ from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
+from tests.cli.site import ROOT, eventually, free_port
 
-ROOT = Path(__file__).parents[2]
 MANUAL = (ROOT / "docs/operations.md").read_text()
 
 FLIPS_A_BIT_ON_SIGUSR2 = """
@@ -52,101 +49,11 @@ def blank_state():
     return {"weights": np.zeros(256, np.float32), "ballast": np.zeros(2_000_000, np.float32)}
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        return free.getsockname()[1]
-
-
 def scrape(port):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with contextlib.suppress(OSError), direct.open(f"http://127.0.0.1:{port}/metrics") as page:
         return page.read().decode()
     return ""
-
-
-def eventually(probe):
-    deadline = time.monotonic() + 60
-    while not (found := probe()):
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
-    return found
-
-
-class Site:
-    def __init__(self, folder):
-        self.folder, self.host = folder, "localhost"
-        self.jobs, self.addresses = {}, {}
-        self.python = [sys.executable]
-
-    def issue(self, *names):
-        """`lab/name` is kept in the folder `name`."""
-        run = Authority.create(self.folder / "run")
-        for name in ("operator", *names):
-            lab, _, worker = name.rpartition("/")
-            if lab and not (self.folder / lab).exists():
-                run.issue(self.folder / lab, f"{lab}/")
-            (Authority.load(self.folder / lab) if lab else run).issue(self.folder / worker, name, 9)
-
-    def launch(self, name, *arguments, neighbors="", **settings):
-        settings = {
-            "credentials": ".",
-            "listen": f"{self.host}:0",
-            "neighbors": neighbors,
-        } | settings
-        if not neighbors:
-            (self.folder / name / "found").touch()
-        job = [*self.python, ROOT / "deploy/train.py", "--state-bytes=8000000", "--step-s=0.05"]
-        with (self.folder / name / "log").open("w") as log:
-            self.jobs[name] = subprocess.Popen(
-                [*job, *arguments],
-                cwd=self.folder / name,
-                env=os.environ | {f"SWARMFILL_{k.upper()}": v for k, v in settings.items()},
-                stderr=log,
-                start_new_session=True,
-            )
-
-    def start(self, *names, via="", **settings):
-        for name in names:
-            self.launch(name, neighbors=self.addresses.get(via, ""), **settings)
-        for name in names:
-            self.addresses[name] = self.logged(name, r"a member at step \d+, on (\S+)")[1]
-
-    def stand_by(self, name, via, **settings):
-        self.addresses[name] = f"{self.host}:{free_port()}"
-        settings |= {"neighbors": self.addresses[via], "listen": self.addresses[name]}
-        self.launch(name, "--standby", **settings)
-        eventually(lambda: self.run("status", name).exit_code == 0 and self.status(name)["trainer"])
-
-    def logged(self, name, pattern):
-        return eventually(lambda: re.search(pattern, (self.folder / name / "log").read_text()))
-
-    def kill(self, *names):
-        """All freeze before any dies: a group survives losing them one by one."""
-        jobs = [self.jobs.pop(name) for name in names]
-        for number, job in itertools.product((signal.SIGSTOP, signal.SIGKILL), jobs):
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(job.pid, number)
-        for job in jobs:
-            job.wait()
-
-    def run(self, *arguments, **options):
-        words = [self.addresses.get(word, word) for word in arguments]
-        env = {"SWARMFILL_CREDENTIALS": "operator"}
-        return CliRunner().invoke(main, words, env=env, catch_exceptions=False, **options)
-
-    def status(self, name):
-        return json.loads(self.run("status", name, "--json").stdout)
-
-    def members(self, name, field="name"):
-        return [member[field] for member in self.status(name)["group"]["members"]]
-
-
-@pytest.fixture
-def site(tmp_path, monkeypatch):
-    monkeypatch.chdir(tmp_path)
-    site = Site(tmp_path)
-    yield site
-    site.kill(*site.jobs)
 
 
 def test_the_manuals_examples(site):
