@@ -14,7 +14,7 @@ and several of the slowest had an ordinary transfer.
 | part | cost | what was done |
 | --- | --- | --- |
 | `site` and the `.pth` files of a full environment | about 10 ms | Start with `-S`, and pass the trainer's `sys.path`. |
-| The trainer's half of the library, through `swarmfill/__init__` | about 60 ms, mostly `dataclasses` at work | `worker/boot.py` registers the package without running it. |
+| The trainer's half of the library, through `swarmfill/__init__` | about 60 ms, mostly `dataclasses` at work | `worker/sidecar/boot.py` registers the package without running it. |
 | numpy | not measured in the sidecar: it was kept out from the start | Loaded after admission, on a thread. |
 | Compiling the sources, in a checkout with no bytecode | 60 to 150 ms | `make` compiles them. `pip install` always did. |
 

@@ -37,6 +37,16 @@ checkpoint. Trusting every load would let a wrong model in. So the list carries 
 that the run began with. A worker that began with the same one takes on any layout; any other must match
 the present one exactly.
 
+That beginning was noted by the tree, and each call of the API makes a new tree. A test that played faults one
+after another found the result: a run founded from the checkpoint of a grown state took the grown layout for its
+beginning, so no new worker could join it, and its own checkpoints did not restore. Each half had a passing test.
+
+| where the beginning is kept between calls | why not |
+| --- | --- |
+| A handle that `restore` returns | Programs that pass on the step would stay broken, as would one that joins again. |
+| With a reference to the state | A dict has no weak reference, and a strong one keeps 24 GB alive. |
+| **By the state's id, with the layout that it was left in** | Chosen. A new object at that address must also have that very layout. |
+
 A property test over pairs of histories found two wrong guesses. Keeping the largest array of an
 overlapping group could replace the weights that the program held in a closure, so the arrays that it began
 with now come first. And an offset within a block is not an alignment, so each is now recorded.

@@ -42,10 +42,18 @@ and the random runs bound only the longest gap. It cannot see slow start or memo
 - Its operator gave up when `recover` asked for a choice between sound survivors. It now takes the newest.
 - It forbade a refused join in a run with no fault, even if the last member had left meanwhile.
 
+## Faults that it cannot play
+
+Checkpoints were added with the production code that places them, and a modelled pull. A layout that grows, a memory
+cap and a revocation live in the tree, the pipes and TLS, all of which are modelled here, so simulating them would
+test the model. As events of the lab they would need a reference state that grows, and a checker for several runs.
+They are played on real workers instead, by a job whose right state follows from the step alone. One order takes
+25 s, and the first found a run that could not be joined after a restore ([placement.md](placement.md)).
+
 ## Removing rules
 
 Each rule has a directed story, not a search over seeds, so that the test says why the rule exists and stays
-quick. "One value for each ballot" took three tries. With the rule gone, the voters still ignore a second
+quick. One test did name a seed, and told another story once faults had been added to the mix. "One value for each ballot" took three tries. With the rule gone, the voters still ignore a second
 offer at a ballot that they hold, so two records are decided only if each offer reaches a different voter.
 
 ## The rolling pull
