@@ -147,7 +147,7 @@ Twelve runs of 3 to 11 minutes, on `43841b8` (seed 101), `d498003` (201 to 203),
 
 | finding | first seen | outcome |
 | --- | --- | --- |
-| One flipped bit overwrote nine right copies, and every later checkpoint. A hung juror woke to break a tie and was dropped by that step. The only juror left had flipped after giving its root, and outvoted it and eight newcomers. | `d498003`, large | Changed in `c6cf6cc`, and not seen since, though it was rare. A sole juror still outvotes newcomers, as the manual now says. |
+| One flipped bit overwrote nine right copies, and every later checkpoint. A hung juror woke to break a tie and was dropped by that step. The only juror left had flipped after giving its root, and outvoted it and eight newcomers. | `d498003`, large | Changed in `c6cf6cc`, and not seen since, though it was rare. Newcomers that differ from a sole juror now keep their states. |
 | After `recover` under a budget, survivors with the right bytes pulled from the one new member, which could not cover the state. They spoiled their copies and never came back. Twice the run was then lost. | `d498003`, budget; later stripes | Fixed in `c6cf6cc`: they replay. |
 | The group waited 3, 7 and 18 s for a member in mid-repair. | `43841b8`, budget | Fixed in `92b4acd`. |
 | A joiner that was cut off took its silent donors for too small, and fell back for good. | `43841b8`, budget | Fixed. |
@@ -175,6 +175,7 @@ on three of the four.**
 
 - `live`: a standby was promoted in the millisecond in which an audit outvoted it. It repaired itself, and never became
   a member. The repair clears pending news, which probably held the promotion. Fourteen tries by hand missed the window.
+  The simulator now hits it, and a promotion outlasts the repair.
 - `5`: 8 of 25 joins and 1 of 12 took over 2 s. Donors are paused and killed meanwhile, and under a budget a pull at one
   step holds up rolling joins. The 16 s was spent behind the three pulls of one misbuilt joiner.
 - `exit`: Python discarded the `SystemExit` of the client's own SIGTERM handler, inside a weak reference's callback.

@@ -59,8 +59,10 @@ be two thirds of a jury of six. A seat also takes one gradient that was used.
 - An independent check got one flipped bit into ten workers. A juror that had hung woke to break a tie, and
   its stale resignation was granted in that very step. That left one juror, whose bit then flipped. The
   dropped member replayed, differed from it, and copied it. Now a gradient voids a resignation, and a proven
-  member that differs from a single juror stops and keeps its state. A sole juror still outvotes
-  newcomers that agree with each other, since misbuilt ones look the same.
+  member that differs from a single juror stops and keeps its state.
+- A sole juror with a flipped bit still overwrote newcomers that agreed with each other. Letting them win would
+  bring back the first example above, since misbuilt ones look the same. So neither side is overwritten: they stop
+  and keep their states, and the juror says so. Those whose `apply` has matched do vote.
 
 A pair could not repair one of its members, because the puller counted among the two witnesses that it
 needed. Counting only those who took part in the last step would have fixed that, and would have let a
@@ -70,6 +72,9 @@ the puller, or says itself that it holds no state.
 ## What it costs
 
 A step can now wait where it used to go on: when the jurors that answer are tied, or absent while a new
-length is offered. Such a wait is reported with the names. No simulated run breaks a promise, but
-in about one in five the states go unjudged from some point on, because the faults left fewer than two sound
-jurors beside a corrupt one, or none beside a misbuilt newcomer.
+length is offered. Such a wait is reported with the names.
+
+The simulator's checker used to stop judging states once fewer than two sound jurors were left, in one run of five.
+It now excuses one event at a time, only if fewer than two right states had a say, and goes on against the winner.
+That found four more faults: a tie that did not wait for a member with no rank yet, a recovery from a lone copy, a
+proposer in mid-repair that evicted the last copies, and a corrupt donor as the only witness of a part.
