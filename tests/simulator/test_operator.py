@@ -75,3 +75,19 @@ def test_the_story_holds_with_its_rule_and_the_checker_objects_without(rule, mon
     monkeypatch.setattr(owner, name, mutant)
     with pytest.raises(Violation):
         story()
+
+
+@pytest.mark.parametrize("stranded", [True, False])
+def test_a_standby_needs_a_restart_only_if_every_member_that_it_knows_has_gone(stranded):
+    world = group("a")
+    standby = world.join(Host("spare"), standby=True)
+    world.timeline.run(2)
+    world.cut(["spare"], ["w0"])
+    world.join(Host("w1"))
+    take_steps(world, 10)
+    if stranded:
+        world.leave("w0")
+    world.timeline.run(2)
+    assert standby.sidecar.status.stall_cause == "majority"
+    world.settle()
+    assert standby.lane.dead == stranded and world.workers["spare"].training

@@ -47,7 +47,7 @@ class Worker:
         founding_size: int = 0,
         standby: bool = False,
     ) -> None:
-        self._world, self.name, self._host, self._neighbors = world, host.name, host, neighbors
+        self._world, self.name, self._host, self.neighbors = world, host.name, host, neighbors
         self.serial = next(world.serials)
         self.lane = Lane(world.timeline)
         self.sidecar = Sidecar(world, host, self._noticed)
@@ -284,11 +284,11 @@ class Worker:
 
     def _sources(self, run: bytes | None, sources: tuple[str, ...]) -> tuple[str, ...]:
         if run is None:
-            return self._neighbors
+            return self.neighbors
         known = dict.fromkeys([*sources, *self.sidecar.node.addresses()])
         known.pop(self.name, None)
-        nearest = sorted(known, key=lambda each: each not in self._neighbors)
-        return tuple(nearest[:_REPAIR_DONORS]) or self._neighbors
+        nearest = sorted(known, key=lambda each: each not in self.neighbors)
+        return tuple(nearest[:_REPAIR_DONORS]) or self.neighbors
 
     def _check(self, roller: Roller) -> Task[effects.Checked | effects.Spoiled | None]:
         checker, outcome = self._world.checker, (yield from roller.check())

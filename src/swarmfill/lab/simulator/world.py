@@ -137,6 +137,9 @@ class World:
             for worker in self.live():
                 if worker.standby and worker.join_s is None:
                     worker.promote()
+                    if self._stranded(worker):
+                        self.trace(worker.name, "knows no live member, and is restarted")
+                        self._restart(worker)
             survivors = [each for each in self.live() if each.sidecar.node.member]
             if not (survivors or self._admitted()):
                 return True  # Nobody holds the state, so only a checkpoint can help.
@@ -153,6 +156,20 @@ class World:
             return len(self.checker.step_times) > steps + 1 and self._whole()
 
         self.run_until(settled, "liveness: the healed group did not get everyone training")
+
+    def _stranded(self, standby: Worker) -> bool:
+        """The group trains on without knowing of it, and it knows only members that have gone."""
+        view, node = self.checker.latest, standby.sidecar.node
+        if not (view and node.view and standby.sidecar.status.stall_cause == "majority"):
+            return False
+        views = self.checker.runs[view.run].views.values()
+        known = {*node.addresses(), *standby.neighbors}
+        return (
+            node.view.run == view.run
+            and not any(each.name in known for each in self.live())
+            and not any(standby.name in each.members for each in views)
+            and self._quorate()
+        )
 
     def _orphaned(self, survivors: list[Worker]) -> bool:
         """The last copy has died in the middle of the survivors' repairs, and they say so."""
