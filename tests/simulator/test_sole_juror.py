@@ -1,5 +1,6 @@
 """A bit flips in a group that has one or two jurors, and no right copy may be lost in silence."""
 
+import dataclasses
 import functools
 
 import msgspec
@@ -177,6 +178,21 @@ def test_the_story_holds_with_its_rule_and_fails_without(rule, monkeypatch):
 def test_misbuilt_newcomers_look_the_same_and_cost_the_founder_nothing(caplog):
     misbuilt_newcomers_cost_the_founder_nothing()
     assert "other bytes than w0, the only juror" in caplog.text
+
+
+def test_a_state_that_lost_before_its_holders_had_a_rank_wins_back():
+    world = group("a", hash_s=0.04, transfer_s=1.5)
+    take_steps(world, 5)  # So an audit falls between their admission and their rank.
+    joiners = [world.join(host) for host in hosts("aaa", 1)]
+    run_briskly_until(world, lambda: all(each.sidecar.donor.held for each in joiners))
+    flip(world, "w0")
+    take_steps(world, 1)
+    world.job = dataclasses.replace(world.job, transfer_s=0.6)
+    world.join(Host("w4"))  # It copies the founder's flipped bit.
+    take_steps(world, 8)
+    world.settle()
+    pulls = [each.life.pulls for each in world.workers.values()]
+    assert pulls == [1, 1, 1, 1, 2]
 
 
 def test_a_pair_that_differs_stops_and_is_excused_once():

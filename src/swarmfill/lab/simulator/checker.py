@@ -226,7 +226,9 @@ class Checker:
                 if not ((step, state) in self._wrong or run.has_lost(step, state)):
                     raise Violation(f"a wrong step {step} that no fault explains won its audit")
                 what = f"a wrong state won the audit of step {step}"
-                truth.adopt(run, step, state, what, say)
+                # A state that lost before its holders had a rank may win back by their votes.
+                regained = len(truth.losers(run, state, step, before.ranked)) > len(say)
+                truth.adopt(run, step, state, what, () if regained else say)
         for rank in bits.ranks(used):
             roots = self._offered.get((before.run, before.slots[rank], step), {b""})
             if not any(not root or run.is_right(step, model.state_of(root)) for root in roots):

@@ -105,6 +105,13 @@ class Truth:
         """The witnesses that a pull can ask."""
         return self.witnesses(view, view.members.keys() - view.unproven)
 
+    def losers(
+        self, run: Run, state: model.Blocks, step: int, among: Collection[str]
+    ) -> list[Worker]:
+        """Those with a proven `apply` that hold this state, if it was right until another won."""
+        holders = (w for w in self._world.live() if (w.step, w.state) == (step, state))
+        return [w for w in holders if w.name in among and w.proven and run.has_lost(step, state)]
+
     def excuse(self, what: str, witnesses: Collection[Worker]) -> None:
         """One right state against one wrong one is the same, whichever of them is which."""
         if len(witnesses) >= _SECOND_OPINIONS:
