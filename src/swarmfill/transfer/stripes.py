@@ -3,13 +3,12 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from swarmfill.transfer.wire import Offered
 
 Offers = Collection[Offered]
-_SLOW_START_RTTS = 6
 
 
 def slot_bytes(state_bytes: int, places: int, usual_bytes: int, most_bytes: int) -> int:
@@ -36,25 +35,6 @@ def starts(offers: Offers, places: int) -> tuple[int, ...]:
     """Each donor's first block. Every stripe overlaps the next by the same share of its size."""
     *edges, total = itertools.accumulate(_slots(offers, places), initial=0)
     return tuple(block_count(_state_bytes(offers)) * edge // max(total, 1) for edge in edges)
-
-
-def starts_by_rate(
-    offers: Offers, places: int, links: Sequence[tuple[float, float]]
-) -> tuple[int, ...]:
-    """Shares that end together, as far as the slots allow. Each stripe runs on beyond its share."""
-    count, low_s, high_s = block_count(_state_bytes(offers)), 0.0, 1e4
-
-    def shares(by_s: float) -> list[int]:
-        sent = (rate * max(0.0, by_s - _SLOW_START_RTTS * rtt_s) for rate, rtt_s in links)
-        return [
-            int(min(pair)) // BLOCK_BYTES for pair in zip(sent, _slots(offers, places), strict=True)
-        ]
-
-    for _ in range(40):
-        middle_s = (low_s + high_s) / 2
-        low_s, high_s = (middle_s, high_s) if sum(shares(middle_s)) < count else (low_s, middle_s)
-    *edges, total = itertools.accumulate(shares(high_s), initial=0)
-    return tuple(count * edge // total for edge in edges)
 
 
 def shortage(offers: Offers) -> str:

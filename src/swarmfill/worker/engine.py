@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import gc
-import os
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -19,7 +18,7 @@ from swarmfill.state.parts import parts_of
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
-from swarmfill.worker import effects, pinned, preparation
+from swarmfill.worker import effects, preparation
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.life import Flow, Life
@@ -49,7 +48,6 @@ class Engine:
         self._account = JoinAccount()
         self._state, self._apply, self._config = state, apply, config
         self._parts = parts_of(state)
-        self._rival = os.environ.get("SWARMFILL_RIVAL") if self._parts else None
         self._on_progress = on_progress
         self.report: JoinReport | None = None
         self.closed = False
@@ -69,7 +67,7 @@ class Engine:
                 self.sidecar.keeper_channel,
                 config.snapshot_budget_bytes,
                 lambda active: self.sidecar.tell(events.Freezing(active)),
-                None if self._rival else self._parts,
+                self._parts,
             )
             stack.callback(self._keeper.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
@@ -179,11 +177,6 @@ class Engine:
         self._release_puller()
         self._account.begin_pull()
         neighbors = self._neighbors(pull.run, pull.sources)
-        if self._rival and self._parts:
-            self._puller = self._open_puller(pull.run, neighbors)
-            self._puller.rates = pinned.rates_of(self._rival, self.credentials.name)
-            replay = pinned.Replay(self._state, self._parts, self.sidecar, self._step)
-            return self._pull_pinned(self._puller, replay, pull.min_step, reuse)
         if begun := self._rolling.begin(
             self.credentials, neighbors, pull, reuse, self._pinned, self._take_dialer
         ):
@@ -202,27 +195,6 @@ class Engine:
             return behind
         self._account.pulled, self._torn = pulled, False
         return effects.Loaded(pulled.run, pulled.step, pulled.root)
-
-    def _pull_pinned(
-        self, puller: Puller, replay: pinned.Replay, min_step: int, reuse: bool
-    ) -> effects.Loaded:
-        def on_pinned(run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
-            replay.restart()
-            self._pinned(run, step, sources, state_bytes)
-
-        pulled = replay.run(
-            lambda: puller.pull(
-                replay,
-                reuse=reuse,
-                min_step=min_step,
-                on_pinned=on_pinned,
-                on_progress=self._progressed,
-            )
-        )
-        self._account.pulled, self._torn = pulled, False
-        self.life._news += replay.news
-        # With no root to compare, the life checks the replayed state against a witness.
-        return effects.Loaded(pulled.run, pulled.step + len(replay.updates), b"")
 
     def _roll(self, effect: effects.Rolling) -> object:
         try:

@@ -116,7 +116,6 @@ class Puller:
         self._shards, self._planner, self._salvage = shards, planner, salvage
         self._discovery, self._patience_s = discovery, patience_s
         self._keeper, self._address = keeper, address if keeper else None
-        self.rates: dict[str, tuple[float, float]] = {}
         self._unfit: set[str] = set()
         self._join = secrets.token_bytes(16)
         self._attempts = itertools.count()
@@ -185,7 +184,6 @@ class Puller:
         while True:
             pinning = self._pinning(min_step, witnesses, tally)
             dial_early = not (witnesses or tally.reuse)
-            pinning.rates = self.rates
             hearing = Hearing(next(self._attempts), pinning, self._reach, dial_early)
             linger_s = 0.0
             try:

@@ -96,7 +96,6 @@ class Pinning:
         self.compare = compare
         self.queued_s = 0.0
         """For how long it has waited for its turn. That counts against no limit."""
-        self.rates: dict[str, tuple[float, float]] = {}
         self.donors_needed = 0
         """Set if it has failed for want of so many donors."""
         self._doubted, self._unfit = doubted, unfit
@@ -280,9 +279,6 @@ class Pinning:
         ring = sorted(ready, key=lambda at: (at != self.authority, not ready[at].credit.juror))
         self._ring = tuple(ring[:MAX_NEIGHBORS])
         self._starts = stripes.starts([ready[at] for at in self._ring], places)
-        if self.rates:
-            links = [self.rates[self.candidates[at].name or ""] for at in self._ring]
-            self._starts = stripes.starts_by_rate([ready[at] for at in self._ring], places, links)
         self._chooser = self.authority or max(self._ring, key=lambda at: ready[at].step)
 
     def _pending(self) -> list[str]:
