@@ -70,8 +70,7 @@ turn, and memory that is mapped before the pin. One run each on one machine, in 
 | 300 MB, `far`, median of nine | 0.13 | 0.75 | 0.72 |
 | 300 MB, `long`, median of three | 3.2 | 3.17 | 3.32 |
 
-We did not build stripes that are sized by rate. With ten budgets of a tenth, every donor must hold a tenth
-whatever its rate, so there is nothing to size. They could win only with memory to spare.
+A stronger rival, with stripes sized by rate and replay part by part, [lost too](rolling-or-pinned.md).
 
 Both paths stay, since an opaque `apply` and a checkpoint cannot roll. At 300 MB they tie on time, and
 rolling halves the memory, so the line is at 128 MiB, where two copies fit the memory target anyway.

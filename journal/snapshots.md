@@ -105,8 +105,8 @@ members' own joins, and at 3 GB the pull raised none of them. Only three donors 
 ten read 12 GB and not 30. The step is the next one if that is near, so the work has a whole step to run in.
 
 The price is that ten such stripes hardly overlap: a donor's death costs a retry, and the slowest link
-sets the time. A larger budget buys overlap. Stripes sized by rate were not tried, since no rate is
-known before the first byte.
+sets the time. A larger budget buys overlap. No rate is known before the first byte, and stripes sized by
+the true rates [gained little under a small budget](rolling-or-pinned.md).
 
 The slot and the rolling join's pool share one budget. Halving it would double the donors that either
 needs. One mapping for both would save the faults, but a stripe would move whenever it grew. So the pool
