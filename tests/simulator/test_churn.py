@@ -77,3 +77,19 @@ def test_a_newcomer_with_a_far_source_starts_its_first_step_with_its_parent():
     run_briskly_until(world, lambda: "w6" in parent.view.ranked)
     world.timeline.run(0.005)
     assert "w6" in joiner.view.ranked
+
+
+def test_a_crowd_of_learners_is_fed_in_turns_and_after_the_members(monkeypatch):
+    monkeypatch.setattr("swarmfill.group.catchup.sender._TURN_BYTES", 1)
+    world, sent = group("aaaaa"), Counter()
+    learners = [world.join(host, ["w0"], standby=True) for host in hosts("a" * 12, first=5)]
+    take_steps(world, 8)
+
+    def see(sender, receiver, body, size):
+        if sender == "w0" and size and isinstance(body, Offer | Decided):
+            sent[world.timeline.now] += 1
+
+    watch(world, see)
+    take_steps(world, 6)
+    assert sum(sent.values()) >= 5 * 16 and max(sent.values()) <= 4
+    assert all(each.sidecar.node.view.step >= view(world).step - 1 for each in learners)

@@ -35,7 +35,8 @@ def test_a_seed_replays_exactly_whatever_the_hash_seed(seed):
 
 
 def test_a_failure_names_the_seed_that_replays_it(monkeypatch):
-    monkeypatch.setattr(Sum, "overlaps", lambda *_: False)
+    total = Sum.total
+    monkeypatch.setattr(Sum, "total", lambda *args: total(*args)._replace(weight=123.0))
     result = CliRunner().invoke(main, "lab simulate --seed 0 --runs 500 --processes 1")
     assert result.exit_code == 1
     replay = CliRunner().invoke(main, result.output.split("Replay: swarmfill ")[1])

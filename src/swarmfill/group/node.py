@@ -14,7 +14,7 @@ from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
 from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
 from swarmfill.group.catchup.pace import CLOSE_STEPS
-from swarmfill.group.catchup.sender import feed, preview, serve
+from swarmfill.group.catchup.sender import feed_all, serve
 from swarmfill.group.consensus import recovery
 from swarmfill.group.consensus.acceptor import Replica
 from swarmfill.group.consensus.agreement import AgreementFactory
@@ -380,14 +380,10 @@ class Node:
         if follower.failure:
             self._fall_behind(follower.failure, self._donors())
             return
-        needed_index, fetching = view.index, False
-        for peer in context.peers.table.values():
-            if peer.stance.feed and context.peers.hears(peer):
-                feed(context, peer)
-                if replica.proposal and context.member:
-                    preview(context, peer, replica.proposal)
-                needed_index = min(needed_index, peer.stance.index)
-                fetching |= peer.stance.listed > peer.stance.index
+        fed = [p for p in context.peers.table.values() if p.stance.feed and context.peers.hears(p)]
+        feed_all(context, fed, replica.proposal)
+        needed_index = min([view.index, *(peer.stance.index for peer in fed)])
+        fetching = any(peer.stance.listed > peer.stance.index for peer in fed)
         applied = self._delivery.applied if self._delivery else -1
         caught_up = follower.pace.pulled and applied >= view.step - CLOSE_STEPS
         self.beats.poll(replica, follower, caught_up, leaving)

@@ -2,9 +2,12 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
+
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.messages import MAX_LISTED, Decided, Fetch, Listed, Offer, Slice, Start, TooOld
+from swarmfill.group.reduce.tree import FAN_OUT
 
 _WINDOW_BYTES = 4 << 20
 _WINDOW_RECORDS = 512
@@ -13,11 +16,32 @@ _WINDOW_S = 0.5
 _LEAST_RECORDS = 2
 _FIRST_BYTES = 64 << 10
 """A backlog goes out in slow start, since its first record has no age to hold the rest back by."""
+_TURN_COPIES, _TURN_BYTES = 4, 256 << 10
+_TURN_S = 0.05
+"""A turn ends when the learner answers, or after this long, since it may only be far away."""
 _LISTED = -1
 """In place of the size of an update that was not sent."""
 
 
-def feed(context: Context, peer: Peer) -> None:
+def feed_all(context: Context, peers: Sequence[Peer], proposal: Proposal | None) -> None:
+    """A crowd is fed in turns. All at once, its copies would overflow the NIC's queue, and take
+    the step's own with them."""
+    crowded = len(peers) > 1 and len(peers) + len(context.children()) > FAN_OUT
+    queued = [
+        size
+        for peer in peers
+        for index, size, at in peer.unacknowledged
+        if size > 0 and index > peer.stance.index and context.clock.now - at < _TURN_S
+    ]
+    for peer in peers:
+        waits = crowded and not context.is_member(peer)
+        _feed(context, peer, queued, waits)
+        if proposal and context.member and not waits:
+            _preview(context, peer, proposal)
+
+
+def _feed(context: Context, peer: Peer, queued: list[int], waits: bool) -> None:
+    """`queued` has the size of each update that is on its way to any learner."""
     log, stance, now = context.log, peer.stance, context.clock.now
     pending = peer.unacknowledged
     earned_bytes, known = 0, max(stance.index, stance.listed)
@@ -61,11 +85,15 @@ def feed(context: Context, peer: Peer) -> None:
             or now - pending[0][2] > _WINDOW_S + peer.rtt_s
         ):
             return
+        if entry.payload:
+            if waits and len(queued) >= _TURN_COPIES and sum(queued) >= _TURN_BYTES:
+                return
+            queued.append(len(entry.payload))
         context.send(peer, Decided(entry.record), entry.payload)
         pending.append((entry.record.index, len(entry.payload), now))
 
 
-def preview(context: Context, peer: Peer, proposal: Proposal) -> None:
+def _preview(context: Context, peer: Peer, proposal: Proposal) -> None:
     """Sends a learner that is level the next update while it is voted on, as members get it."""
     stance, pending = peer.stance, peer.unacknowledged
     level = (pending[-1][0] if pending else stance.index) == context.view.index

@@ -94,10 +94,15 @@ class Warmer:
         else:
             names = proposers[:_HEIRS] if self._is_heir() else []
             if not context.ranked:
-                regions = {name: view.members[name].region for name in (*view.ranked, me.name)}
-                coming = tree.Topology((), tree.refill(view.trees, regions), view.fan_out)
-                names.insert(0, coming.parent(me.name) or view.proposer)
+                # It may be ranked alone, or together with all the other newcomers.
+                names[:0] = map(self._parent_among, ((me.name,), (*view.members,)))
         return [name for name in dict.fromkeys(names) if name not in view.slow]
+
+    def _parent_among(self, newcomers: tuple[str, ...]) -> str:
+        view = self._context.view
+        regions = {name: view.members[name].region for name in (*view.ranked, *newcomers)}
+        coming = tree.Topology((), tree.refill(view.trees, regions), view.fan_out)
+        return coming.parent(self._context.me.name) or view.proposer
 
     def _is_heir(self) -> bool:
         """A region's next voter, and so its next head, is its senior member."""
