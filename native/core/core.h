@@ -180,7 +180,8 @@ bool sink_store(Sink *sink, size_t block, const uint8_t *data, const uint8_t *ha
 PyObject *accept_stream(PyObject *module, PyObject *fd);
 PyObject *placed_runs(PyObject *module, PyObject *args);
 PyObject *set_pace(PyObject *module, PyObject *rate);
-PyObject *cede_pace(PyObject *module, PyObject *bytes);
+PyObject *cede_pace(PyObject *module, PyObject *args);
+PyObject *ceded_total(PyObject *module, PyObject *unused);
 PyObject *memory_file(PyObject *module, PyObject *unused);
 PyObject *remap(PyObject *module, PyObject *args);
 PyObject *prefault(PyObject *module, PyObject *buffer);

@@ -60,6 +60,13 @@ static PyObject *outlet_allow(Outlet *self, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *outlet_defer(Outlet *self, PyObject *args) {
+    double deferral_s;
+    if (!PyArg_ParseTuple(args, "d", &deferral_s)) return NULL;
+    self->deferral_s = deferral_s;
+    Py_RETURN_NONE;
+}
+
 static PyObject *outlet_recall(Outlet *self, PyObject *args) {
     unsigned long long ticket;
     if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "K", &ticket)) return NULL;
@@ -207,5 +214,6 @@ static PyMethodDef methods[] = {METHOD(outlet, bind, METH_VARARGS), METHOD(outle
                                 METHOD(outlet, counters, METH_NOARGS), METHOD(outlet, path, METH_NOARGS),
                                 METHOD(outlet, ship, METH_VARARGS), METHOD(outlet, recall, METH_VARARGS),
                                 METHOD(outlet, allow, METH_VARARGS), METHOD(outlet, progress, METH_NOARGS),
-                                METHOD(outlet, shipped, METH_NOARGS), METHOD(outlet, stop, METH_NOARGS), {NULL}};
+                                METHOD(outlet, shipped, METH_NOARGS), METHOD(outlet, stop, METH_NOARGS),
+                                METHOD(outlet, defer, METH_VARARGS), {NULL}};
 TYPE(Outlet, outlet, .tp_methods = methods);

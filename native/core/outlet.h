@@ -41,6 +41,7 @@ typedef struct Outlet {
     atomic_int width;  /* How many streams are to send. */
     int active;        /* How many do. */
     atomic_bool packing;
+    _Atomic double deferral_s;
     _Atomic uint64_t sent_bytes;
     _Atomic uint64_t allowed_bytes, taken_bytes; /* Of shipments, in all. The joiner sets the first. */
 } Outlet;
@@ -59,7 +60,8 @@ double handicap_s(int fd);
 
 /* pace.c */
 double pace_rate(void); /* 0 while there is no limit. */
-void keep_pace(const Crew *crew, size_t bytes); /* Waits for their turn. */
+/* Waits for their turn. For up to `deferral_s` it first lets others go, while there are any. */
+void keep_pace(const Crew *crew, size_t bytes, double deferral_s);
 void pace_reset(void);
 
 /* sender.c */

@@ -5,6 +5,7 @@
 #include "outlet.h"
 
 static const double MOST_CEDED_S = 0.25; /* At once, so that blocks move beside any update. */
+static const double ELSEWHERE = 3;       /* Times the limit. */
 
 static _Atomic double rate, free_at; /* A rate of 0 is no limit. */
 static _Atomic double ceded_s;
@@ -28,26 +29,34 @@ PyObject *set_pace(PyObject *module, PyObject *number) {
     Py_RETURN_NONE;
 }
 
-PyObject *cede_pace(PyObject *module, PyObject *number) {
-    size_t bytes = PyLong_AsSize_t(number);
-    if (PyErr_Occurred()) return NULL;
+PyObject *cede_pace(PyObject *module, PyObject *args) {
+    unsigned long long bytes;
+    double link_rate = 0;
+    if (!PyArg_ParseTuple(args, "K|d", &bytes, &link_rate)) return NULL;
+    /* What limits the blocks is then not on its way, and so is a joiner's link and not the NIC. */
+    if (rate && link_rate > ELSEWHERE * rate) return PyFloat_FromDouble(0);
     ceded_bytes += bytes;
+    double now = now_s(), from = rate ? GREATER(ceded_until, now) : now;
     if (rate) {
-        double now = now_s(), from = GREATER(ceded_until, now);
         ceded_until = LESSER(from + bytes / rate, now + MOST_CEDED_S);
         take_turn(0); /* Time in which no block was sent is not saved up. */
         ceded_s = ceded_s + ceded_until - from;
     }
-    return PyLong_FromUnsignedLongLong(ceded_bytes);
+    return PyFloat_FromDouble(from - now);
 }
+
+PyObject *ceded_total(PyObject *module, PyObject *unused) { return PyLong_FromUnsignedLongLong(ceded_bytes); }
 
 double pace_rate(void) { return rate; }
 
 void pace_reset(void) { rate = 0; }
 
-void keep_pace(const Crew *crew, size_t bytes) {
+void keep_pace(const Crew *crew, size_t bytes, double deferral_s) {
     double limit = rate;
     if (!limit) return;
-    double turn = take_turn(bytes / limit);
+    double length_s = bytes / limit, until = now_s() + deferral_s;
+    while (rate && !crew->stopping && now_s() < until && free_at - pace_now() > length_s + UNSENT_S)
+        sleep_s(LESSER(GREATER(free_at - pace_now() - length_s, UNSENT_S), 0.02));
+    double turn = take_turn(length_s);
     for (double wait_s; rate && !crew->stopping && (wait_s = turn - pace_now()) > 0;) sleep_s(LESSER(wait_s, 0.02));
 }

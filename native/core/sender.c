@@ -100,7 +100,7 @@ static bool write_block(Outlet *self, Stream *stream, const Source *source, size
     size_t packed = pack && size == BLOCK_BYTES ? pack_block(&stream->codec, content, frame.packed) : 0;
     frame.header = (BlockHeader){htole64(source->step), htole32(block), htole32(packed ?: size)};
     memcpy(frame.header.hash, (uint8_t *)source->index.buf + block * HASH_BYTES, HASH_BYTES);
-    keep_pace(&self->crew, packed ?: size);
+    keep_pace(&self->crew, packed ?: size, self->deferral_s);
     self->sent_bytes += packed ?: size;
     return stream_write(stream, &frame, sizeof frame.header + packed) && (packed || stream_write(stream, content, size));
 }

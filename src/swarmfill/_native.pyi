@@ -30,8 +30,12 @@ def accept_stream(fd: int, /) -> None:
 def set_pace(bytes_per_s: float, /) -> None:
     """Limits what all outlets of this process send together. Infinity ends the limit."""
 
-def cede_pace(size_bytes: int, /) -> int:
-    """Under a limit, holds the outlets up while so much else is sent. Returns the total so far."""
+def cede_pace(size_bytes: int, link_rate: float = 0.0, /) -> float:
+    """Under a limit, holds the outlets up while so much else is sent, unless that goes over a link
+    which is far faster than the limit. Returns how long what was ceded before still needs."""
+
+def ceded_total() -> int:
+    """In bytes, since the process began."""
 
 def memory_file() -> int:
     """The descriptor of a new, empty file in memory, which no folder lists."""
@@ -132,6 +136,8 @@ class Outlet:
     def progress(self) -> list[tuple[int, int]]:
         """For each ticket that has moved, how many of its first blocks are done with."""
 
+    def defer(self, seconds: float, /) -> None:
+        """Under a limit on the rate, each of its blocks lets other outlets' pass for so long."""
     def allow(self, total_bytes: int, /) -> None:
         """Sends no more than this of all its shipments together. At first there is no limit."""
 

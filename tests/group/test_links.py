@@ -1,6 +1,7 @@
 """Large payloads over several streams."""
 
 import asyncio
+import math
 import random
 
 import pytest
@@ -167,5 +168,32 @@ def test_a_link_that_is_backing_off_is_replaced_once_its_host_answers(play, monk
         a.links.send(b.address, numbered(1), b"")
         await until(lambda: len(b.got) == 2)
         assert a.losses == (timeouts > 1)
+
+    play(story)
+
+
+def test_a_ping_is_answered_below_the_protocol(play):
+    async def story(a, b):
+        assert a.links.sound(b.address) == math.inf
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: a.links.sound(b.address) < math.inf)
+        assert len(b.got) == 1 and not a.got and not a.losses
+
+    play(story)
+
+
+@pytest.mark.parametrize(("control", "count"), [("bbr", 1), ("cubic", 0)])
+def test_bbr_starts_afresh_for_a_payload_but_not_for_each(play, monkeypatch, control, count):
+    pretend(monkeypatch, control)
+    restarts = []
+    monkeypatch.setattr(tcp, "restart_bbr", restarts.append)
+
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: b.got)
+        await asyncio.sleep(1.05)
+        for size in (10, 65536, 65536):
+            a.links.send(b.address, numbered(1), bytes(size))
+        assert len(restarts) == count
 
     play(story)

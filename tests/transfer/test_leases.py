@@ -65,6 +65,15 @@ def test_a_hint_keeps_the_step_for_a_joiner_that_is_far_away():
     assert pin(table, "late", 4, 0.2) == [Deny("late", "it has moved past step 4", 6)]
 
 
+def test_a_late_joiner_shares_the_step_of_joiners_that_serve_each_other():
+    for relayed, step in ((False, 9), (True, 5)):
+        table = table_at(5)
+        pin(table, "first", None, 0)
+        table.publish(9)
+        table.relayed = relayed
+        assert of(Grant, pin(table, "late", None, 2.0))[0].snapshot.step == step
+
+
 def test_a_burst_shares_one_snapshot_across_a_step_only_with_the_same_neighbors():
     table = table_at(5)
     pin(table, "first", None, 0)

@@ -15,20 +15,23 @@ class Nic:
         self.pacer, self.rate = Pacer(), NIC
         self._joiners, self._depth_s, self._rtt_s = joiners, depth_s, rtt_s
         self._now = self._queue_s = self._delivered = self._resent = 0.0
+        self.longest_s = 0.0
 
-    def run(self, seconds, supplied=True, foreign_s=0.0):
+    def run(self, seconds, supplied=True, foreign_s=0.0, sounded=False):
         """The shares of the NIC's rate that got through, and that were lost."""
-        delivered, resent = self._delivered, self._resent
+        delivered, resent, self.longest_s = self._delivered, self._resent, 0.0
         for _ in range(round(seconds / TICK_S)):
             offered_s = supplied * TICK_S * min(self.pacer.rate / self.rate, 1.5) + self._queue_s
             through_s = min(offered_s, TICK_S)
             self._queue_s = min(offered_s - through_s, self._depth_s)
+            self.longest_s = max(self.longest_s, self._queue_s)
             self._delivered += through_s * self.rate
             self._resent += (offered_s - through_s - self._queue_s) * self.rate
             self._now += TICK_S
             counts = (int(each / self._joiners) for each in (self._delivered + 99, self._resent))
             path = Path(*counts, self._rtt_s, self._queue_s + foreign_s)
-            self.pacer.observe(self._now, dict.fromkeys(range(self._joiners), path))
+            own_s = self._queue_s if sounded else math.inf
+            self.pacer.observe(self._now, dict.fromkeys(range(self._joiners), path), 0, own_s)
         whole = seconds * self.rate
         return (self._delivered - delivered) / whole, (self._resent - resent) / whole
 
@@ -40,6 +43,31 @@ def test_a_queue_that_overflowed_is_kept_busy_and_short_of_overflowing(joiners, 
     assert nic.run(1)[1] > 0.01
     through, lost = nic.run(10)
     assert through > 0.95 and lost < 0.005
+
+
+@pytest.mark.parametrize("joiners", [1, 25])
+def test_a_deep_queue_keeps_room_for_a_step(joiners):
+    nic = Nic(joiners, depth_s=0.04)
+    nic.run(2)
+    nic.run(10)
+    assert nic.longest_s < 0.025
+
+
+def test_a_crowd_outgrows_a_limit_that_was_one_joiners_with_little_loss():
+    nic = Nic(8, depth_s=0.04)
+    nic.run(2)
+    nic.rate *= 5
+    assert nic.run(2, foreign_s=0.03, sounded=True)[1] < 0.01
+    assert nic.run(2, foreign_s=0.03, sounded=True)[0] > 0.9
+
+
+def test_only_a_crowd_that_fills_the_donors_own_queue_saturates_it():
+    alone, crowd = Nic(1), Nic(8)
+    alone.run(2)
+    crowd.run(2, sounded=True)
+    assert crowd.pacer.saturated and not alone.pacer.saturated
+    crowd.run(6, supplied=False)
+    assert not crowd.pacer.saturated
 
 
 def test_a_moment_without_blocks_does_not_lower_the_limit():

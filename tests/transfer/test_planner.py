@@ -25,6 +25,8 @@ class Donor:
     flying: deque = field(default_factory=deque)
     credit: float = 0.0
     received: int = 0
+    fellow: bool = False
+    saturated: bool = False
 
     def advance(self, now):
         while self.orders and self.orders[0][0] <= now:
@@ -59,7 +61,8 @@ def play(donors, change=lambda now: None, shard_blocks=1):
             for block in donor.advance(now):
                 have[block], sent = 1, sent + 1
         readings = {
-            k: Reading(d.rtt_s, 8, d.held, d.received * BLOCK_BYTES) for k, d in donors.items()
+            k: Reading(d.rtt_s, 8, d.held, d.received * BLOCK_BYTES, 0, 0, d.fellow, d.saturated)
+            for k, d in donors.items()
         }
         for order in planner.plan(now, readings):
             donors[order.donor].orders.append((now + donors[order.donor].rtt_s / 2, order))
@@ -113,6 +116,35 @@ def test_stripes_are_asked_only_for_what_they_hold_and_the_overlap_spares_the_sl
     donors = {k: Donor(r, 0.02, blocks.stripe(BLOCKS, 750, k, 4)) for k, r in enumerate(rates)}
     took_s, _, waste = play(donors)
     assert took_s < 1.25 * 750 * BLOCK_BYTES / 30e6 and waste < 0.05
+
+
+def swarm(fellow_rate, held, saturated=True):
+    members = {key: Donor(5e6, 0.01, saturated=saturated) for key in range(3)}
+    return members | {key: Donor(fellow_rate, 0.01, held, fellow=True) for key in range(3, 7)}
+
+
+def test_a_member_with_a_full_nic_sends_only_what_no_good_fellow_holds():
+    donors = swarm(5e6, ((0, 1350),))
+    took_s, _, waste = play(donors)
+    assert 150 <= sum(donors[key].received for key in range(3)) < 250
+    assert took_s < 1.1 * 1350 * BLOCK_BYTES / 20e6 and waste < 0.02
+
+
+def test_members_take_over_from_fellows_that_freeze():
+    donors = swarm(5e6, ((0, BLOCKS),))
+
+    def change(now):
+        for key in range(3, 7) if now > 1 else ():
+            donors[key].rate = 0
+
+    took_s, bound_s, _ = play(donors, change)
+    assert took_s < 1.2 * bound_s + 1
+
+
+@pytest.mark.parametrize(("rate", "saturated"), [(1e5, True), (2e6, True), (5e6, False)])
+def test_no_member_is_spared_that_has_room_or_for_fellows_that_are_slow(rate, saturated):
+    took_s, bound_s, waste = play(swarm(rate, ((0, BLOCKS),), saturated))
+    assert took_s < 1.1 * bound_s + 0.3 and waste < 0.05
 
 
 def ring(seed, share):

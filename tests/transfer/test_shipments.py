@@ -167,10 +167,39 @@ def test_paced_blocks_wait_while_the_groups_traffic_has_the_nic(ends):
     target = expect(inlet, 0, len(CONTENT))
     _native.set_pace(20e6)
     try:
-        before, began = _native.cede_pace(0), time.monotonic()
-        assert _native.cede_pace(10**12) == before + 10**12  # Even so much holds them only briefly.
+        before, began = _native.ceded_total(), time.monotonic()
+        _native.cede_pace(10**12)  # Even so much holds them only briefly.
+        assert _native.ceded_total() == before + 10**12
         outlet.ship(0, *frozen(CONTENT))
         wait_until(lambda: landed(target))
         assert time.monotonic() - began > 0.35
     finally:
         _native.set_pace(0)
+
+
+def test_traffic_on_a_far_faster_link_holds_no_blocks_up():
+    _native.set_pace(5e6)
+    try:
+        before = _native.ceded_total()
+        assert _native.cede_pace(10**7, 1e9) == 0 and _native.ceded_total() == before
+    finally:
+        _native.set_pace(0)
+
+
+def test_a_deferred_outlet_lets_another_finish_first_and_is_not_starved():
+    with Source() as source:
+        targets, pairs = [], [source.connect(4) for _ in range(2)]
+        pairs[0][0].defer(30.0)
+        for outlet, inlet in pairs:
+            wait_until(lambda inlet=inlet: counters(inlet).streams == 4)
+            outlet.order((), (), 4, False)
+            targets.append(expect(inlet, 0, len(CONTENT)))
+        _native.set_pace(2e6)
+        try:
+            for outlet, _ in reversed(pairs):
+                outlet.ship(0, *frozen(CONTENT))
+            wait_until(lambda: pairs[1][0].counters()[1] > 0.8 * len(CONTENT))
+            assert pairs[0][0].counters()[1] < 0.5 * pairs[1][0].counters()[1]
+        finally:
+            _native.set_pace(0)
+        wait_until(lambda: all(map(landed, targets)))

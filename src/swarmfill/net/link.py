@@ -67,6 +67,15 @@ class Link(Channel):
         return tcp.window_bytes(self.socket) if self._open else 0
 
     @property
+    def delivery_rate(self) -> float:
+        return tcp.delivery_rate(self.socket) if self._open else 0.0
+
+    @property
+    def backlog_bytes(self) -> int:
+        """Sent by the caller, and not yet acknowledged by the peer's host."""
+        return self.unsent_bytes + (tcp.unacknowledged_bytes(self.socket) if self._open else 0)
+
+    @property
     def has_bbr(self) -> bool:
         return self._open and tcp.congestion_control(self.socket).startswith("bbr")
 

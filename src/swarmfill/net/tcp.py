@@ -3,11 +3,15 @@
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import socket
 import struct
+import sys
+import termios
 
 _RTT_US = struct.Struct("=68xI")  # tcpi_rtt, in Linux's struct tcp_info
 _WINDOW = struct.Struct("=16xI60xI")  # tcpi_snd_mss and tcpi_snd_cwnd
+_RATE = struct.Struct("=160xQ")  # tcpi_delivery_rate
 
 
 def tune(sock: socket.socket) -> None:
@@ -22,6 +26,13 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
     with contextlib.suppress(FileNotFoundError, PermissionError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+
+
+def restart_bbr(sock: socket.socket) -> None:
+    """It keeps its window, and forgets its estimates. Only a change of algorithm does that."""
+    algorithm = congestion_control(sock).encode()
+    for name in (b"reno", algorithm):
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
 def rtt_s(sock: socket.socket) -> float:
@@ -40,6 +51,17 @@ def window_bytes(sock: socket.socket) -> int:
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
     segment_bytes, segments = _WINDOW.unpack(info)
     return int(segment_bytes * segments)
+
+
+def delivery_rate(sock: socket.socket) -> float:
+    """Bytes a second, when it last had enough to send, or its best since."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RATE.size)
+    return float(_RATE.unpack(info)[0])
+
+
+def unacknowledged_bytes(sock: socket.socket) -> int:
+    """Sent or not. Linux defines SIOCOUTQ as TIOCOUTQ."""
+    return int.from_bytes(fcntl.ioctl(sock.fileno(), termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def congestion_control(sock: socket.socket) -> str:

@@ -280,6 +280,8 @@ class Fellows(Message, frozen=True):
 
     attempt: int
     addresses: Addresses
+    saturated: bool = False
+    """The donor's own NIC is full, so it is to be asked only for what they lack."""
 
 
 class Refused(Message, frozen=True):

@@ -14,8 +14,10 @@ import time
 import msgspec
 
 from swarmfill.errors import ProtocolError
+from swarmfill.group.io.sounding import Ping, Pong, Sounder
 from swarmfill.group.log.records import Count, Payload
 from swarmfill.group.messages import Envelope, Message
+from swarmfill.net import tcp
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
 from swarmfill.net.link import Link
 
@@ -31,6 +33,9 @@ _PAD_S = 0.15
 """Linux halves a window for each retransmission timeout, of 200 ms or more, without traffic."""
 _PADDED_S = 10.0
 _FAR_S = 0.01
+_BEATS_BYTES = 8 << 10
+_REFRESH_S, _REFRESHED_BYTES = 1.0, 320 << 10
+"""A larger payload would overflow a slow link's queue in each new start."""
 _CPU_BYTES_PER_S = 500e6
 _MAX_UNFINISHED = 64
 _UNREAD_BYTES = 16 << 20
@@ -51,9 +56,8 @@ class Sealed(Message, frozen=True):
     envelope: Envelope
 
 
-_MAIN: msgspec.msgpack.Decoder[Envelope | Piece | Sealed] = msgspec.msgpack.Decoder(
-    Envelope | Piece | Sealed
-)
+_Main = Envelope | Piece | Sealed | Ping | Pong
+_MAIN: msgspec.msgpack.Decoder[_Main] = msgspec.msgpack.Decoder(_Main)
 _LANE = msgspec.msgpack.Decoder(Piece)
 
 
@@ -91,7 +95,7 @@ class Connection:
         self.link, self.address = link, address
         self.token = 0
         """The peer's name for it, which its lanes quote."""
-        self.opened_at = self.knocked_at = time.monotonic()
+        self.opened_at = self.knocked_at = self._refreshed_at = time.monotonic()
         self.outbound: list[Link] = []
         self.inbound: list[Link] = []
         self.lanes_wanted = 0
@@ -100,6 +104,7 @@ class Connection:
         self._unfinished: dict[int, _Assembly] = {}
         self._arrival = asyncio.Event()
         self._counted = (0, 0)
+        self._sounder = Sounder()
         self._bbr, self._least_rtt_s = link.has_bbr, math.inf
         self._padded_until: float | None = None
 
@@ -112,6 +117,11 @@ class Connection:
         """Nothing was acknowledged over two timeouts. A paused peer's host still answers."""
         return self.link.timeouts >= 2
 
+    @property
+    def _most_unsent_bytes(self) -> int:
+        """The protocol never gets this far ahead of a peer that reads."""
+        return _UNREAD_BYTES + _UNREAD_PAYLOADS * self._largest_bytes
+
     def send(self, envelope: Envelope, payload: Payload) -> None:
         size = len(payload)
         self._largest_bytes = max(self._largest_bytes, size)
@@ -120,9 +130,11 @@ class Connection:
         whole = size <= (_LOSSY_STREAM_BYTES if self.outbound and not self._bbr else _WHOLE_BYTES)
         links = [self.link] if whole else [*self.outbound, self.link]
         unsent_bytes = sum(link.unsent_bytes for link in links)
-        if unsent_bytes > _UNREAD_BYTES + _UNREAD_PAYLOADS * self._largest_bytes:
-            self.abort()  # The protocol never gets this far ahead of a peer that reads.
+        if unsent_bytes > self._most_unsent_bytes:
+            self.abort()
         if whole:
+            if _UNIT_BYTES < size <= _REFRESHED_BYTES:
+                self._refresh()
             self.link.send(envelope, payload)
             return
         serial, view = next(self._serials), memoryview(payload)
@@ -142,7 +154,20 @@ class Connection:
                 return message, payload
             if isinstance(message, Sealed):
                 return message.envelope, await self._finish(message.serial)
-            self._store(message, payload)
+            if isinstance(message, Pong):
+                self._sounder.answered(message, time.monotonic())
+            elif not isinstance(message, Ping):
+                self._store(message, payload)
+            elif self.link.unsent_bytes > self._most_unsent_bytes:
+                self.abort()
+            else:
+                self.link.send(Pong(time.monotonic()))
+
+    def sound(self) -> float:
+        """The queue on the way to the peer, by the pings of the last calls."""
+        if self._sounder.ask(time.monotonic(), self.link.backlog_bytes > _BEATS_BYTES):
+            self.link.send(Ping())
+        return self._sounder.queue_s
 
     async def serve_lane(self, lane: Link) -> None:
         """A lane that ends may take pieces with it, so the whole connection ends."""
@@ -183,6 +208,14 @@ class Connection:
             idle, self._padded_until = self._padded_until is None, time.monotonic() + _PADDED_S
             if idle:
                 asyncio.get_running_loop().call_later(_PAD_S, self._pad)
+
+    def _refresh(self) -> None:
+        """BBR is made for a steady flow. One payload in each step never corrects a rate that it
+        measured beside a pull, and every 10 s it stalls a payload to measure the round trip."""
+        now = time.monotonic()
+        if now - self._refreshed_at > _REFRESH_S and self.link.has_bbr:
+            self._refreshed_at = now
+            tcp.restart_bbr(self.link.socket)
 
     def _pad(self) -> None:
         """Keeps the windows open between steps. The setting that would do so is only root's."""

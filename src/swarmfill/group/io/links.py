@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import time
 from collections import deque
@@ -81,6 +82,16 @@ class Links:
             self._waiting[address] = deque(maxlen=_WAITING_MESSAGES)
             self._spawn(self._dial(address))
         self._waiting[address].append((envelope, payload))
+
+    def rate(self, address: str) -> float:
+        """Bytes a second that the link has been seen to carry. 0 if there is none."""
+        connections = self._open.get(address)
+        return connections[0].link.delivery_rate if connections else 0.0
+
+    def sound(self, address: str) -> float:
+        """The queue on the way there, in seconds. Infinite while it is not known."""
+        connections = self._open.get(address)
+        return connections[0].sound() if connections else math.inf
 
     def drop(self, address: str) -> None:
         for connection in self._open.get(address, ()):

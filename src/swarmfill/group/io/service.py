@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import gc
 import importlib
+import math
 import os
 import threading
 import time
@@ -18,6 +19,7 @@ from swarmfill.group.consensus.agreement import AgreementFactory
 from swarmfill.group.consensus.paxos import Paxos
 from swarmfill.group.events import Command, Notice
 from swarmfill.group.io.links import Links
+from swarmfill.group.io.spacing import Spacer
 from swarmfill.group.log.records import Member, Payload
 from swarmfill.group.messages import Disconnect, Envelope, Noted, Send
 from swarmfill.group.node import TICK_S, Node
@@ -26,6 +28,7 @@ from swarmfill.net.link import Service
 from swarmfill.net.listener import Listener
 
 _TRIM_S = 10.0
+_SOUNDED = 2
 
 
 def _trim_heap() -> None:
@@ -50,7 +53,9 @@ class GroupService:
         incarnation = int.from_bytes(os.urandom(7))
         self._node = Node(Member(credentials.name, incarnation, address, region), agreement)
         self._links = Links(credentials, address, self)
+        self._spacer = Spacer(lambda m: self._links.send(m.address, m.envelope, m.payload))
         self._on_notice, self._on_note = on_notice, on_note
+        self._sounded: list[str] = []
         self._poll_due = False
         self._failure: Exception | None = None
         self._numpy_asked = False
@@ -94,6 +99,22 @@ class GroupService:
         self._node.announce(set(addresses), note)
         self._poll_soon()
 
+    def queue_s(self) -> float:
+        """What step traffic now waits in this worker's own queues. Call it again and again.
+
+        It asks the farthest neighbors, whose way also leads through the site's uplink, and it
+        stays with them, since a new one would take the present queue for the empty one.
+        """
+        context = self._node.context
+        members = {
+            peer.address: peer.least_rtt_s
+            for peer in context.peers.table.values()
+            if self._node.view and context.is_member(peer) and context.peers.hears(peer)
+        }
+        ranked = sorted(members, key=lambda each: (each not in self._sounded, -members[each]))
+        self._sounded = ranked[:_SOUNDED]
+        return min(map(self._links.sound, self._sounded), default=math.inf)
+
     def status(self) -> status.GroupStatus:
         self._node.context.clock.advance(time.monotonic())  # It may only just have woken.
         return status.describe(self._node, msgspec.structs.replace(self._links.traffic))
@@ -134,9 +155,7 @@ class GroupService:
         try:
             for output in self._node.poll(time.monotonic()):
                 if isinstance(output, Send):
-                    if output.payload:  # The blocks that this worker serves make way for it.
-                        _native.cede_pace(len(output.payload))
-                    self._links.send(output.address, output.envelope, output.payload)
+                    self._send(output)
                 elif isinstance(output, Disconnect):
                     self._links.drop(output.address)
                 elif isinstance(output, Noted):
@@ -145,6 +164,12 @@ class GroupService:
                     self._on_notice(output)
         except Exception as error:
             self._failure = error
+
+    def _send(self, message: Send) -> None:
+        wait_s = 0.0
+        if message.payload:  # The blocks that this worker serves make way for it.
+            wait_s = _native.cede_pace(len(message.payload), self._links.rate(message.address))
+        self._spacer.send(message, wait_s)
 
     def _prepare_to_sum(self) -> None:
         """numpy takes a tenth of a second to load, so it loads in the background, if at all."""

@@ -39,6 +39,8 @@ class Hearing:
         self.feeds: dict[str, Feed] = {}
         self.fellows: dict[str, None] = {}
         """The other joiners of this step that donors have named."""
+        self.saturated: dict[str, bool] = {}
+        """What each donor has said of its NIC."""
         self.fellowship: Fellowship | None = None
         self.outlook = Outlook()
         self.attempt = attempt
@@ -206,6 +208,7 @@ class Hearing:
             self.pinning.answered(peer.address, answer, time.monotonic())
             self._act()
         elif isinstance(answer, wire.Fellows):
+            self.saturated[peer.address] = answer.saturated
             if len(self.fellows) < wire.MAX_NEIGHBORS:
                 self.fellows |= dict.fromkeys(answer.addresses)
         elif isinstance(answer, wire.Described | wire.Hashes) and answer.step == step:

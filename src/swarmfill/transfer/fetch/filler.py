@@ -90,14 +90,20 @@ class Filler:
                 hearing.drop_feed(feed, fault)
             elif feed.dialed:
                 # One that has sent a bad block is used only as a last resort.
-                (suspects if feed.counters.bad_blocks else readings)[feed.number] = feed.reading(
-                    held
+                saturated = hearing.saturated.get(feed.peer.address, False)
+                reading = feed.reading(held)._replace(
+                    fellow=self._is_fellow(feed), saturated=saturated
                 )
+                (suspects if feed.counters.bad_blocks else readings)[feed.number] = reading
         return readings or suspects
+
+    def _is_fellow(self, feed: Feed) -> bool:
+        fellowship = self._hearing.fellowship
+        return fellowship is not None and fellowship.feeds.get(feed.peer.address) is feed
 
     def _held(self, feed: Feed) -> Sequence[Run]:
         address, fellowship = feed.peer.address, self._hearing.fellowship
-        if fellowship and fellowship.feeds.get(address) is feed:
+        if fellowship and self._is_fellow(feed):
             if held := fellowship.held.get(address, ()):
                 feed.dial(self._state_bytes // swarm.MAX_FELLOWS)
             return held
@@ -146,6 +152,7 @@ class Filler:
         hearing, fellowship = self._hearing, self._hearing.fellowship
         if not fellowship or not hearing.fellows:
             return
-        if fellowship.relaying or hearing.outlook.is_slow(swarm.WORTH_S):
+        crowded = any(hearing.saturated.values())
+        if fellowship.relaying or crowded or hearing.outlook.is_slow(swarm.WORTH_S):
             self._own_order = self._own_order or swarm.shuffled(len(self._have))
             fellowship.join(list(hearing.fellows), self._chosen, self._sink)

@@ -38,6 +38,10 @@ class Reading(NamedTuple):
     partial_bytes: int = 0
     breaks: int = 0
     """How many streams have failed. Each may have taken blocks with it."""
+    fellow: bool = False
+    """It is another joiner of the same step, and no member."""
+    saturated: bool = False
+    """It is a member whose NIC is full."""
 
 
 class Forecast(NamedTuple):
@@ -72,6 +76,9 @@ class Supply:
     """Those of its blocks that may be in flight from another donor."""
     choices: Sequence[Run] = ()
     """What it holds, with what no other partial holder has in front."""
+    rare: Sequence[Run] | None = None
+    """What a member holds and no fellow does. None if there are no fellows."""
+    spared: bool = False
     elsewhere: bytearray | None = None
     """1 for each block that another donor holds. None if one holds them all."""
     partial: bool = False
@@ -84,6 +91,11 @@ class Supply:
     reask_at: float = 0.0
     asked_twice: bool = False
     raced: bool = False
+
+    @property
+    def offer(self) -> Sequence[Run]:
+        """What may be ordered from it, the best first."""
+        return self.rare or () if self.spared else self.choices
 
     @property
     def young(self) -> bool:

@@ -26,6 +26,8 @@ from swarmfill.transfer.schedule.rates import MUTE_S
 
 MAX_RACED = 0.02
 """Once this share of the state has been raced, only a very late donor loses blocks in flight."""
+_ENOUGH = 0.7
+"""Of the members' rates. The fellows' rise once they have the joiner's link to themselves."""
 _PROBE_BLOCKS = 2
 _SURVEY_S = 0.04
 _MAX_QUEUED_RUNS = 1024
@@ -68,6 +70,7 @@ class EarliestFinish:
         if not missing or not self._donors:
             return []
         forecasts = {key: donor.forecast(now) for key, donor in self._donors.items()}
+        self._spare_members(recalls)
         shares, finish_s = self._share_out(forecasts, missing)
         free = missing - sum(donor.queued for donor in self._donors.values())
         targets, widths = {}, {}
@@ -93,6 +96,25 @@ class EarliestFinish:
                 orders.append(Order(key, want, recalls[key], donor.width))
         return orders if free > 0 else orders + self._race(now, forecasts)
 
+    def _spare_members(self, recalls: dict[int, list[Run]]) -> None:
+        """While fellows can do most of the work, a full NIC sends only what no fellow holds.
+
+        It then has room for the steps, and the first joiners, whom nobody else can serve.
+        """
+        fellows_rate = members_rate = 0.0
+        for donor in self._donors.values():
+            if not donor.reading.fellow:
+                members_rate += donor.meter.rate
+            elif not donor.dry and donor.meter.silent_s < MUTE_S:
+                fellows_rate += donor.meter.rate
+        for key, donor in self._donors.items():
+            wanted = donor.reading.saturated and donor.rare is not None
+            spared = wanted and fellows_rate > _ENOUGH * members_rate > 0
+            if spared and not donor.spared:
+                recalls[key] += self._recall(donor, donor.queued - donor.in_flight)
+            donor.spared = spared
+            donor.dry &= donor.spared or donor.partial
+
     def _share_out(
         self, forecasts: Mapping[int, Forecast], missing: int
     ) -> tuple[dict[int, int], float]:
@@ -111,11 +133,12 @@ class EarliestFinish:
         partial = {
             key: donor.reading.held
             for key, donor in self._donors.items()
-            if blocks.length(donor.reading.held) < count
+            if donor.reading.fellow or blocks.length(donor.reading.held) < count
         }
         wholes = len(self._donors) - len(partial)
+        relayed = all(self._donors[key].reading.fellow for key in partial)
         for key, donor in self._donors.items():
-            held, others = donor.reading.held, bytearray(count)
+            held, others, donor.rare = donor.reading.held, bytearray(count), None
             donor.choices, donor.elsewhere, donor.partial = held, None, key in partial
             if key in partial and wholes:
                 continue
@@ -124,6 +147,7 @@ class EarliestFinish:
             if partial and wholes:
                 rare = [run for within in held for run in blocks.zero_runs(others, *within)]
                 donor.choices = [*rare, *held]
+                donor.rare = rare if relayed else None
             donor.elsewhere = None if wholes > 1 else others
         if partial and not wholes:
             rates = {key: 1 / donor.forecast(now).cost_s for key, donor in self._donors.items()}
@@ -221,7 +245,7 @@ class EarliestFinish:
             return []
         short = -(-short // self._shard_blocks) * self._shard_blocks
         want: list[Run] = []
-        for start, stop in donor.choices:
+        for start, stop in donor.offer:
             stop = min(stop, len(self._taken))
             if not short:
                 break
@@ -234,7 +258,7 @@ class EarliestFinish:
                 for run in blocks.zero_runs(self._have, start, end):
                     want.append(run)
                     short -= run[1] - run[0]
-        donor.dry = short > 0 and donor.partial
+        donor.dry = short > 0 and (donor.partial or donor.spared)
         self._enqueue(donor, want, now)
         return want
 

@@ -24,7 +24,7 @@ from swarmfill.net.listener import Listener
 from swarmfill.transfer import blocks, wire
 from swarmfill.transfer.rolling.server import Client, PartServer
 from swarmfill.transfer.serve.cadence import Phase
-from swarmfill.transfer.serve.membership import Directory, Membership
+from swarmfill.transfer.serve.membership import Directory, Membership, Sounded
 from swarmfill.transfer.serve.pacing import Pacer, Path
 from swarmfill.transfer.serve.session import Session
 from swarmfill.transfer.serve.snapshots import SnapshotServer
@@ -250,11 +250,15 @@ class Donor:
         if self._membership.run() is None:
             for client in list(self._parts.clients.values()):
                 self._parts.refuse(client, "it is no longer a member")
-        self._steps.tick(max(self._rates) if len(self._rates) == _RATE_TICKS else math.inf)
+        best = max(self._rates) if len(self._rates) == _RATE_TICKS else math.inf
+        self._steps.tick(best, self._pacer.saturated)
         if self._group:  # Otherwise there is no step traffic to make room for.
             outlets = [each.outlet for each in self._sessions if each.outlet and each.record]
             outlets += [c.outlet for c in self._parts.clients.values() if c.outlet and c.jobs]
             paths: dict[Hashable, Path] = {each: Path(*each.path()) for each in outlets}
-            self._pacer.observe(time.monotonic(), paths, _native.cede_pace(0))
+            own_s = self._group.queue_s() if isinstance(self._group, Sounded) else math.inf
+            if len(paths) == 1 and self._membership.run():  # Its link carries its updates too.
+                own_s = math.inf
+            self._pacer.observe(time.monotonic(), paths, _native.ceded_total(), own_s)
             _native.set_pace(self._pacer.rate)
         self._settle()

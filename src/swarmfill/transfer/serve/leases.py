@@ -92,6 +92,8 @@ class LeaseTable:
         self.slots = 1
         self.striped = False
         """A slot may hold only a part of the state, so a pull needs several donors' at once."""
+        self.relayed = False
+        """Its NIC is full and its joiners serve each other, so the next shares their step."""
         self.cold: set[int] = set()
         """The slots whose memory is not ready."""
         self.published: int | None = None
@@ -319,7 +321,8 @@ class LeaseTable:
             snapshot = self.snapshots.find(step, lease.copy)
             if snapshot and snapshot.suits(lease.terms.min_step, now - 2 * HINT_S):
                 return snapshot
-        young = self.snapshots.newest_copy(lease.terms.min_step, now - YOUNG_S)
+        since = now - (OPEN_S if self.relayed and not lease.terms.retry else YOUNG_S)
+        young = self.snapshots.newest_copy(lease.terms.min_step, since)
         if young and young.audience and young.audience.issuperset(lease.terms.neighbors):
             return young if lease.copy and self._is_pinned(young) else None
         return None

@@ -31,6 +31,14 @@ class Jury(Protocol):
         """The run that this worker follows, member or not, and then a `wire.Credit`."""
 
 
+@runtime_checkable
+class Sounded(Protocol):
+    """A `Directory` that can tell whether its own traffic is held up."""
+
+    def queue_s(self) -> float:
+        """What it now waits in this worker's queues. Infinite while that is not known."""
+
+
 class Membership:
     """Without a `group` it serves whoever has a certificate of the run, and vouches for no one."""
 

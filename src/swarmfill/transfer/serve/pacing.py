@@ -2,13 +2,15 @@
 
 TCP fills whatever queue it is given, and a hundred streams keep a NIC's queue overflowing, so that
 a step's packets are dropped again and again. Nothing is configured: once most joiners' paths show
-loss together with delay, the queue is the donor's own. The delay at that moment is its depth, and
-from then on the rate holds it partly full, which keeps the NIC busy and leaves room for steps.
+loss together with a delay that the group's links have too, the queue is the donor's own. The delay
+at that moment is its depth, and from then on the rate holds it partly full, which keeps the NIC
+busy and leaves room for steps.
 """
 
 from __future__ import annotations
 
 import math
+import statistics
 from collections import deque
 from collections.abc import Hashable, Mapping
 from typing import NamedTuple
@@ -20,12 +22,18 @@ FILL = 0.35
 SHARE = 0.96
 LEAST_SHARE = 0.7
 """Of the capacity, however much is being sent again."""
-GROWTH_PER_S = 0.05
-_CLEARLY_MORE = 1.03
+GROWTH_PER_S, _CALM_GROWTH_PER_S = 0.05, 2.0
+_LIFTING_SPANS = 40
+"""A limit ends when the queue has been empty for so long."""
+_FADING = 0.95
+_IN_USE = 0.88
+"""Of the limit. One that is used less says nothing of the capacity, and is hardly raised."""
+_STUCK = 0.8
 _ESCAPE_S = 0.15
 """Once more gets through than the capacity that was seen, the limit doubles this often."""
+_SATURATED_S = 5.0
 _MIN_SPAN_S = 0.045
-_KEPT_SPANS = 8
+_KEPT_SPANS, _BUSY_SPANS = 8, 4
 
 
 class Path(NamedTuple):
@@ -55,20 +63,39 @@ class Pacer:
         self._seen_at, self._ceded_bytes = -math.inf, 0
         self._spans: deque[_Span] = deque(maxlen=_KEPT_SPANS)
         self._full_s = self._capacity = 0.0
+        self._saturated_until = -math.inf
+        self._draining = self._calm = 0
+        """For how many spans in a row the queue has been too long, or nearly empty."""
 
-    def observe(self, now: float, paths: Mapping[Hashable, Path], ceded_bytes: int = 0) -> None:
-        """`ceded_bytes` is the total of the step traffic, which the limit also covers."""
+    def observe(
+        self,
+        now: float,
+        paths: Mapping[Hashable, Path],
+        ceded_bytes: int = 0,
+        own_queue_s: float = math.inf,
+    ) -> None:
+        """`ceded_bytes` is the total of the step traffic, which the limit also covers. Any queue
+        beyond the `own_queue_s` that this traffic meets is the joiners' own."""
         span_s = now - self._seen_at
         if not paths or not self._before:
-            self.rate = math.inf
+            self.rate, self._full_s = math.inf, 0.0
             self._spans.clear()
+            self._draining = self._calm = 0
         elif span_s < _MIN_SPAN_S:
             return
         elif span := self._measure(span_s, paths):
-            span = span._replace(rate=span.rate + (ceded_bytes - self._ceded_bytes) / span_s)
+            rate = span.rate + (ceded_bytes - self._ceded_bytes) / span_s
+            span = span._replace(rate=rate, queue_s=min(span.queue_s, own_queue_s))
             self._spans.append(span)
-            self._adjust(span, span_s)
+            self._adjust(span, span_s, len(paths) > 1)
+            if self._draining and len(paths) > 1:
+                self._saturated_until = now + _SATURATED_S
         self._before, self._seen_at, self._ceded_bytes = paths, now, ceded_bytes
+
+    @property
+    def saturated(self) -> bool:
+        """Several joiners have lately filled the queue."""
+        return self._seen_at < self._saturated_until
 
     @property
     def _standing(self) -> bool:
@@ -88,25 +115,44 @@ class Pacer:
             sum(gain * rtt_s for gain, rtt_s in gains) / delivered,
         )
 
-    def _adjust(self, span: _Span, span_s: float) -> None:
+    def _adjust(self, span: _Span, span_s: float, crowd: bool) -> None:
         spans = self._spans
         overflowing = span.queue_s > QUEUE_S and span.resent_rate > LOSS * span.rate
         # Slow start ends in a burst, which overflows a queue long before the rate is the capacity.
         if overflowing and (self.rate < math.inf or self._standing):
-            self._full_s = FILL * max(each.queue_s for each in spans)
+            # A loss beside a shorter queue than before is more likely a joiner's own.
+            self._full_s = max(FILL * max(each.queue_s for each in spans), _FADING * self._full_s)
         elif self.rate == math.inf:
             return
-        else:  # A queue that does not drain when we slow down is somebody else's.
+        elif self._draining >= _KEPT_SPANS and span.queue_s > _STUCK * spans[0].queue_s:
+            # A queue that does not drain when we slow down is somebody else's.
             self._full_s = max(self._full_s, 1.2 * min(each.queue_s for each in spans))
+        self._draining = self._draining + 1 if span.queue_s > self._full_s else 0
+        self._calm = self._calm + 1 if span.queue_s < max(QUEUE_S, self._full_s / 3) else 0
         # One span may be a burst of acknowledgements, and many may have lacked blocks to send.
         best = sorted(each.rate for each in spans)[-2:][0]
         if span.queue_s > self._full_s:
             self._capacity = max(best, min(span.rate, 1.25 * best))
+            busy = [each.rate for each in spans if each.queue_s > self._full_s / 2]
+            if len(busy) >= _BUSY_SPANS:  # The best of many would be a step's burst.
+                self._capacity = min(self._capacity, statistics.fmean(busy))
             share = SHARE - (span.queue_s - self._full_s) / (span_s + span.rtt_s) / 2
             rate = share * self._capacity - overflowing * span.resent_rate
             self.rate = max(rate, LEAST_SHARE * self._capacity)
-        elif self.rate > _CLEARLY_MORE * self._capacity:
+        # A crowd would fill the queue faster than the next span can show it.
+        elif not crowd and self.rate > (1 + 2 * self._full_s / span_s) * self._capacity:
             self.rate *= 2 ** (span_s / _ESCAPE_S)
             self.rate = math.inf if self.rate > 2 * max(best, self._capacity) else self.rate
+        elif self._calm >= _LIFTING_SPANS and not self.saturated:
+            self.rate = math.inf
         else:
-            self.rate = max(self.rate, SHARE * self._capacity) * (1 + GROWTH_PER_S * span_s)
+            growth = max(GROWTH_PER_S * span_s, self._room(span, span_s, crowd))
+            self.rate = max(self.rate, SHARE * self._capacity) * (1 + growth)
+
+    def _room(self, span: _Span, span_s: float, crowd: bool) -> float:
+        """The share by which the limit may rise. If it is at the capacity, the excess will fit."""
+        latest = [each.rate for each in self._spans][-_BUSY_SPANS:]
+        if statistics.fmean(latest) < _IN_USE * self.rate:
+            return 0.0
+        room = (self._full_s - span.queue_s) / (span_s + span.rtt_s) / 3
+        return max(room, _CALM_GROWTH_PER_S * span_s * (crowd and self._calm >= _KEPT_SPANS))

@@ -12,9 +12,11 @@ RELAY_BELOW_RATE = 400e6
 RELAY_BEYOND_S = 20.0
 """Joiners relay if their donor is this slow, or would take this long. A short, fast burst is
 bound by cores, of which relaying takes more."""
+_DEFERRAL, _MOST_DEFERRAL_S = 0.15, 0.4
+"""For each second that a joiner came after the first, its blocks let others' pass for so long."""
 
 
-def introduce(sessions: Collection[Session], rate: float) -> None:
+def introduce(sessions: Collection[Session], rate: float, saturated: bool) -> None:
     """Tells the joiners of each snapshot of one another, if they are served at too low a rate."""
     pins = [(each, each.pin) for each in sessions if each.pin and not each.pin.relay]
     owed_bytes = sum(each.record.state_bytes for each, _ in pins if each.record)
@@ -25,7 +27,18 @@ def introduce(sessions: Collection[Session], rate: float) -> None:
         if session.record and (own := pin.terms.relay_address):
             fellows = sorted(at for record, at in relays if record is session.record and at != own)
             if fellows:
-                session.tell(wire.Fellows(pin.attempt, tuple(fellows[: wire.MAX_NEIGHBORS])))
+                named = tuple(fellows[: wire.MAX_NEIGHBORS])
+                session.tell(wire.Fellows(pin.attempt, named, saturated))
+
+
+def favor_seniors(sessions: Collection[Session]) -> None:
+    """With equal shares, the first of a stream of joiners would wait for all the rest, who can
+    be served by them. Once they are done they serve every block."""
+    served = [each for each in sessions if each.record and each.outlet]
+    first_at = min((each.opened_at for each in served), default=0.0)
+    for each in served:
+        if each.outlet:
+            each.outlet.defer(min(_DEFERRAL * (each.opened_at - first_at), _MOST_DEFERRAL_S))
 
 
 def offer(sessions: Collection[Session], run: bytes, record: Record) -> bool:

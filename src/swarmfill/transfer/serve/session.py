@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import mmap
+import time
 import zlib
 from dataclasses import dataclass
 
@@ -43,6 +44,7 @@ class Record:
 class Session:
     def __init__(self, link: Link) -> None:
         self.link = link
+        self.opened_at = time.monotonic()
         self.pin: wire.Pin | None = None
         self.run = b""
         self.record: Record | None = None

@@ -105,7 +105,7 @@ class SnapshotServer:
         self.table.release(session)
         session.release()
 
-    def tick(self, rate: float) -> None:
+    def tick(self, rate: float, saturated: bool) -> None:
         """`rate` is the best at which this donor has lately sent."""
         for session in self._sessions:
             # A step that is already pinned is still the run's.
@@ -114,7 +114,9 @@ class SnapshotServer:
                 self._refuse(session, "it is no longer a member")
         if self._relay and not relay.offer(self._sessions, *self._relay):
             self._relay = None if self._membership.verified else self._relay
-        relay.introduce(self._sessions, rate)
+        self.table.relayed = saturated and rate < relay.RELAY_BELOW_RATE
+        relay.introduce(self._sessions, rate, saturated)
+        relay.favor_seniors(self._sessions)
 
     def settle(self) -> None:
         for order in self._provisions.settle(time.monotonic()):
