@@ -78,3 +78,16 @@ def test_a_learner_with_a_dead_source_hears_from_the_proposer_why_steps_stop(mon
         world.kill(name, silent=True)
     world.timeline.run(4)
     assert standby.sidecar.status.stall_cause == "majority"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_new_proposer_does_not_wait_again_for_those_below_a_silent_head(seed):
+    world = group("abcd" * 3, seed)
+    take_steps(world, 4)
+    world.timeline.run(seed / 10)
+    since, lost = len(world.checker.step_times) - 1, view(world).trees["b"][::2]
+    world.cut(lost, [name for name in world.workers if name not in lost])
+    world.timeline.run(1.3)  # Just too soon for the step to end.
+    world.kill("w0", silent=True)
+    take_steps(world, 6)
+    assert max(gaps_s(world, since)) < 2.6
