@@ -16,14 +16,14 @@ from swarmfill.net import tcp
 def sound(sounder, now, out_s, back_s, skew_s):
     assert sounder.ask(now)
     sounder.answered(Pong(now + out_s + skew_s), now + out_s + back_s)
-    return sounder.queue_s
+    return sounder.queue_s(now + out_s + back_s)
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_only_the_queue_on_the_way_out_counts_whatever_the_clocks_say(seed):
     dice, sounder = random.Random(seed), Sounder()
     skew_s = dice.uniform(0, 1e6)
-    assert sounder.queue_s == math.inf
+    assert sounder.queue_s(0) == math.inf
     sound(sounder, 0, 0.01, 0.01, skew_s)
     for tick in range(1, 50):
         out_s, back_s = dice.uniform(0, 0.04), dice.uniform(0, 0.04)
@@ -41,6 +41,7 @@ def test_pings_neither_follow_a_payload_nor_pile_up():
     sound(sounder, 0, 0.01, 0.01, 0)
     assert not sounder.ask(0.01, busy=True)
     assert sum(sounder.ask(tick / 20) for tick in range(1, 100)) < 10
+    assert sounder.queue_s(5) == math.inf
 
 
 def test_a_payload_that_waits_its_turn_holds_up_only_its_own_link():

@@ -165,9 +165,10 @@ class Connection:
 
     def sound(self) -> float:
         """The queue on the way to the peer, by the pings of the last calls."""
-        if self._sounder.ask(time.monotonic(), self.link.backlog_bytes > _BEATS_BYTES):
+        now = time.monotonic()
+        if self._sounder.ask(now, self.link.backlog_bytes > _BEATS_BYTES):
             self.link.send(Ping())
-        return self._sounder.queue_s
+        return self._sounder.queue_s(now)
 
     async def serve_lane(self, lane: Link) -> None:
         """A lane that ends may take pieces with it, so the whole connection ends."""

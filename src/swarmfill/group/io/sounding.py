@@ -12,6 +12,7 @@ from swarmfill.group.messages import Message, Seconds
 
 _SPELL_S = 2.0
 """After so long a pause it starts afresh, since the two clocks drift apart."""
+_FRESH_S = 0.1
 _MOST_UNANSWERED = 8
 
 
@@ -31,13 +32,12 @@ class Sounder:
         self._unanswered: deque[float] = deque()
         self._asked_at = -math.inf
         self._least_out_s = self._least_trip_s = math.inf
-        self.queue_s = math.inf
-        """By the last answer. Infinite while there is none."""
+        self._queue_s, self._answered_at = math.inf, -math.inf
 
     def ask(self, now: float, busy: bool = False) -> bool:
         """Whether to send a ping. On a `busy` link it would only time the payload before it."""
         if now - self._asked_at > _SPELL_S:
-            self._least_out_s = self._least_trip_s = self.queue_s = math.inf
+            self._least_out_s = self._least_trip_s = math.inf
         self._asked_at = now
         if room := not busy and len(self._unanswered) < _MOST_UNANSWERED:
             self._unanswered.append(now)
@@ -50,4 +50,10 @@ class Sounder:
             self._least_out_s = min(self._least_out_s, out_s)
             self._least_trip_s = min(self._least_trip_s, trip_s)
             # The round trip bounds what the drift of the clocks can add.
-            self.queue_s = min(out_s - self._least_out_s, trip_s - self._least_trip_s)
+            self._queue_s = min(out_s - self._least_out_s, trip_s - self._least_trip_s)
+            self._answered_at = now
+
+    def queue_s(self, now: float) -> float:
+        """Infinite unless an answer is fresh: a queue that overflows drops the pings too."""
+        fresh = now - self._answered_at < _FRESH_S + 2 * min(self._least_trip_s, _FRESH_S)
+        return self._queue_s if fresh else math.inf

@@ -233,6 +233,13 @@ class Donor:
         if not self._timer and (self._sessions or not self._steps.idle):
             self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
 
+    def _own_queue_s(self, joiners: int) -> float:
+        """The most of the queue on the joiners' paths that is this donor's to drain."""
+        queue_s = self._group.queue_s() if isinstance(self._group, Sounded) else math.inf
+        if self._membership.run() is None:  # Its own pull holds the answers up.
+            return queue_s if queue_s < math.inf else 0.0
+        return queue_s if joiners > 1 else math.inf  # A lone joiner's link has its updates too.
+
     def _tick(self) -> None:
         self._timer = None
         sent_bytes = self.statistics().sent_bytes
@@ -256,9 +263,7 @@ class Donor:
             outlets = [each.outlet for each in self._sessions if each.outlet and each.record]
             outlets += [c.outlet for c in self._parts.clients.values() if c.outlet and c.jobs]
             paths: dict[Hashable, Path] = {each: Path(*each.path()) for each in outlets}
-            own_s = self._group.queue_s() if isinstance(self._group, Sounded) else math.inf
-            if len(paths) == 1 and self._membership.run():  # Its link carries its updates too.
-                own_s = math.inf
+            own_s = self._own_queue_s(len(paths))
             self._pacer.observe(time.monotonic(), paths, _native.ceded_total(), own_s)
             _native.set_pace(self._pacer.rate)
         self._settle()

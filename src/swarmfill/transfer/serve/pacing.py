@@ -20,13 +20,13 @@ QUEUE_S = 0.002
 FILL = 0.35
 """Of the queue's depth. It is drained from there on."""
 SHARE = 0.96
-LEAST_SHARE = 0.7
-"""Of the capacity, however much is being sent again."""
+LEAST_SHARE, _CROWDS_SHARE = 0.7, 0.4
+"""Of the capacity, however much is being sent again. A crowd's many streams resend more."""
 GROWTH_PER_S, _CALM_GROWTH_PER_S = 0.05, 2.0
-_LIFTING_SPANS = 40
+_LIFTING_SPANS = 100
 """A limit ends when the queue has been empty for so long."""
 _FADING = 0.95
-_IN_USE = 0.88
+_IN_USE, _IN_USE_AT_FIRST = 0.88, 0.7
 """Of the limit. One that is used less says nothing of the capacity, and is hardly raised."""
 _STUCK = 0.8
 _ESCAPE_S = 0.15
@@ -138,7 +138,7 @@ class Pacer:
                 self._capacity = min(self._capacity, statistics.fmean(busy))
             share = SHARE - (span.queue_s - self._full_s) / (span_s + span.rtt_s) / 2
             rate = share * self._capacity - overflowing * span.resent_rate
-            self.rate = max(rate, LEAST_SHARE * self._capacity)
+            self.rate = max(rate, (_CROWDS_SHARE if crowd else LEAST_SHARE) * self._capacity)
         # A crowd would fill the queue faster than the next span can show it.
         elif not crowd and self.rate > (1 + 2 * self._full_s / span_s) * self._capacity:
             self.rate *= 2 ** (span_s / _ESCAPE_S)
@@ -152,7 +152,7 @@ class Pacer:
     def _room(self, span: _Span, span_s: float, crowd: bool) -> float:
         """The share by which the limit may rise. If it is at the capacity, the excess will fit."""
         latest = [each.rate for each in self._spans][-_BUSY_SPANS:]
-        if statistics.fmean(latest) < _IN_USE * self.rate:
+        if statistics.fmean(latest) < (_IN_USE if self.saturated else _IN_USE_AT_FIRST) * self.rate:
             return 0.0
         room = (self._full_s - span.queue_s) / (span_s + span.rtt_s) / 3
         return max(room, _CALM_GROWTH_PER_S * span_s * (crowd and self._calm >= _KEPT_SPANS))
