@@ -15,6 +15,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.net import address as addresses
 
 FILE_VARIABLE = "SWARMFILL_CONFIG"
+_BUILD_VARIABLE = "SWARMFILL_OPENSSL"
 _PREFIX = "SWARMFILL_"
 _LAB_PREFIX = "SWARMFILL_LAB_"
 
@@ -122,7 +123,7 @@ def _from_environment() -> dict[str, Any]:
     names = {_PREFIX + name.upper(): name for name in _RULES}
     settings = {}
     for variable, text in os.environ.items():
-        if variable.startswith(_PREFIX) and not variable.startswith(_LAB_PREFIX):
+        if variable.startswith(_PREFIX) and not variable.startswith((_LAB_PREFIX, _BUILD_VARIABLE)):
             _require_known(variable, [*names, FILE_VARIABLE], "the environment")
             if text and (name := names.get(variable)):
                 value = text.replace(",", " ").split() if name == "neighbors" else text

@@ -26,6 +26,7 @@ def test_code_beats_the_environment_which_beats_the_file(tmp_path, monkeypatch):
     path.write_text(text, "utf-8-sig")
     for name, value in {
         "CONFIG": str(path),
+        "OPENSSL": "system",  # For the build, and still set in the same shell.
         "SHARDS": "2",
         "WANTED_SIZE": "2",
         "REGION": "",
