@@ -250,3 +250,18 @@ def test_a_learner_that_goes_round_dead_sources_says_that_the_majority_is_lost()
     for _ in range(40):
         world.timeline.run(0.3)
         assert spare.sidecar.status.stall_cause == "majority"
+
+
+def test_a_dropped_member_whose_donors_all_leave_as_it_begins_to_pull_is_called_back():
+    world = group("aaa", log_steps=4)
+    away = world.workers["w2"]
+    world.pause("w2", 10)
+    world.timeline.run(9.9)
+    run_briskly_until(world, lambda: not away.sidecar.node.view)
+    world.cut(["w2"], ["w0", "w1", "w3"])
+    world.join(Host("w3"))
+    take_steps(world, 8)
+    world.leave("w0"), world.leave("w1")
+    world.timeline.run(2)
+    world.settle()
+    assert away.training

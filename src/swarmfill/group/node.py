@@ -55,6 +55,8 @@ class Node:
         self._follower = Follower(context, (), large_bytes)
         self._delivery: Delivery | None = None
         self._last_view: View | None = None
+        self._callers: list[str] = []
+        """Who was last heard from the run while this worker had no view."""
         self._was_member = False
         self.succession = recovery.Succession(context)
         self.join_costs = JoinCosts()
@@ -85,7 +87,7 @@ class Node:
             return []
         others, unproven = (m for m in view.members.values() if m.name != me.name), {*view.unproven}
         order = sorted(others, key=lambda m: (m.name in unproven, m.region != me.region))
-        return [each.address for each in order]
+        return list(dict.fromkeys((*self._callers, *(each.address for each in order))))
 
     # What the driver reports.
 
@@ -276,7 +278,7 @@ class Node:
 
     def _begin(self, view: View) -> None:
         self.context.begin(view, self._log_bytes)
-        self._was_member = self.context.member
+        self._was_member, self._callers = self.context.member, []
         self.replica = Replica(self.context, self._trainer, self._agreement, self._appended)
 
     # Messages.
@@ -352,6 +354,8 @@ class Node:
 
     def _poll_without_view(self) -> None:
         follower, delivery = self._follower, self._delivery
+        # The members of its last view may all have left, and the proposer calls the evicted.
+        self._callers = [peer.address for peer in follower.ahead_of(-1)] or self._callers
         if delivery:
             follower.poll_as_learner(None, delivery.step)
             if follower.failure:
