@@ -82,7 +82,10 @@ class Checker:
             worker.corrupt or run.knows(step, worker.state)
         ):
             what = f"promise 3: {worker.name} copied a wrong step {step}"
-            self.truth.adopt(run, step, worker.state, what, self.truth.jurors(run.view))
+            # Those who were seated after the pin had no vote on it.
+            pinned = next((view for view in run.views.values() if view.step == step), run.view)
+            jurors = [w for w in self.truth.jurors(run.view) if w in self.truth.jurors(pinned)]
+            self.truth.adopt(run, step, worker.state, what, jurors)
         self._check_state(worker, run_id, step, "3: finished a pull")
 
     def outvoted(self, worker: Worker) -> None:
@@ -246,6 +249,8 @@ class Checker:
     def _check_heir(self, view: View) -> None:
         """A run that is left to a misbuilt worker is that worker's. All are then built alike."""
         jurors = [self._world.workers[name] for name in view.members if name not in view.unproven]
+        if self._bequeathed and not any(each.defect for each in jurors):
+            return
         if jurors and all(each.misbuilt and each.sidecar.node.member for each in jurors):
             what = f"the run was left to {jurors[0].name}, which is misbuilt"
             if sound := [
@@ -254,7 +259,7 @@ class Checker:
                 raise Violation(f"{what}, though {sound[0]} has shown that it is not")
             self.truth.concede(what)
             self._bequeathed = True
-            for each in self._world.live():
+            for each in self._world.workers.values():
                 each.defect = ""
 
     def _check_attendance(self, stepped: events.Stepped) -> None:

@@ -140,6 +140,9 @@ class World:
                     if self._stranded(worker):
                         self.trace(worker.name, "knows no live member, and is restarted")
                         self._restart(worker)
+                if worker.sidecar.node.beats.stalls.ahead_of_successor:
+                    self.trace(worker.name, "is ahead of the recovered run, and is restarted")
+                    self._restart(worker)
             survivors = [each for each in self.live() if each.sidecar.node.member]
             if not (survivors or self._admitted()):
                 return True  # Nobody holds the state, so only a checkpoint can help.
@@ -215,7 +218,8 @@ class World:
         holders = [each for each in live if each.sidecar.donor.held]
         if recoveries == self.checker.recoveries:
             # The refusal may ask the operator to choose, who takes the state that most hold.
-            copies = Counter(each.sidecar.donor.held for each in holders if not each.misbuilt)
+            copies = Counter(each.sidecar.donor.held for each in holders if each.defect != "apply")
+            holders.sort(key=lambda each: each.misbuilt)
             best = max(holders, key=lambda w: (copies[w.sidecar.donor.held], w.step), default=None)
             self.recover(live, best.name if best else None)
 
