@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -236,3 +237,32 @@ def test_a_member_with_a_flipped_bit_is_repaired_by_rolling(group):
     group.pass_steps(2)
     step = max(each for each in list(group.trainers["b"].digests) if each < group.workers["a"].step)
     assert group.trainers["b"].digests[step] == group.trainers["a"].digests[step]
+
+
+def test_a_neighbor_that_is_slow_to_answer_is_waited_for(group, monkeypatch):
+    monkeypatch.setattr("swarmfill.transfer.rolling.fetcher.PATIENCE_S", 0.1)
+    group.start("a")
+    sidecar = group.workers["a"]._engine.sidecar._process.result()
+    sidecar.send_signal(signal.SIGSTOP)
+    threading.Timer(1, sidecar.send_signal, [signal.SIGCONT]).start()
+    group.assert_trains_alike(group.enter("x", trainer := Trainer(seed=9)), trainer)
+
+
+@pytest.mark.parametrize("view", [True, False], ids=["by its sidecar", "by the first pull"])
+def test_a_second_pull_finds_other_members_if_the_only_neighbor_has_left(group, view, monkeypatch):
+    group.start()
+    if not view:
+        monkeypatch.setattr("swarmfill.worker.sidecar.launcher.Launcher.members", lambda _: ())
+    trainer, founder = Trainer(seed=9), group.workers["a"]
+
+    def progressed(progress):
+        if progress.verified_bytes == progress.total_bytes and not group.stops["b"].is_set():
+            trainer.state["rate"] += 1  # The common state is wrong, so it has to start again.
+            group.stops["b"].set()
+            group.jobs[1].result()
+
+    group.workers = {"b": group.workers["b"]}
+    worker = group.enter("x", trainer, on_progress=progressed)
+    group.workers["a"] = founder
+    assert worker.report.retries > 0
+    group.assert_trains_alike(worker, trainer)

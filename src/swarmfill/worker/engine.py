@@ -54,6 +54,7 @@ class Engine:
         self._owner = forks.Owner("worker")
         self._puller: Puller | None = None
         self._rolling = Rolling(state, config, self._account)
+        self._sources: tuple[str, ...] = ()
         self._pulls_at_join = 0
         self._torn = False
         with contextlib.ExitStack() as stack:
@@ -212,7 +213,8 @@ class Engine:
 
     def _follow(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         backlog_bytes = max(MIN_BACKLOG_BYTES, state_bytes)
-        self.sidecar.tell(events.Follow(run, step, tuple(sources), backlog_bytes))
+        self._sources = tuple(sources)
+        self.sidecar.tell(events.Follow(run, step, self._sources, backlog_bytes))
 
     def _progressed(self, progress: Progress) -> None:
         total = self._account.progressed(progress)
@@ -234,10 +236,10 @@ class Engine:
             raise
 
     def _neighbors(self, run: bytes | None, sources: tuple[str, ...]) -> list[str]:
-        """A first join asks its neighbors. Later they may be gone, and any member will do."""
+        """The first pull asks the neighbors. Later they may be gone, and any member will do."""
         neighbors = list(self._config.neighbors)
-        if run is not None and (self.report or not neighbors or self.life.standing):
-            known = dict.fromkeys([*sources, *self.sidecar.members()])
+        if run is not None:
+            known = dict.fromkeys([*sources, *(self.sidecar.members() or self._sources)])
             known.pop(self.sidecar.address, None)
             best = sorted(known, key=lambda each: (each not in sources[:1], each not in neighbors))
             neighbors = best[:_REPAIR_DONORS] or neighbors

@@ -322,7 +322,8 @@ class Fetcher:
             if self._obstacle and (silent or all(m.failure for m in roster.members.values())):
                 raise Unrollable(self._obstacle)
             what = roster.explain("no member can serve")
-            if roster.unserved_s > PATIENCE_S:
+            awaited = any(each.promising and not each.opened for each in roster.members.values())
+            if roster.unserved_s > (FIRST_ANSWER_S if awaited else PATIENCE_S):
                 raise JoinRefused(what, changed)
         patience_s = _ROOM_S if changed and roster.donors else FIRST_ANSWER_S
         if now - self._moved_at > patience_s:
@@ -381,6 +382,9 @@ class Fetcher:
             nearest = sorted(
                 self.roster.members.values(), key=lambda m: (not m.opened, m.peer.rtt_s)
             )
+            sources = [each.peer.address for each in nearest if not each.failure]
+            # The neighbors may all die before the sidecar has heard of anybody else.
+            sources += [each for each in self.roster.known if each not in sources][:2]
             self._outline = Outline(
                 member.opened.run,
                 outlined.step,
@@ -388,7 +392,7 @@ class Fetcher:
                 description,
                 memoryview(payload)[outlined.description_bytes :],
                 member.name,
-                [each.peer.address for each in nearest if not each.failure],
+                sources,
             )
 
     def _taken(self, job: Job, taken: wire.Taken, landing: Landing) -> None:

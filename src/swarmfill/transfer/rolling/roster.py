@@ -129,7 +129,7 @@ class Roster:
         self.wants_donors = False
         """The pools of those that there are cannot hold some bundle."""
         self._discovery = discovery
-        self._known: dict[str, None] = {}
+        self.known: dict[str, None] = {}
         self._outline_claimed = False
         self._served_at = time.monotonic()
 
@@ -170,8 +170,8 @@ class Roster:
         return time.monotonic() - self._served_at
 
     def learn(self, addresses: Sequence[str]) -> None:
-        if len(self._known) < _MAX_KNOWN:
-            self._known |= dict.fromkeys(addresses)
+        if len(self.known) < _MAX_KNOWN:
+            self.known |= dict.fromkeys(addresses)
 
     def open_streams(self) -> None:
         """A crowd fills a donor's NIC with few streams each, and thousands would only cost cores.
@@ -208,7 +208,7 @@ class Roster:
         for address in self.neighbors:
             self._dial(address, True, now)
         self.open_streams()
-        spare = [address for address in self._known if address not in self.neighbors]
+        spare = [address for address in self.known if address not in self.neighbors]
         hopeful = [m for m in self.members.values() if not (m.opened or m.failure or m.tries)]
         hopeful = [each for each in hopeful if now - each.since < NEIGHBOR_WAIT_S]
         donors = len(self.donors) + sum(bool(each.feed) for each in hopeful)
