@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from swarmfill.lab.cast import Options
 from swarmfill.lab.checker import check
 from swarmfill.lab.director import play
-from swarmfill.lab.history import Ended, Joined, Probed
+from swarmfill.lab.history import Ended, Joined, Probed, Progressed
 from swarmfill.lab.model import Model
 from swarmfill.lab.report import report_of
 from tests.faults.playing import load
@@ -53,7 +53,10 @@ def joiners_are_in(run):
 def test_a_donors_parts_move_to_others_and_landed_ones_are_kept(rolled, fault):
     result = rolled(f"donor-{fault}")
     assert_rolled_once(result)
-    assert result.joins["j0"].bytes_by_source["w1"] > 0
+    sent = max(x.bytes_by_source.get("w1", 0) for x in result.history("j0").all(Progressed))
+    kept = result.joins["j0"].bytes_by_source.get("w1", 0)
+    # One part is a quarter of the state, and may be all that it had been asked for.
+    assert sent > 0 and (kept > 0 or sent < max(sizes_of_parts(result.run)))
     assert ("w1" in result.survivors) == (fault in ("freezes", "slows"))
 
 
