@@ -214,7 +214,8 @@ class Checker:
     def _check_jury(self, run: Run, before: View, record: Record) -> None:
         """One worker cannot ruin the run: the length stays, and an audit stops a wrong gradient."""
         truth, step, update = self.truth, before.step, record.update
-        self._check_heir(before)
+        if not run.tied:  # Or everybody is stopping.
+            self._check_heir(before)
         used = bits.unpack(update.contributors, len(before.slots)) if update else 0
         absent = bits.ranks(update.absent(len(before.slots))) if update else ()
         unheard = {before.slots[rank] for rank in absent} & {*before.unproven}

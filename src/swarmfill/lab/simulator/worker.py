@@ -123,8 +123,8 @@ class Worker:
         self._end_roll()
         self.sidecar.exit()
 
-    def flip_bit(self, place: int = 0) -> None:
-        self.state = (*self.state[:place], self.state[place] ^ 1, *self.state[place + 1 :])
+    def flip_bit(self, place: int = 0, mask: int = 1) -> None:
+        self.state = (*self.state[:place], self.state[place] ^ mask, *self.state[place + 1 :])
         self.corrupt = self._world.checker.flipped = True
         self.flips += 1
         self.sidecar.donor.alter(self.state)
@@ -223,7 +223,7 @@ class Worker:
         self.step = stepped.step
         place = self.serial % len(job.bundle_bytes)
         if self.defect == "apply" and (scope is None or place in (COMMON, *scope)):
-            self.flip_bit(place)
+            self.flip_bit(place, 2)  # Not the very bit that flips in a witness.
 
     def _work(self, task: Task[object]) -> object:
         try:
