@@ -258,7 +258,7 @@ class Donor:
             for client in list(self._parts.clients.values()):
                 self._parts.refuse(client, "it is no longer a member")
         best = max(self._rates) if len(self._rates) == _RATE_TICKS else math.inf
-        self._steps.tick(best, self._pacer.saturated)
+        self._steps.tick(best, self._pacer)
         if self._group:  # Otherwise there is no step traffic to make room for.
             outlets = [each.outlet for each in self._sessions if each.outlet and each.record]
             outlets += [c.outlet for c in self._parts.clients.values() if c.outlet and c.jobs]

@@ -93,7 +93,7 @@ class LeaseTable:
         self.striped = False
         """A slot may hold only a part of the state, so a pull needs several donors' at once."""
         self.relayed = False
-        """Its NIC is full and its joiners serve each other, so the next shares their step."""
+        """Its joiners are short of its rate and serve each other, so the next shares their step."""
         self.cold: set[int] = set()
         """The slots whose memory is not ready."""
         self.published: int | None = None

@@ -26,7 +26,7 @@ GROWTH_PER_S, _CALM_GROWTH_PER_S = 0.05, 2.0
 _LIFTING_SPANS = 100
 """A limit ends when the queue has been empty for so long."""
 _FADING = 0.95
-_IN_USE, _IN_USE_AT_FIRST = 0.88, 0.7
+_IN_USE, _IN_USE_AT_FIRST = 0.88, 0.8
 """Of the limit. One that is used less says nothing of the capacity, and is hardly raised."""
 _STUCK = 0.8
 _ESCAPE_S = 0.15
@@ -96,6 +96,11 @@ class Pacer:
     def saturated(self) -> bool:
         """Several joiners have lately filled the queue."""
         return self._seen_at < self._saturated_until
+
+    @property
+    def crowded(self) -> bool:
+        """Several joiners share a limit, which may yet turn out to be only one's own."""
+        return self.saturated or (self.rate < math.inf and len(self._before) > 1)
 
     @property
     def _standing(self) -> bool:

@@ -15,6 +15,7 @@ from swarmfill.transfer.rolling.server import PartServer
 from swarmfill.transfer.serve import leases, relay
 from swarmfill.transfer.serve.holdings import Snapshot
 from swarmfill.transfer.serve.membership import Membership
+from swarmfill.transfer.serve.pacing import Pacer
 from swarmfill.transfer.serve.provisions import Provisions
 from swarmfill.transfer.serve.session import Record, Session
 from swarmfill.transfer.snapshot import ipc
@@ -105,7 +106,7 @@ class SnapshotServer:
         self.table.release(session)
         session.release()
 
-    def tick(self, rate: float, saturated: bool) -> None:
+    def tick(self, rate: float, pacer: Pacer) -> None:
         """`rate` is the best at which this donor has lately sent."""
         for session in self._sessions:
             # A step that is already pinned is still the run's.
@@ -114,8 +115,8 @@ class SnapshotServer:
                 self._refuse(session, "it is no longer a member")
         if self._relay and not relay.offer(self._sessions, *self._relay):
             self._relay = None if self._membership.verified else self._relay
-        self.table.relayed = saturated and rate < relay.RELAY_BELOW_RATE
-        relay.introduce(self._sessions, rate, saturated)
+        self.table.relayed = pacer.crowded and rate < relay.RELAY_BELOW_RATE
+        relay.introduce(self._sessions, rate, pacer.saturated)
         relay.favor_seniors(self._sessions)
 
     def settle(self) -> None:
