@@ -246,3 +246,20 @@ def test_slow_links_are_named_even_if_the_updates_are_dropped_before_a_trial(sha
         group.run(seconds)
     (behind,) = group.heard(events.Behind)
     assert (behind.hopeless, "Mbit/s" in behind.reason) == (hopeless, hopeless)
+
+
+def test_links_that_the_pull_had_filled_share_the_next_update_once_it_ends():
+    group = Group(4 * LARGE_BYTES, [1.5, 0.1, 0.1, 0.1]).follow(1, pulled=False)
+    learner, began = group.nodes["j0"], group.now
+    group.run(4)
+    group.require_caught_up(1)
+    freed = 1.4 * group.needed
+    for name in ("w1", "w2", "w3"):
+        group.links[name].bytes_per_s += freed
+    pulled = dict.fromkeys(("w1", "w2", "w3"), int(freed * (group.now - began)))
+    learner.command(events.Pulling(pulled), group.now)
+    learner.command(events.Applied(1), group.now)
+    group.sliced_bytes.clear()
+    group.run(1, lambda: group.lag > 0)
+    group.require_caught_up(0.4)
+    assert group.sliced_bytes["w0"] < 0.35 * group.sliced_bytes.total()

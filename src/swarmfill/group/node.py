@@ -102,7 +102,7 @@ class Node:
             case events.Admit():
                 # It stands until the trainer hears that it is a member: this view may be stale.
                 self._petitioner.admitting = True
-                self._follower.pace.finish_pull()
+                self._follower.finish_pull()
             case events.Contribute():
                 self._contribute(command)
             case events.Alive(proven=proven):
@@ -239,7 +239,7 @@ class Node:
             self._trainer.stirred()
         if context.member and step >= context.view.step:
             self._trainer.repairing = False
-        self._follower.pace.finish_pull()
+        self._follower.finish_pull()
 
     def _contribute(self, contribution: events.Contribute) -> None:
         view, reason = self.view, None
@@ -265,7 +265,7 @@ class Node:
         self._petitioner.admitting = False
         self._last_view = self.view or self._last_view
         self.replica = self._delivery = self._petitioner.removed_at = None
-        self._follower.pace.finish_pull()
+        self._follower.finish_pull()
         self._follower = Follower(context, sources, self._large_bytes)
         for peer in context.peers.table.values():
             peer.meet("", 0, context.clock.now)

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import logging
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from swarmfill.group.catchup.supplier import Order, Supplier
+from swarmfill.group.catchup.supplier import Order, Supplier, joint_s
 from swarmfill.group.context import Context
 from swarmfill.group.log import records
 from swarmfill.group.log.records import Payload, Record
@@ -59,6 +59,12 @@ class Fetcher:
     def clear(self) -> None:
         self._downloads.clear()
         self._suppliers.clear()
+
+    def take_over(self, rates: Mapping[str, float]) -> None:
+        """The pull has ended, and leaves these rates free, by name. The last update of a join
+        would otherwise come mostly over the one link on which the slices had beaten the pull."""
+        for supplier in self._suppliers.values():
+            supplier.speed_up(rates.get(supplier.peer.name, 0.0))
 
     def take_listed(self, listed: Listed) -> None:
         index, applied = listed.record.index, self._context.view.index
@@ -154,6 +160,8 @@ class Fetcher:
             supplier, size = min(offers, key=lambda offer: offer[0].finish_s(share, now))
             # One with no room now may still bring all the rest sooner.
             rest_s = min(each.finish_s(unasked_bytes, now) for each in holders)
+            if len(supplier.orders) >= 2:  # And so may those that have yet to say they hold it.
+                rest_s = min(rest_s, joint_s(self._suppliers.values(), unasked_bytes))
             if supplier.finish_s(size, now) > rest_s:
                 break
             download.gaps[:1] = [(start + size, stop)] if start + size < stop else []

@@ -41,7 +41,7 @@ class Follower:
         self.failure: Failure | None = None
         self.pace = Pace(context)
         self._heard_at = self._progress_at = self._refused_at = context.clock.now
-        self._answered_at = context.clock.now
+        self._began = self._answered_at = context.clock.now
         self._refusals: set[str] = set()
         self.fetcher = Fetcher(context)
         self.suppliers: list[str] = []
@@ -68,6 +68,12 @@ class Follower:
         if update_bytes is not None:
             self._update_bytes = update_bytes
             self._step_s, self._stepped_at = now - self._stepped_at, now
+
+    def finish_pull(self) -> None:
+        pace, took_s = self.pace, self._context.clock.now - self._began
+        if not pace.pulled and took_s > 0:
+            self.fetcher.take_over({name: n / took_s for name, n in pace.pulled_bytes.items()})
+        pace.finish_pull()
 
     def pushed(self, update_bytes: int) -> None:
         self._pushed_bytes += update_bytes

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from collections import deque
+from collections.abc import Collection
 from typing import NamedTuple
 
 from swarmfill.group.membership.failure_detector import Peer
@@ -45,27 +46,33 @@ class Supplier:
     def __init__(self, peer: Peer) -> None:
         self.peer = peer
         self.orders: deque[Order] = deque()
-        self._owed_bytes = self._total_bytes = 0
+        self.owed_bytes = self._total_bytes = 0
         self._answered_at = 0.0
         self._recent_bytes = self._recent_s = 0.0
         """What has come lately, and how long it was due for. Idleness is not slowness."""
 
     @property
     def has_room(self) -> bool:
-        if len(self.orders) >= _SLICES and self._owed_bytes > _SMALL_WINDOW_BYTES:
+        if len(self.orders) >= _SLICES and self.owed_bytes > _SMALL_WINDOW_BYTES:
             return False
-        return len(self.orders) < 2 or self._owed_bytes < self._window_bytes
+        return len(self.orders) < 2 or self.owed_bytes < self._window_bytes
+
+    @property
+    def rate(self) -> float:
+        """0 while it is untried."""
+        return self._recent_bytes / self._recent_s if self._total_bytes else 0.0
 
     def slice_bytes(self, update_bytes: int) -> int:
         least = _LEAST_BYTES if self._total_bytes else _FIRST_BYTES
         least = min(least, math.ceil(update_bytes / _LEAST_SHARE))
-        return min(max(least, int(self._window_bytes / _SLICES)), _MOST_BYTES)
+        most = min(max(update_bytes // _LEAST_SHARE, 2 * _FIRST_BYTES), _MOST_BYTES)
+        return min(max(least, int(self._window_bytes / _SLICES)), most)
 
     def finish_s(self, size: int, now: float) -> float:
         """How long until so many more bytes have come, if they are asked for now."""
         queue_s = 0.0
         if self.orders:
-            queue_s = self._first_s(now) + self._cost_s(self._owed_bytes - self.orders[0].size)
+            queue_s = self._first_s(now) + self._cost_s(self.owed_bytes - self.orders[0].size)
         return max(self.peer.rtt_s, queue_s) + self._cost_s(size)
 
     def forecast(self, now: float) -> list[tuple[Order, float]]:
@@ -78,7 +85,11 @@ class Supplier:
 
     def ask(self, order: Order) -> None:
         self.orders.append(order)
-        self._owed_bytes += order.size
+        self.owed_bytes += order.size
+
+    def speed_up(self, rate: float) -> None:
+        """Its link has so much more to give from now on."""
+        self._recent_bytes += rate * self._recent_s
 
     def answered(self, answer: Slice, size: int, now: float) -> Order | None:
         key = (answer.index, answer.start, answer.stop)
@@ -92,7 +103,7 @@ class Supplier:
             self._recent_s = kept * self._recent_s + took_s
             self._total_bytes += size
         self.orders.remove(order)
-        self._owed_bytes -= order.size
+        self.owed_bytes -= order.size
         self._answered_at = now
         return order
 
@@ -101,15 +112,12 @@ class Supplier:
         found = []
         while self.orders and self.peer.echo >= self.orders[0].at:
             found.append(self.orders.popleft())
-            self._owed_bytes -= found[-1].size
+            self.owed_bytes -= found[-1].size
         return found
 
     @property
     def _window_bytes(self) -> float:
-        if not self._total_bytes:
-            return 0.0
-        rate = self._recent_bytes / self._recent_s
-        return min(rate * (_WINDOW_S + 2 * self.peer.rtt_s), _GROWTH * self._total_bytes)
+        return min(self.rate * (_WINDOW_S + 2 * self.peer.rtt_s), _GROWTH * self._total_bytes)
 
     def _cost_s(self, size: int) -> float:
         """Nothing for one that is untried, so that each gets its chance."""
@@ -122,3 +130,10 @@ class Supplier:
     def _first_s(self, now: float) -> float:
         """An order that is overdue is expected to take as long again."""
         return abs(self._due_at(self.orders[0]) + self._cost_s(self.orders[0].size) - now)
+
+
+def joint_s(suppliers: Collection[Supplier], unasked_bytes: int) -> float:
+    """How long all of them together would take for what they owe, and so much more."""
+    rate = sum(each.rate for each in suppliers)
+    due_bytes = sum(each.owed_bytes + each.rate * each.peer.rtt_s for each in suppliers)
+    return (unasked_bytes + due_bytes) / rate if rate else math.inf
