@@ -115,6 +115,10 @@ class GroupService:
         self._sounded = ranked[:_SOUNDED]
         return min(map(self._links.sound, self._sounded), default=math.inf)
 
+    def slicing(self) -> bool:
+        """A learner takes its updates from here in slices, which hold their own beside blocks."""
+        return any(not peer.stance.whole_bytes for peer in self._node.context.learners())
+
     def status(self) -> status.GroupStatus:
         self._node.context.clock.advance(time.monotonic())  # It may only just have woken.
         return status.describe(self._node, msgspec.structs.replace(self._links.traffic))

@@ -235,10 +235,13 @@ class Donor:
 
     def _own_queue_s(self, joiners: int) -> float:
         """The most of the queue on the joiners' paths that is this donor's to drain."""
-        queue_s = self._group.queue_s() if isinstance(self._group, Sounded) else math.inf
+        if not isinstance(self._group, Sounded):
+            return math.inf
+        queue_s = self._group.queue_s()
         if self._membership.run() is None:  # Its own pull holds the answers up.
             return queue_s if queue_s < math.inf else 0.0
-        return queue_s if joiners > 1 else math.inf  # A lone joiner's link has its updates too.
+        # A lone joiner's link has its updates too.
+        return queue_s if joiners > 1 or self._group.slicing() else math.inf
 
     def _tick(self) -> None:
         self._timer = None

@@ -38,6 +38,9 @@ class Sounded(Protocol):
     def queue_s(self) -> float:
         """What it now waits in this worker's queues. Infinite while that is not known."""
 
+    def slicing(self) -> bool:
+        """Whether a joiner's updates keep enough in flight to need no room made for them."""
+
 
 class Membership:
     """Without a `group` it serves whoever has a certificate of the run, and vouches for no one."""
