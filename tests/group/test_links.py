@@ -162,7 +162,7 @@ def test_a_link_that_is_backing_off_is_replaced_once_its_host_answers(play, monk
         a.links.send(b.address, numbered(0), b"")
         await until(lambda: b.got)
         monkeypatch.setattr(tcp, "timeouts", lambda _: timeouts)
-        await asyncio.sleep(0.3)
+        await asyncio.sleep(0.7)
         a.links.survey()
         await until(lambda: a.losses) if timeouts > 1 else await asyncio.sleep(0.2)
         a.links.send(b.address, numbered(1), b"")

@@ -41,3 +41,14 @@ def run_briskly_until(world, done):
             return
         world.timeline.run(0.001)
     raise AssertionError("it never happened")
+
+
+def watch(world, see):
+    """Calls `see` with the sender, the receiver, the body and the size of each message."""
+    send = world.network.send
+
+    def watched(source, message):
+        see(source.host.name, message.address, message.envelope.body, len(message.payload))
+        send(source, message)
+
+    world.network.send = watched

@@ -7,18 +7,7 @@ import pytest
 
 from swarmfill.group.messages import Decided, Offer, Part, Warm
 from swarmfill.lab.simulator.model import Host
-from tests.simulator.staging import group, hosts, run_briskly_until, take_steps, view
-
-
-def watch(world, see):
-    """Calls `see` with the sender, the receiver, the body and the size of each message."""
-    send = world.network.send
-
-    def watched(source, message):
-        see(source.host.name, message.address, message.envelope.body, len(message.payload))
-        send(source, message)
-
-    world.network.send = watched
+from tests.simulator.staging import group, hosts, run_briskly_until, take_steps, view, watch
 
 
 @pytest.fixture(autouse=True)

@@ -6,8 +6,9 @@ import random
 import pytest
 
 from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.messages import Prepare
 from swarmfill.lab.simulator.model import Host
-from tests.simulator.staging import contributors, gaps_s, group, take_steps, view
+from tests.simulator.staging import contributors, gaps_s, group, take_steps, view, watch
 
 FAULTS = ("dies", "pauses", "unheard", "deaf")
 
@@ -91,3 +92,14 @@ def test_a_new_proposer_does_not_wait_again_for_those_below_a_silent_head(seed):
     world.kill("w0", silent=True)
     take_steps(world, 6)
     assert max(gaps_s(world, since)) < 2.6
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_voter_that_has_just_promised_a_candidate_does_not_outbid_it(seed):
+    world, candidates = group("aaab" * 3, seed), set()
+    take_steps(world, 4)
+    watch(world, lambda a, b, body, size: candidates.update([a] * isinstance(body, Prepare)))
+    world.timeline.run(seed / 30)
+    world.kill("w0", silent=True)
+    take_steps(world, 3)
+    assert len(candidates) == 1

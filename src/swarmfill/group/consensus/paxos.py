@@ -68,10 +68,9 @@ class Paxos:
         context = self._context
         if not context.voter:
             return
-        leaderless = self._leaderless()
         if self._prepares:
-            self._answer_prepares(leaderless)
-        self._campaign(leaderless)
+            self._answer_prepares(self._leaderless())
+        self._campaign(self._leaderless())  # It may just have promised a live candidate.
         if self._accepted:
             vote = self._votes[context.me.name][1]
             for name in context.core:

@@ -31,6 +31,8 @@ _WAITING_MESSAGES = 64
 _CROSSED_S = 2.0
 """Two links made within this time of each other were dialled from both ends at once."""
 _IDLE_S = 20.0
+_SILENT_S = 0.6
+"""A link that is only crowded has timeouts too, but its peer's beats still come."""
 _KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
 _REMEMBERED_REFUSALS = 1000
 
@@ -111,7 +113,8 @@ class Links:
                 if received_bytes:
                     heard.append((address, connection.link.rtt_s))
             first = connections[0]
-            if now - first.link.last_heard > _KNOCK_S < now - first.knocked_at and first.stuck:
+            silent = now - first.link.last_heard > _SILENT_S
+            if silent and now - first.knocked_at > _KNOCK_S and first.stuck:
                 first.knocked_at = now
                 self._spawn(self._knock(first))
             if all(now - link.last_heard > _IDLE_S for link in links):

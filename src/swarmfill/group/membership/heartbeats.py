@@ -36,7 +36,7 @@ class Beats:
         context = self._context
         view, office, upstream = context.view, replica.office, replica.upstream()
         attached = context.ranked or context.voter
-        probes = self._probes(replica.leader)
+        probes = self._probes()
         lost = self._watch(replica, follower, upstream, probes, leaving)
         quorate = not (lost or context.voter) or context.quorate()
         self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
@@ -147,15 +147,15 @@ class Beats:
         )
         return lost
 
-    def _probes(self, leader: str) -> dict[str, tuple[str, ...]]:
-        """A silent leader's still stand, so that its successor need not wait for the same ones."""
+    def _probes(self) -> dict[str, tuple[str, ...]]:
+        """A silent proposer's still stand, so its successor need not wait for the same ones."""
         context = self._context
         return {
             peer.address: tuple(name for name in peer.stance.probe if name in context.view.members)
             for peer in context.peers.table.values()
             if peer.stance.probe
             and context.is_member(peer)
-            and (peer.name == leader or context.peers.hears(peer))
+            and (peer.name == context.view.proposer or context.peers.hears(peer))
         }
 
     def _missing(self) -> tuple[str, ...]:
