@@ -203,6 +203,8 @@ class _Director:
 
     async def _fire(self, index: int) -> None:
         event = self._scenario.events[index]
+        if isinstance(event, Pause):
+            await self._reach(event.from_step or 0)
         self._fired.append((1000 * (now_s() - self._zero_s), event))
         match event:
             case Join():
@@ -233,14 +235,17 @@ class _Director:
             case _:
                 self._network.apply(event)
 
+    async def _reach(self, step: float) -> None:
+        while self._step < step:
+            self._stepped.clear()
+            await self._stepped.wait()
+
     async def _resume(self, paused: list[Process], event: Pause, place: int) -> None:
         """A pause that ends early goes on record, at its `place`, with the time that it took."""
         at_ms, last_step = self._fired[place][0], self._step + (event.for_steps or math.inf)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(event.for_ms / 1000):
-                while self._step < last_step:
-                    self._stepped.clear()
-                    await self._stepped.wait()
+                await self._reach(last_step)
             took_ms = round(1000 * (now_s() - self._zero_s) - at_ms, 1)
             self._fired[place] = at_ms, msgspec.structs.replace(event, for_ms=took_ms)
         for process in paused:

@@ -82,6 +82,7 @@ class Pause(_Event, frozen=True, tag="pause"):
     for_ms: Milliseconds
     trainer_only: bool = False  # The sidecar runs on, as beside a trainer that hangs.
     for_steps: Annotated[int, Meta(ge=1)] | None = None  # Ends it sooner, if the group gets so far.
+    from_step: Annotated[int, Meta(ge=1)] | None = None  # Puts it off until that step is made.
 
 
 class SetLink(_Event, frozen=True, tag="link"):
