@@ -70,6 +70,13 @@ def test_only_a_crowd_that_fills_the_donors_own_queue_saturates_it():
     assert not crowd.pacer.saturated
 
 
+def test_a_crowds_limit_does_not_creep_up_while_it_is_hardly_used():
+    nic = Nic(8, depth_s=0.04)
+    nic.run(2, sounded=True)
+    nic.run(4, supplied=0.4, sounded=True)
+    assert nic.pacer.rate < 1.1 * NIC
+
+
 def test_a_moment_without_blocks_does_not_lower_the_limit():
     nic = Nic(1)
     nic.run(2)

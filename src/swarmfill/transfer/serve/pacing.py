@@ -26,7 +26,7 @@ GROWTH_PER_S, _CALM_GROWTH_PER_S = 0.05, 2.0
 _LIFTING_SPANS = 100
 """A limit ends when the queue has been empty for so long."""
 _FADING = 0.95
-_IN_USE, _IN_USE_AT_FIRST = 0.88, 0.8
+_IN_USE = 0.88
 """Of the limit. One that is used less says nothing of the capacity, and is hardly raised."""
 _STUCK = 0.8
 _ESCAPE_S = 0.15
@@ -151,13 +151,14 @@ class Pacer:
         elif self._calm >= _LIFTING_SPANS and not self.saturated:
             self.rate = math.inf
         else:
-            growth = max(GROWTH_PER_S * span_s, self._room(span, span_s, crowd))
+            growth = self._room(span, span_s, crowd)
             self.rate = max(self.rate, SHARE * self._capacity) * (1 + growth)
 
     def _room(self, span: _Span, span_s: float, crowd: bool) -> float:
         """The share by which the limit may rise. If it is at the capacity, the excess will fit."""
+        least = GROWTH_PER_S * span_s
         latest = [each.rate for each in self._spans][-_BUSY_SPANS:]
-        if statistics.fmean(latest) < (_IN_USE if self.saturated else _IN_USE_AT_FIRST) * self.rate:
-            return 0.0
+        if statistics.fmean(latest) < _IN_USE * self.rate:
+            return 0.0 if crowd else least
         room = (self._full_s - span.queue_s) / (span_s + span.rtt_s) / 3
-        return max(room, _CALM_GROWTH_PER_S * span_s * (crowd and self._calm >= _KEPT_SPANS))
+        return max(least, room, _CALM_GROWTH_PER_S * span_s * (crowd and self._calm >= _KEPT_SPANS))
