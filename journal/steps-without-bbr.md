@@ -1,0 +1,25 @@
+# Steps on a kernel without BBR
+
+Stock kernels ship BBR as a module that is not loaded. With CUBIC and 0.01% loss, steps of 8 MB over 80 ms took 2.2 s, not 0.5. The
+deployment now loads it, but a container or a user without root cannot.
+
+CUBIC's window at that loss is a few hundred KB. A few streams with equal shares wait for the one with the smallest, and Linux halves every
+window for each 200 ms without traffic, which a step's compute always is.
+
+One probe sent 8 MB there and back over such a link. Median of one run each:
+
+| streams | shares by window | ms |
+| --- | --- | --- |
+| BBR, one for each 2 MB | no | 320 |
+| CUBIC, one for each 256 KB | no | 991 |
+| CUBIC, one for each 512 KB | yes | 277 |
+| **CUBIC, one for each 256 KB** | **yes** | 263 |
+
+| other option | verdict |
+| --- | --- |
+| Turn off `tcp_slow_start_after_idle` | It needs root too. Eight bytes every 150 ms do the same. |
+| A congestion control of our own, over UDP | Far more code, and slower in Python. |
+| Shares by window under BBR as well | Its window says little of its rate. Steps of 8 workers took 596 ms, against 474 under CUBIC, so BBR keeps equal shares. |
+
+The price is up to 64 connections on a far edge, more memory (385 MB against 290 in that group), and first steps that are slow while they open.
+The pull needed no change: with its 64 streams, a far join of 300 MB at that loss took 816 to 822 ms under CUBIC and 754 to 816 under BBR.
