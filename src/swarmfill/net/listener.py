@@ -84,6 +84,7 @@ class Listener:
         self._raw_handlers: dict[bytes, Callable[[socket.socket], None]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._strangers: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._greeted: dict[socket.socket, bytes] = {}  # In their handshakes, for which service.
         self._other_versions: set[bytes] = set()
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._max_strangers = min(MAX_STRANGERS, descriptors // _STRANGERS_SHARE)
@@ -96,6 +97,9 @@ class Listener:
     def handle_raw(self, service: Service, handler: Callable[[socket.socket], None]) -> None:
         """`handler` owns the non-blocking socket, and must authenticate the peer itself."""
         self._raw_handlers[service.value] = handler
+
+    def handshakes(self, service: Service) -> int:
+        return sum(each == service.value for each in self._greeted.values())
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -146,9 +150,13 @@ class Listener:
                     raw_handler(sock)
                     return
                 link = Link(self._credentials)  # uvloop returns its TLS layer, not this.
-                await asyncio.get_running_loop().connect_accepted_socket(
-                    lambda: link, sock, ssl=self._credentials.server_context
-                )
+                self._greeted[sock] = service
+                try:
+                    await asyncio.get_running_loop().connect_accepted_socket(
+                        lambda: link, sock, ssl=self._credentials.server_context
+                    )
+                finally:
+                    del self._greeted[sock]
             await _authenticate(link)
             if task := asyncio.current_task():
                 self._strangers.pop(task, None)

@@ -12,7 +12,7 @@ from swarmfill import _native
 from swarmfill.errors import JoinRefused, ProtocolError
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Description
-from swarmfill.transfer import wire
+from swarmfill.transfer import ticks, wire
 from swarmfill.transfer.fetch.filler import MAX_BAD_BLOCKS
 from swarmfill.transfer.fetch.puller import LINGER_S, PATIENCE_S
 from swarmfill.transfer.fetch.quorum import FIRST_ANSWER_S, NEIGHBOR_WAIT_S, VOTE_WAIT_S
@@ -71,7 +71,7 @@ class Fetcher:
         self._news = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
         self._began = self._moved_at = self._covered_at = time.monotonic()
-        self._pinned_s = 0.0
+        self._pinned_s = self._work_s = 0.0
         self._received_bytes = 0
         self._assigned: object = None
         self._obstacle = ""
@@ -196,15 +196,18 @@ class Fetcher:
     async def _run(self) -> None:
         try:
             while True:
-                await asyncio.sleep(self._tick_s())
+                due_at = time.monotonic() + (tick_s := self._tick_s())
+                await asyncio.sleep(tick_s)
                 self._tick()
+                self._work_s += (time.monotonic() - due_at - self._work_s) / 4
         except Exception as error:
             self._failure = error
             self._news.set()
 
     def _tick_s(self) -> float:
         leisure_s = min(time.monotonic() - self._began, self._planner.finish_s)
-        return min(_TICK_S[0] + leisure_s / 100 * (not self.ledger.landed), _TICK_S[1])
+        tick_s = min(_TICK_S[0] + leisure_s / 100 * (not self.ledger.landed), _TICK_S[1])
+        return max(tick_s, ticks.rest_s(self._work_s - _TICK_S[0] / 2))
 
     def _raise(self) -> None:
         if self._failure:
@@ -261,7 +264,7 @@ class Fetcher:
             else:
                 reading = readings[feed.number] = feed.reading(())
                 offers[member.name] = Offer(
-                    reading, opened.usual_bytes, opened.most_bytes, member.steady
+                    reading, opened.usual_bytes, opened.most_bytes, member.steady, opened.joiners
                 )
         received_bytes = sum(feed.received_bytes for feed in self.roster.feeds)
         self._moved_at = now if received_bytes > self._received_bytes else self._moved_at

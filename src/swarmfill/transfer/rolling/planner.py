@@ -42,6 +42,7 @@ _ROOM_WAIT_S = 0.15
 _FAR_WINDOW = 0.75
 """Of a pull at one step. A lost packet costs more here, since nobody can race its block."""
 _COMPARED_AT_ONCE = 256
+_USEFUL_RTTS, _MARGINAL_SHARE = 6, 0.25
 
 
 class Offer(NamedTuple):
@@ -53,6 +54,7 @@ class Offer(NamedTuple):
     most_bytes: int
     steady: bool
     """Nobody can have left the step that it has reached."""
+    joiners: int = 1
 
 
 class Plan(NamedTuple):
@@ -170,7 +172,10 @@ class Planner:
         for name, donor in sorted(able.items(), key=lambda each: -each[1].rate):
             supply = donor.supply
             window, width = donor.window()
-            target = window + (0 if supply.meter.ramping else cover_s * donor.rate)
+            cover = 0 if supply.meter.ramping else cover_s * donor.rate
+            target = min(
+                window + cover, max(window, 2 * donor.offer.usual_bytes / donor.offer.joiners)
+            )
             while free and (owed := sum(job.left_bytes for job in donor.jobs)) < target:
                 if (at := self._pick(donor, free, able, target - owed)) is None:
                     break
@@ -277,6 +282,8 @@ class Planner:
     def _recall_late(self, now: float, plan: Plan) -> None:
         for donor in self._donors.values():
             others = [d for d in self._donors.values() if d is not donor and d.rests_until <= now]
+            if others:
+                self._relieve(donor, others, plan)
             if not donor.jobs or not others:
                 continue
             rtt_s, silent_s = donor.offer.reading.rtt_s, donor.supply.meter.silent_s
@@ -296,16 +303,28 @@ class Planner:
             for each in self._donors.items():
                 self._count(*each)
 
+    def _relieve(self, donor: _Donor, others: list[_Donor], plan: Plan) -> None:
+        """Takes back at once all that it has yet to copy, and would send long after the others end."""
+        excess = (donor.finish_s(0) - 1.5 * self.finish_s - COVER_S) * donor.rate
+        room = max(each.offer.usual_bytes for each in others)
+        for job in reversed([*donor.jobs, *donor.waiting] if donor.measured else ()):
+            if job.step is None and not job.item.exact and job.size <= min(excess, room):
+                excess -= job.size
+                plan.recalled.extend(self._ledger.recall(job.item.bundle))
+                self._count(job.donor, donor)
+
     def _stuck(self, now: float, donor: _Donor, others: list[_Donor]) -> list[Job]:
         """The last blocks are often behind a lost packet, which no rate foretells. A job is given
         up once it is overdue by as long as another donor would take over all of it."""
         if not donor.supply.young:
             donor.due_at = min(donor.due_at, now + 1.25 * donor.finish_s(0))
+        moving = donor.supply.meter.silent_s < donor.offer.reading.rtt_s / 2
         overdue_s, stuck = now - donor.due_at, list[Job]()
         for job in donor.jobs if overdue_s > 0 and not self._ledger.free else ():
             size = self._ledger.sizes[job.item.bundle]
             anew = (d.finish_s(size) for d in others if size <= d.offer.usual_bytes and not d.jobs)
-            if min(anew, default=math.inf) * 2.0 ** self._late[job.item.bundle] < overdue_s:
+            anew_s = min(anew, default=math.inf) * 2.0 ** self._late[job.item.bundle]
+            if anew_s < overdue_s and not (moving and donor.finish_s(0) < 2 * anew_s):
                 stuck.append(job)
         return stuck
 
@@ -346,6 +365,8 @@ class Planner:
         self, donor: _Donor, free: list[tuple[int, int]], able: Mapping[str, _Donor], short: float
     ) -> int | None:
         limit = min(self._limit(donor), (self.finish_s - donor.finish_s(0)) * donor.rate)
+        if self._is_marginal(donor, able):
+            return None
         if donor.waiting:
             limit = min(limit, donor.offer.usual_bytes / _LARGE)
         if not donor.measured:  # Its rate may be a tenth of what it seems.
@@ -362,6 +383,13 @@ class Planner:
         # Nothing fits. The smallest goes to it if it is in time, or if nobody is quicker.
         best_s = min(d.finish_s(size) for d in able.values() if size <= d.offer.usual_bytes)
         return 0 if donor.finish_s(size) <= max(best_s, self.finish_s) else None
+
+    def _is_marginal(self, donor: _Donor, able: Mapping[str, _Donor]) -> bool:
+        """Far behind in slow start, near the end. It could add little, and would come in last."""
+        rtt_s = donor.offer.reading.rtt_s
+        nearer = sum(d.rate for d in able.values() if 1.3 * d.offer.reading.rtt_s < rtt_s)
+        soon = self.finish_s < _USEFUL_RTTS * rtt_s
+        return soon and donor.supply.meter.ramping and donor.rate < _MARGINAL_SHARE * nearer
 
     def _cut_largest(
         self, now: float, free: list[tuple[int, int]], able: Mapping[str, _Donor], plan: Plan

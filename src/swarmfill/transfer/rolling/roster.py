@@ -13,13 +13,12 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.fetch.peer import Peer
 from swarmfill.transfer.fetch.puller import DISCOVERED_DONORS
 from swarmfill.transfer.fetch.quorum import NEIGHBOR_WAIT_S
-from swarmfill.transfer.fetch.streams import Feed, stream_share
+from swarmfill.transfer.fetch.streams import Feed, crowd_share, stream_share
 from swarmfill.transfer.rolling import check
 from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS
 
 _WITNESSES = 3
 _MAX_KNOWN = 64
-_STREAMS_PER_DONOR, _CROWDED_STREAMS = 256, 8
 _LEADING = 1.6
 """Of the least round trip. Such donors give most of a state that is done within slow start."""
 _REDIAL_S = (0.05, 0.1, 0.25, 0.5, 1.0, 2.0)
@@ -185,7 +184,7 @@ class Roster:
         for each in reached:
             rtt_s = each.peer.rtt_s
             if crowd:
-                most = min(share, max(_CROWDED_STREAMS, _STREAMS_PER_DONOR // crowd**2))
+                most = min(share, crowd_share(rtt_s, crowd, self.state_bytes))
             elif rtt_s < 3 * nearest_s:
                 most = share if rtt_s > FAR_S else FEW_STREAMS
             else:

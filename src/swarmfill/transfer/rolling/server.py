@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import itertools
 import mmap
 import select
@@ -22,6 +21,7 @@ from swarmfill.transfer.rolling import pool, turns
 from swarmfill.transfer.rolling.bundles import MAX_BUNDLES
 from swarmfill.transfer.serve.session import MAX_UNSENT_BYTES
 from swarmfill.transfer.snapshot import ipc
+from swarmfill.transfer.ticks import Coalesced
 
 _AT_KEEPER = 64
 """Orders at once. The rest wait here, where they can still be put in a fair order."""
@@ -89,7 +89,7 @@ class PartServer:
         self._writable = select.poll()
         self._writable.register(channel, select.POLLOUT)
         self._serials = itertools.count()
-        self._timer: asyncio.TimerHandle | None = None
+        self._settling = Coalesced(self._settle)
 
     # The joiners.
 
@@ -97,7 +97,10 @@ class PartServer:
         _require_reading(client)
         self.clients[client.link] = client
         if self.parted:
-            self._introduce(client)
+            # The first to come must hear of a crowd before they open their far streams.
+            news = len(self.clients) in (2, 4, 8)
+            for each in list(self.clients.values()) if news else [client]:
+                self._introduce(each)
         else:
             self.refuse(client, "the group declares no parts", unrollable=True)
 
@@ -115,7 +118,7 @@ class PartServer:
             for serial, asker in self._at_keeper.items():
                 if asker is client:
                     self._outbox.append(ipc.Drop(serial))
-            self._settle()
+            self._settling.request()
 
     def request(self, link: Link, request: wire.Order | wire.Watch | wire.Outline) -> None:
         if not (client := self.clients.get(link)) or request.attempt != client.request.attempt:
@@ -127,7 +130,7 @@ class PartServer:
             self._obey(client, request)
         else:
             self._hold(client, request)
-        self._settle()
+        self._settling.request()
 
     def _knows(self, layout: bytes) -> bool:
         return self._made is not None and layout == self._made.layout
@@ -183,7 +186,7 @@ class PartServer:
             client.described, serial = True, next(self._serials)
             self._at_keeper[serial] = client
             self._outbox.append(ipc.Outline(serial, client.request.join, client.request.min_step))
-            self._settle()
+            self._settling.request()
 
     def _order(self, client: Client, outlet: _native.Outlet, order: wire.Order) -> None:
         for ticket in order.recall:
@@ -246,7 +249,7 @@ class PartServer:
                     asker.link.send(wire.Outlined(asker.request.attempt, *told), memory[:])
                 elif asker:
                     self._obey_held(asker)
-        self._settle()
+        self._settling.request()
 
     def _replace_pool(self, made: ipc.PoolMade, memory: mmap.mmap) -> None:
         self._made, self._memory = made, memoryview(memory)
@@ -285,7 +288,7 @@ class PartServer:
         lies beyond the limit."""
         if limit_bytes != self._pool.limit_bytes:
             self._pool.limit_bytes = limit_bytes
-            self._settle()
+            self._settling.request()
         return limit_bytes is None or self._pool.top_bytes <= limit_bytes
 
     def _finish(self, job: _Job) -> None:
@@ -293,7 +296,7 @@ class PartServer:
         if job.room and job.home:
             job.home.free(job.room)
 
-    def _settle(self) -> None:
+    def _settle(self) -> float | None:
         for client in (*self.clients.values(), *self._leaving):
             for ticket, sent in client.outlet.progress() if client.outlet else ():
                 if (job := client.jobs[ticket]).room and job.home:
@@ -312,18 +315,13 @@ class PartServer:
             self._watch, join = watch, watchers[0].request.join if watchers else b""
             self._outbox.append(ipc.Watch(join, tuple(sorted(watch))))
         busy = self._leaving or any(client.jobs for client in self.clients.values())
-        if (not self._flush() or busy) and not self._timer:
-            self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
+        return _TICK_S if not self._flush() or busy else None
 
     def _flush(self) -> bool:
         """Whether all is sent. The channel never blocks, and would lose what it had no room for."""
         while self._outbox and self._writable.poll(0):
             ipc.send(self._channel, self._outbox.popleft())
         return not self._outbox
-
-    def _tick(self) -> None:
-        self._timer = None
-        self._settle()
 
     def _grant(self) -> None:
         layout = self._made.layout if self._made else b""

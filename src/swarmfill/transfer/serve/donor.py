@@ -8,6 +8,7 @@ import itertools
 import logging
 import math
 import mmap
+import os
 import socket
 import time
 from collections import deque
@@ -58,7 +59,7 @@ class Donor:
         credentials: Credentials,
         group: Directory | None = None,
     ) -> None:
-        self._channel = channel
+        self._channel, self._listener = channel, listener
         self._group = group
         self._sessions: set[Session] = set()
         self._membership, self._parts = Membership(group), PartServer(channel)
@@ -207,6 +208,7 @@ class Donor:
 
         def welcome(usual_bytes: int, most_bytes: int, joiners: int) -> wire.Opened:
             terms = membership.credit(asker), membership.others(), usual_bytes, most_bytes
+            joiners += self._listener.handshakes(Service.TRANSFER)
             return wire.Opened(request.attempt, run or b"", *terms, joiners)
 
         if objection := membership.objection(run, request.run):
@@ -247,7 +249,7 @@ class Donor:
         self._timer = None
         sent_bytes = self.statistics().sent_bytes
         rate = (sent_bytes - self._sent_by_tick) / _TICK_S
-        may_pack = self._parts.may_pack = blocks.packing_pays(rate)
+        may_pack = self._parts.may_pack = blocks.packing_pays(rate) and not _overloaded()
         if not self._sessions:
             self._rates.clear()
         elif rate or self._rates:
@@ -270,3 +272,9 @@ class Donor:
             self._pacer.observe(time.monotonic(), paths, _native.ceded_total(), own_s)
             _native.set_pace(self._pacer.rate)
         self._settle()
+
+
+def _overloaded() -> bool:
+    """More threads want a core just now than the machine has."""
+    with open("/proc/loadavg", "rb") as file:
+        return int(file.read().split()[3].partition(b"/")[0]) > (os.cpu_count() or 1)

@@ -31,6 +31,7 @@ from swarmfill.worker.sidecar import lifeline, pipe
 log = logging.getLogger(__name__)
 
 LEAVE_S = 5.0
+_NICENESS = -10
 _MAX_UNREAD_LOG_BYTES = 1 << 20
 
 
@@ -182,6 +183,8 @@ def main() -> None:
     # A signal to the whole process group is the trainer's to act on.
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1):
         signal.signal(number, signal.SIG_IGN)
+    with contextlib.suppress(PermissionError):  # Steps go first on a busy machine, where allowed.
+        os.nice(_NICENESS)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     trainer_pid, line, *descriptors = map(int, sys.argv[1:])
