@@ -7,6 +7,10 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#ifndef TCP_DELACK_MAX_US
+#define TCP_DELACK_MAX_US 46 /* Since Linux 6.15. */
+#endif
+
 enum { HANDSHAKE_S = 10 };
 
 static SSL_CTX *context;
@@ -81,6 +85,8 @@ static bool begin(Stream *stream) {
     stream->deadline_s = now_s() + HANDSHAKE_S;
     fcntl(fd, F_SETFL, fcntl(fd, F_GETFL) & ~O_NONBLOCK);
     setsockopt(fd, IPPROTO_TCP, TCP_NODELAY, &(int){1}, sizeof(int));
+    /* As in net/tcp.py, or the donor would take a late acknowledgement for a loss. */
+    setsockopt(fd, IPPROTO_TCP, TCP_DELACK_MAX_US, &(int){20000}, sizeof(int));
     set_timeout(fd, HANDSHAKE_S);
     BIO *socket;
     if (!context || !(stream->ssl = SSL_new(context)) || !(socket = BIO_new(method))) return false;

@@ -12,6 +12,9 @@ import termios
 _RTT_US = struct.Struct("=68xI")  # tcpi_rtt, in Linux's struct tcp_info
 _WINDOW = struct.Struct("=16xI60xI")  # tcpi_snd_mss and tcpi_snd_cwnd
 _RATE = struct.Struct("=160xQ")  # tcpi_delivery_rate
+_TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
+_LEAST_TIMEOUT_US, _LONGEST_ACK_DELAY_US = 40_000, 20_000
+"""Beyond the round trip. The usual 200 ms, for one lost packet, is a third of a join or a step."""
 
 
 def tune(sock: socket.socket) -> None:
@@ -26,6 +29,9 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 10)
     with contextlib.suppress(FileNotFoundError, PermissionError):
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    with contextlib.suppress(OSError):  # Since Linux 6.15.
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, _LONGEST_ACK_DELAY_US)
+        sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _LEAST_TIMEOUT_US)
 
 
 def restart_bbr(sock: socket.socket) -> None:

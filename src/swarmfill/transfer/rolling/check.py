@@ -75,6 +75,13 @@ class Check:
         self._alone = False
         self._uncovered = True
 
+    def is_due(self, left_s: float) -> bool:
+        """Whether the witnesses should start. Their shares of a large state take less than the
+        joiner's own hash, and any sooner they would hash steps that are never checked."""
+        ledger = self._ledger
+        small = sum(ledger.sizes) < _LEAST_WITNESSES * _BYTES_PER_WITNESS // 2
+        return not ledger.free and (small or ledger.landed or left_s < 0)
+
     def assign(self, jurors: Sequence[str], others: Sequence[str], alone: bool) -> None:
         """`jurors` are those that answer, nearest first. `alone`: the group has no second one."""
         sizes, sources = self._ledger.sizes, self._ledger.sources

@@ -235,7 +235,8 @@ class Fetcher:
                 self._moved_at = now
             else:
                 self._send(self._planner.plan(now, offers), landing)
-            if not ledger.free:
+            farthest_s = max((offer.reading.rtt_s for offer in offers.values()), default=0.0)
+            if self._check.is_due(self._planner.finish_s - farthest_s):
                 self._watch()
         self._require_hope(now)
 

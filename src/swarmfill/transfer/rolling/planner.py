@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.schedule.donor_queue import FAR_S, Reading, Supply
+from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS, Reading, Supply
 from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
 from swarmfill.transfer.wire import UNLIMITED_BYTES
 
@@ -41,6 +41,7 @@ _ROOM_WAIT_S = 0.15
 """An order that is not taken so long after its round trip is waiting for room."""
 _FAR_WINDOW = 0.75
 """Of a pull at one step. A lost packet costs more here, since nobody can race its block."""
+_SETTLED_RTTS, _STREAM_FLIGHT_BYTES = 12, 2 * BLOCK_BYTES
 _COMPARED_AT_ONCE = 256
 _USEFUL_RTTS, _MARGINAL_SHARE = 6, 0.25
 
@@ -94,8 +95,11 @@ class _Donor:
         blocks, width = self.supply.window(gentle=False)
         if self.offer.reading.rtt_s < FAR_S:
             return blocks * BLOCK_BYTES, width
-        # All of them, since a stream that is set aside takes its open window with it.
+        # A stream that is set aside takes its open window with it, so only a slow link loses any.
         streams = self.offer.reading.streams
+        if self.measured and self.supply.meter.busy_s > _SETTLED_RTTS * self.offer.reading.rtt_s:
+            flight_bytes = self.rate * self.offer.reading.rtt_s
+            streams = min(streams, max(FEW_STREAMS, round(flight_bytes / _STREAM_FLIGHT_BYTES)))
         blocks += 2 * (streams - width) * self.supply.young
         return _FAR_WINDOW * blocks * BLOCK_BYTES, streams
 

@@ -86,5 +86,13 @@ class Meter:
         if len(self._times) > 4096:
             del self._times[:2048], self._totals[:2048]
 
-    def _total_at(self, busy_s: float) -> int:
-        return self._totals[max(0, bisect.bisect_right(self._times, busy_s) - 1)]
+    def _total_at(self, busy_s: float) -> float:
+        """Between two readings the bytes came evenly, or a late reading would seem a burst."""
+        at = bisect.bisect_right(self._times, busy_s)
+        if not 0 < at < len(self._times):
+            return self._totals[max(0, at - 1)]
+        (before_s, after_s), (before, after) = (
+            self._times[at - 1 : at + 1],
+            self._totals[at - 1 : at + 1],
+        )
+        return before + (after - before) * (busy_s - before_s) / (after_s - before_s)
