@@ -40,6 +40,7 @@ MIN_STREAMS = 4
 _BATCH = 16
 _TICK_S = 0.05
 _RATE_TICKS = 8
+_OVERLOAD = 3
 
 
 class DonorStatistics(msgspec.Struct, frozen=True):
@@ -275,6 +276,6 @@ class Donor:
 
 
 def _overloaded() -> bool:
-    """More threads want a core just now than the machine has."""
+    """Several threads want each of the machine's cores just now."""
     with open("/proc/loadavg", "rb") as file:
-        return int(file.read().split()[3].partition(b"/")[0]) > (os.cpu_count() or 1)
+        return int(file.read().split()[3].partition(b"/")[0]) > _OVERLOAD * (os.cpu_count() or 1)
