@@ -13,7 +13,7 @@ class Nic:
 
     def __init__(self, joiners, depth_s=0.01, rtt_s=0.002):
         self.pacer, self.rate = Pacer(), NIC
-        self._joiners, self._depth_s, self._rtt_s = joiners, depth_s, rtt_s
+        self.joiners, self._depth_s, self._rtt_s = joiners, depth_s, rtt_s
         self._now = self._queue_s = self._delivered = self._resent = 0.0
         self.longest_s = 0.0
 
@@ -28,10 +28,10 @@ class Nic:
             self._delivered += through_s * self.rate
             self._resent += (offered_s - through_s - self._queue_s) * self.rate
             self._now += TICK_S
-            counts = (int(each / self._joiners) for each in (self._delivered + 99, self._resent))
+            counts = (int(each / self.joiners) for each in (self._delivered + 99, self._resent))
             path = Path(*counts, self._rtt_s, self._queue_s + foreign_s)
             own_s = self._queue_s if sounded else math.inf
-            self.pacer.observe(self._now, dict.fromkeys(range(self._joiners), path), 0, own_s)
+            self.pacer.observe(self._now, dict.fromkeys(range(self.joiners), path), 0, own_s)
         whole = seconds * self.rate
         return (self._delivered - delivered) / whole, (self._resent - resent) / whole
 
@@ -59,6 +59,22 @@ def test_a_crowd_outgrows_a_limit_that_was_one_joiners_with_little_loss():
     nic.rate *= 5
     assert nic.run(2, foreign_s=0.03, sounded=True)[1] < 0.01
     assert nic.run(2, foreign_s=0.03, sounded=True)[0] > 0.9
+
+
+def test_a_crowd_is_not_kept_to_what_a_lone_joiners_link_carried():
+    nic = Nic(1)
+    nic.run(2)
+    assert nic.pacer.rate < 1.1 * NIC
+    nic.joiners, nic.rate = 8, 20 * NIC
+    assert nic.run(0.3, sounded=True)[0] > 0.6
+
+
+def test_a_loss_early_in_slow_start_sets_no_limit():
+    pacer, sent = Pacer(), 0
+    for tick in range(6):
+        sent += 10_000 << tick
+        pacer.observe(tick * TICK_S, {0: Path(sent, sent // 10, 0.08, 0.005)})
+    assert pacer.rate == math.inf
 
 
 def test_only_a_crowd_that_fills_the_donors_own_queue_saturates_it():

@@ -157,7 +157,7 @@ class Roller:
         if self._begun:
             self._settle()
             self._plan(now)
-            if not self._ledger.free:
+            if self._check.is_due(self._planner.finish_s):
                 self._watch()
         self._served_at = now if self._donors() else self._served_at
         hopeless = now - self._served_at > PATIENCE_S or now - self._moved_at > FIRST_ANSWER_S

@@ -51,7 +51,7 @@ def stream_count(rtt_s: float, state_bytes: int | None, leading: bool = False) -
 
 
 def crowd_share(rtt_s: float, joiners: int, state_bytes: int) -> int:
-    """The most streams to a donor that serves so many. Its NIC is shared, so a few fill one's share.
+    """The most streams to a donor that serves so many. A few fill one joiner's share of its NIC.
 
     Each more sends smaller packets, which cost more. A small state is done within slow start, and
     the crowd's first flights would all meet in one queue.

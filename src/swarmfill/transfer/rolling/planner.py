@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS, Reading, Supply
+from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS, SLACK_S, Reading, Supply
 from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
 from swarmfill.transfer.wire import UNLIMITED_BYTES
 
@@ -32,6 +32,7 @@ POOL_SHARE = 0.8
 MUTE_S = 0.6
 NEXT_STEP_WAIT_S = 0.6
 """How long pieces wait for a step that seemed imminent, before they take the present one."""
+_LONGEST_COVER_S = 0.25
 _MEASURE_S = 0.6
 _SMOOTH_S = 0.2
 _BURST_S = 0.08
@@ -101,7 +102,7 @@ class _Donor:
             flight_bytes = self.rate * self.offer.reading.rtt_s
             streams = min(streams, max(FEW_STREAMS, round(flight_bytes / _STREAM_FLIGHT_BYTES)))
         blocks += 2 * (streams - width) * self.supply.young
-        return _FAR_WINDOW * blocks * BLOCK_BYTES, streams
+        return _FAR_WINDOW * blocks * BLOCK_BYTES + self.measured * self.rate * SLACK_S, streams
 
     def allow(self, window: float) -> bool:
         """Whether it should be told that it may send more. A near donor is left to TCP."""
@@ -172,7 +173,7 @@ class Planner:
         self._compare(now, able, plan)
         free = sorted((ledger.sizes[b], b) for b in ledger.free if b not in ledger.own_roots)
         self._cut_largest(now, free, able, plan)
-        cover_s = max(COVER_S, min(self.finish_s / 6, 2.5 * COVER_S))
+        cover_s = max(COVER_S, min(self.finish_s / 6, _LONGEST_COVER_S))
         for name, donor in sorted(able.items(), key=lambda each: -each[1].rate):
             supply = donor.supply
             window, width = donor.window()
@@ -308,7 +309,7 @@ class Planner:
                 self._count(*each)
 
     def _relieve(self, donor: _Donor, others: list[_Donor], plan: Plan) -> None:
-        """Takes back at once all that it has yet to copy, and would send long after the others end."""
+        """Takes back all that it has yet to copy, and would send long after the others end."""
         excess = (donor.finish_s(0) - 1.5 * self.finish_s - COVER_S) * donor.rate
         room = max(each.offer.usual_bytes for each in others)
         for job in reversed([*donor.jobs, *donor.waiting] if donor.measured else ()):
@@ -400,7 +401,10 @@ class Planner:
     ) -> None:
         """Once the rates are known, or nothing else is left to measure them with."""
         self.uncovered, ledger = 0, self._ledger
-        if not free or not able:
+        rate = sum(each.rate for each in able.values())
+        if not free or sum(d.owed_bytes for d in able.values()) >= rate * (
+            _LONGEST_COVER_S + HOLD_S
+        ):
             return
         size, bundle = free[-1]
         usual_bytes = max(each.offer.usual_bytes for each in able.values())

@@ -28,6 +28,8 @@ _LIFTING_SPANS = 100
 _FADING = 0.95
 _IN_USE = 0.88
 """Of the limit. One that is used less says nothing of the capacity, and is hardly raised."""
+_REGAINED = 0.1
+"""In each span, up to the most that has lately got through."""
 _STUCK = 0.8
 _ESCAPE_S = 0.15
 """Once more gets through than the capacity that was seen, the limit doubles this often."""
@@ -62,8 +64,9 @@ class Pacer:
         self._before: Mapping[Hashable, Path] = {}
         self._seen_at, self._ceded_bytes = -math.inf, 0
         self._spans: deque[_Span] = deque(maxlen=_KEPT_SPANS)
-        self._full_s = self._capacity = 0.0
+        self._full_s = self._capacity = self._peak = 0.0
         self._saturated_until = -math.inf
+        self._lone = False
         self._draining = self._calm = 0
         """For how many spans in a row the queue has been too long, or nearly empty."""
 
@@ -77,7 +80,10 @@ class Pacer:
         """`ceded_bytes` is the total of the step traffic, which the limit also covers. Any queue
         beyond the `own_queue_s` that this traffic meets is the joiners' own."""
         span_s = now - self._seen_at
+        if len(paths) > 1 and self._lone:  # That limit may have been one joiner's link.
+            self._before = {}
         if not paths or not self._before:
+            self._lone = False
             self.rate, self._full_s = math.inf, 0.0
             self._spans.clear()
             self._draining = self._calm = 0
@@ -87,7 +93,9 @@ class Pacer:
             rate = span.rate + (ceded_bytes - self._ceded_bytes) / span_s
             span = span._replace(rate=rate, queue_s=min(span.queue_s, own_queue_s))
             self._spans.append(span)
+            unlimited = self.rate == math.inf
             self._adjust(span, span_s, len(paths) > 1)
+            self._lone |= unlimited and self.rate < math.inf and len(paths) == 1
             if self._draining and len(paths) > 1:
                 self._saturated_until = now + _SATURATED_S
         self._before, self._seen_at, self._ceded_bytes = paths, now, ceded_bytes
@@ -124,10 +132,12 @@ class Pacer:
         spans = self._spans
         overflowing = span.queue_s > QUEUE_S and span.resent_rate > LOSS * span.rate
         # Slow start ends in a burst, which overflows a queue long before the rate is the capacity.
-        if overflowing and (self.rate < math.inf or self._standing):
+        settled = crowd or (len(spans) == _KEPT_SPANS and span.rate > self._peak / 2)
+        if overflowing and (self.rate < math.inf or (self._standing and settled)):
             # A loss beside a shorter queue than before is more likely a joiner's own.
             self._full_s = max(FILL * max(each.queue_s for each in spans), _FADING * self._full_s)
         elif self.rate == math.inf:
+            self._peak = max(_FADING * self._peak, span.rate)
             return
         elif self._draining >= _KEPT_SPANS and span.queue_s > _STUCK * spans[0].queue_s:
             # A queue that does not drain when we slow down is somebody else's.
@@ -137,6 +147,7 @@ class Pacer:
         # One span may be a burst of acknowledgements, and many may have lacked blocks to send.
         best = sorted(each.rate for each in spans)[-2:][0]
         if span.queue_s > self._full_s:
+            self._peak = max(_FADING * self._peak, span.rate)
             self._capacity = max(best, min(span.rate, 1.25 * best))
             busy = [each.rate for each in spans if each.queue_s > self._full_s / 2]
             if len(busy) >= _BUSY_SPANS:  # The best of many would be a step's burst.
@@ -157,6 +168,8 @@ class Pacer:
     def _room(self, span: _Span, span_s: float, crowd: bool) -> float:
         """The share by which the limit may rise. If it is at the capacity, the excess will fit."""
         least = GROWTH_PER_S * span_s
+        if self._calm and not crowd:
+            least = max(least, min(_REGAINED, SHARE * self._peak / self.rate - 1))
         latest = [each.rate for each in self._spans][-_BUSY_SPANS:]
         if statistics.fmean(latest) < _IN_USE * self.rate:
             return 0.0 if crowd else least
