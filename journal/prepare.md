@@ -17,5 +17,8 @@ The gain is the handshakes' two round trips. The sidecar's start already overlap
 | the call to `join` | 0.86 s (0.76 to 0.88) | 0.69 s (0.61 to 0.70) |
 | from the process's start to the first counted gradient | 4.17 s (3.82 to 4.20) | 3.96 s (3.83 to 4.30) |
 
+On later code and a busier machine the call took 0.72 s against 0.68, and the whole 4.58 s against 4.41. We did not find out why the
+call's gain shrank.
+
 The second row's gain is within its spread, since a gradient counts only from a step's start. The streams are not opened ahead: each needs a
 key that belongs to one attempt, so their slow start remains.

@@ -59,4 +59,8 @@ It goes to the two farthest members. A near one would miss a site's uplink, whic
 
 BBR restarts only for payloads of up to 320 KiB, for fear of slow links' queues. That bound is reasoned and not measured.
 
-What is left is mostly the queue itself, about 14 ms on each of four hops, and now and then one payload that is lost whole.
+Three whole runs of the final code lost 0.6, 1.1 and 2.1 s, the last beside a test suite. The loss follows the machine's load: with
+55 workers on it, a founder's sidecar waited for a core two thirds as long as it ran. Late joiners of a shared step also fetch up to
+15 s of updates from the members, in slices of about 12 KB. Closing the step sooner was not tried.
+
+The rest is mostly the queue itself, about 14 ms on each of four hops, and now and then one payload that is lost whole.

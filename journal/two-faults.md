@@ -13,17 +13,16 @@ Skipping a member wrongly costs one gradient, so it can be quick. Eviction costs
 any silent member is heard again. For the back-off, a plain connection is tried beside a link that is stuck. If it gets through, the
 link is replaced. Dropping links on a timer would also drop those that are only slow.
 
-Longest gap of any worker, in a group of 12 on real processes, one run each:
+Longest gap of any worker, in a group of 12 on real processes, one run each, or two:
 
 | faults | before | after |
 | --- | --- | --- |
 | a member, then the proposer, both silently | 2,959 ms | 1,160 ms |
 | the proposer, then a member | 2,820 ms | 1,508 ms |
-| a head and its child are cut off, the proposer dies, and the cut heals | 3,635 ms, and a live member evicted | see below |
+| a head and its child are cut off, the proposer dies, and the cut heals | 3,635 ms, and a live member evicted | 2,517 and 2,523 ms for those not cut off, and nobody alive evicted |
 
 The last stayed at 2.93 s after the first fix, although the simulator showed 2.2. The trace had two elections: a voter that had just
 promised a candidate still counted itself leaderless, and outbid it. That had been so in each of twelve simulated deaths, and it hid
 because it cost only a round trip. Here it also ended the watch on the cut-off child, which was then waited for again.
-The figures with both fixes are in [the benchmarks](../docs/benchmarks.md).
 
 In 300 simulated pairs of faults of seven kinds, no gap was over 3 s and no bystander was evicted.
