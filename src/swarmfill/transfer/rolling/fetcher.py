@@ -207,7 +207,8 @@ class Fetcher:
     def _tick_s(self) -> float:
         leisure_s = min(time.monotonic() - self._began, self._planner.finish_s)
         tick_s = min(_TICK_S[0] + leisure_s / 100 * (not self.ledger.landed), _TICK_S[1])
-        return max(tick_s, ticks.rest_s(self._work_s - _TICK_S[0] / 2))
+        crowd = any(each.opened and each.opened.joiners > 1 for each in self._open)
+        return max(tick_s, crowd * ticks.rest_s(self._work_s))
 
     def _raise(self) -> None:
         if self._failure:
