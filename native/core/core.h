@@ -124,6 +124,7 @@ typedef struct {
     Buffer in, out;
     uint64_t received_bytes;
     size_t due_bytes; /* At least so many more are needed by the read under way. */
+    size_t waits, sip_bytes; /* How much is worth waking for, if more than is due comes that soon. */
 } Transport;
 struct Stream;
 

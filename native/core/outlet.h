@@ -52,7 +52,7 @@ void lobby_unregister(Outlet *outlet);
 void lobby_reset(void); /* In a forked child. */
 
 /* tcp.c */
-typedef struct { bool capped; char congestion[17]; } Tuning; /* A stream's starts zeroed. */
+typedef struct { bool capped; char congestion[17]; double turn_s; } Tuning; /* A stream's starts zeroed. */
 struct tcp_info read_tcp(int fd);
 double retune(int fd, Tuning *tuning); /* Returns the stream's rate. */
 /* How long a stream lets others go first, by the round trips that it needs for one more block. */

@@ -5,7 +5,7 @@
 #include <poll.h>
 
 enum { RETUNE_TURNS = 8 };
-static const double BATCH_S = 0.001, IDLE_S = 200e-6;
+static const double IDLE_S = 200e-6;
 
 void outlet_mark(Outlet *self, Run run, bool wanted) {
     for (size_t block = run.start; block < run.stop; block++) {
@@ -15,11 +15,12 @@ void outlet_mark(Outlet *self, Run run, bool wanted) {
 }
 
 /* How many blocks a stream sends at a time. On a fast one, several save packets and wake-ups. */
-static size_t batch_blocks(Outlet *self, double rate) {
+static size_t batch_blocks(Outlet *self, int fd, Tuning *tuning) {
+    double rate = retune(fd, tuning);
     double shared_rate = pace_rate();
     int width = self->width;
     if (shared_rate) rate = LESSER(rate, shared_rate / GREATER(width, 1));
-    return GREATER(LESSER(rate * BATCH_S / BLOCK_BYTES, MAX_BATCH_BLOCKS), 1);
+    return GREATER(LESSER(rate * tuning->turn_s / BLOCK_BYTES, MAX_BATCH_BLOCKS), 1);
 }
 
 /* The blocks that one stream is to send together, of the snapshot or of one shipment. */
@@ -138,7 +139,7 @@ void outlet_serve(Outlet *self, Stream *stream) {
     bool active = false, open = send_opening(self, stream, &active) && stream_confirm(stream);
     for (size_t turns = 0, most = 1; open; turns++) {
         Turn turn = {0};
-        if (turns % RETUNE_TURNS == 0) most = batch_blocks(self, retune(room.fd, &tuning));
+        if (turns % RETUNE_TURNS == 0) most = batch_blocks(self, room.fd, &tuning);
         poll(&room, 1, -1);
         double asked_at = now_s();
         if (!next_turn(self, room.fd, most, &active, &turn)) break;

@@ -9,7 +9,7 @@
 
 enum { MIN_UNSENT_BYTES = 32 << 10, MAX_UNSENT_BYTES = 2 << 20, CAPPED_BYTES = 384 << 10 };
 enum { NEAR_US = 200, PROMPT_US = 2000, LATE_US = 8000 };
-static const double CPU_BOUND_RATE = 500e6;
+static const double CPU_BOUND_RATE = 500e6, SHORTEST_TURN_S = 0.001, LONGEST_TURN_S = 0.008;
 
 struct tcp_info read_tcp(int fd) {
     struct tcp_info info = {0};
@@ -41,6 +41,7 @@ static void cap_while_near(int fd, const struct tcp_info *info, Tuning *tuning) 
 double retune(int fd, Tuning *tuning) {
     struct tcp_info info = read_tcp(fd);
     /* What the kernel has taken cannot be taken back, so give it only enough to cover our wake-up. */
+    tuning->turn_s = GREATER(LESSER(info.tcpi_min_rtt * 1e-6 / 8, LONGEST_TURN_S), SHORTEST_TURN_S);
     int limit = GREATER(LESSER(info.tcpi_delivery_rate * UNSENT_S, MAX_UNSENT_BYTES), MIN_UNSENT_BYTES);
     setsockopt(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &limit, sizeof limit);
     cap_while_near(fd, &info, tuning);

@@ -1,6 +1,6 @@
 /* What lies between OpenSSL and a stream's socket. It makes one system call for many records.
    OpenSSL's own read-ahead would too, but it moves all that it holds again for each record. */
-#include "core.h"
+#include "outlet.h"
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -10,6 +10,7 @@ enum { FLIGHT_BYTES = 256 }; /* What a server sends in the handshake, or just ov
 enum { FRAME_BYTES = BLOCK_BYTES + 256 }; /* With its header, and those of its records. */
 /* For more than the most, the kernel would resize the receive window. */
 enum { LEAST_AWAITED_BYTES = 4 << 10, MOST_AWAITED_BYTES = 60 << 10, AWAIT_MS = 25 };
+enum { SIP_MS = 8, MOST_SIP_BYTES = 4 * FRAME_BYTES, RESIZE_WAITS = 8 };
 enum { RECEIVE_BYTES = 2 * FRAME_BYTES, SEND_BYTES = MAX_BATCH_BLOCKS * FRAME_BYTES };
 
 /* A thread waits outside the fork gate. Stopping and continuing a process can interrupt a call,
@@ -46,9 +47,16 @@ static bool flush(Stream *stream) {
 
 /* A paced stream delivers a few KB at a time, and waking for each costs more than the cipher.
    The wait is short, so that a slow link still shows progress. */
-static void await_bytes(int fd, size_t size) {
-    setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){LESSER(size, MOST_AWAITED_BYTES)}, sizeof(int));
-    (void)BLOCKING(poll(&(struct pollfd){fd, POLLIN}, 1, AWAIT_MS));
+static void await_bytes(int fd, Transport *transport, size_t due_bytes) {
+    if (transport->waits++ % RESIZE_WAITS == 0) {
+        struct tcp_info info = read_tcp(fd); /* Its space is what comes in a round trip. */
+        double share = LESSER(SIP_MS * 1e3 / GREATER(info.tcpi_rcv_rtt, 1), 0.125);
+        transport->sip_bytes = LESSER(info.tcpi_rcv_space * share, MOST_SIP_BYTES);
+    }
+    bool sips = transport->sip_bytes > FRAME_BYTES;
+    int size = sips ? transport->sip_bytes : LESSER(due_bytes, MOST_AWAITED_BYTES);
+    setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &size, sizeof size);
+    (void)BLOCKING(poll(&(struct pollfd){fd, POLLIN}, 1, sips ? SIP_MS + SIP_MS / 2 : AWAIT_MS));
     setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof(int));
 }
 
@@ -59,7 +67,7 @@ static int on_read(BIO *bio, char *data, size_t room, size_t *size) {
     size_t *due = &stream->transport.due_bytes;
     if (in->start == in->stop) {
         bool drained = in->stop < RECEIVE_BYTES;
-        if (drained && GREATER(room, *due) > LEAST_AWAITED_BYTES) await_bytes(stream->hand.fd, GREATER(room, *due));
+        if (drained && GREATER(room, *due) > LEAST_AWAITED_BYTES) await_bytes(stream->hand.fd, &stream->transport, GREATER(room, *due));
         in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
     }
     memcpy(data, in->data + in->start, *size = LESSER(room, in->stop - in->start));
