@@ -20,6 +20,10 @@
 #define MESSAGE_BYTES 512
 /* A wake-up costs more than a packet. So a busy lane works once a tick, and rounds times to it. */
 #define TICK_NS 150000
+/* While it carries only long paths, its tick is a share of the shortest one's delay. */
+#define LONGEST_TICK_NS 500000
+#define TICKS_IN_DELAY 8
+#define SHORTEST_KEPT_NS 50000000
 
 _Atomic uint64_t lane_overruns;
 
@@ -28,6 +32,7 @@ typedef struct {
     Queue headers, copies;
     int frames_fd;
     uint32_t last_id;
+    int64_t tick_ns, tick_until_ns;
     Schedule schedule;
     Verdict verdicts[BATCH];
     size_t verdict_count;
@@ -88,6 +93,13 @@ static void split(Lane *lane, uint32_t id, const Datagram *datagram, Bundle run,
     }
 }
 
+static void fit_tick(Lane *lane, const Path *path, int64_t now_ns) {
+    int64_t tick_ns = path->delay_ns / TICKS_IN_DELAY;
+    tick_ns = tick_ns < TICK_NS ? TICK_NS : tick_ns > LONGEST_TICK_NS ? LONGEST_TICK_NS : tick_ns;
+    if (tick_ns <= lane->tick_ns || now_ns > lane->tick_until_ns)
+        lane->tick_ns = tick_ns, lane->tick_until_ns = now_ns + SHORTEST_KEPT_NS;
+}
+
 static void admit(Lane *lane, const Queued *packet, int64_t now_ns) {
     uint32_t skipped = packet->id - lane->last_id - 1;
     if (skipped) lane_overruns += skipped;
@@ -103,6 +115,7 @@ static void admit(Lane *lane, const Queued *packet, int64_t now_ns) {
                      .packets = datagram.packets,
                      .wire_bytes = datagram_wire_bytes(&datagram, 0, datagram.packets)};
     bool known = readable && sender < links->hosts && receiver < links->hosts;
+    if (known) fit_tick(lane, links_path(links, sender, receiver), now_ns);
     Fate fate = known ? links_send(links, &bundle, now_ns) : DROP;
     Cargo cargo = {.id = packet->id, .serial = datagram.serial};
     if (fate == PASS) need(schedule_add(&lane->schedule, bundle, cargo, datagram.ports));
@@ -171,7 +184,7 @@ static void *run(void *argument) {
     for (;;) {
         int released = release_due(lane), arrived = admit_arrivals(lane);
         if (released == BATCH || arrived == BATCH) continue;
-        if (released + arrived > 1) nanosleep(&(struct timespec){0, TICK_NS}, NULL);
+        if (released + arrived > 1) nanosleep(&(struct timespec){0, lane->tick_ns}, NULL);
         else wait_for_work(lane);
     }
     return NULL;
