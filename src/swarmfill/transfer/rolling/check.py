@@ -23,6 +23,8 @@ _BYTES_PER_WITNESS = 1 << 30
 _LEAST_WITNESSES = 3
 _HASHED_BYTES_PER_S = 2e9
 """A witness that is slower than this is replaced, if there is another."""
+_LEAD_S = 0.1
+"""A step that ends before the witnesses have hashed it costs a whole step."""
 _REFETCHES = 2
 
 
@@ -80,7 +82,7 @@ class Check:
         joiner's own hash, and any sooner they would hash steps that are never checked."""
         ledger = self._ledger
         small = sum(ledger.sizes) < _LEAST_WITNESSES * _BYTES_PER_WITNESS // 2
-        return not ledger.free and (small or ledger.landed or left_s < 0)
+        return not ledger.free and (small or ledger.landed or left_s < _LEAD_S)
 
     def assign(self, jurors: Sequence[str], others: Sequence[str], alone: bool) -> None:
         """`jurors` are those that answer, nearest first. `alone`: the group has no second one."""
