@@ -21,7 +21,7 @@ _LONG_BYTES, _FACTOR, _MOST_STREAMS = 8 << 30, 2, 96
 """With stock buffers, a stream for each ms of round trip carries 20 Gbps in all. So a state that
 takes seconds gets more. So do the nearest of far donors, for a round trip less of slow start."""
 MAX_ALL_STREAMS = 768
-_SMALL_BYTES, _DONOR_STREAMS_PER_S = 1 << 30, 4000
+SMALL_BYTES, _DONOR_STREAMS_PER_S = 1 << 30, 4000
 _STREAM_BYTES = 1 << 20
 """A stream is not worth its handshake for less."""
 
@@ -56,7 +56,7 @@ def crowd_share(rtt_s: float, joiners: int, state_bytes: int) -> int:
     Each more sends smaller packets, which cost more. A small state is done within slow start, and
     the crowd's first flights would all meet in one queue.
     """
-    share = joiners * (2 if state_bytes >= _SMALL_BYTES else joiners)
+    share = joiners * (2 if state_bytes >= SMALL_BYTES else joiners)
     return math.ceil(_DONOR_STREAMS_PER_S * max(rtt_s, FAR_S / 2) / share)
 
 

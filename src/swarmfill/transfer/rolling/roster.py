@@ -9,16 +9,19 @@ from collections.abc import Callable, Sequence
 
 from swarmfill.errors import CredentialsError
 from swarmfill.net.credentials import Credentials
-from swarmfill.transfer import wire
+from swarmfill.transfer import machine, wire
 from swarmfill.transfer.fetch.peer import Peer
 from swarmfill.transfer.fetch.puller import DISCOVERED_DONORS
 from swarmfill.transfer.fetch.quorum import NEIGHBOR_WAIT_S
-from swarmfill.transfer.fetch.streams import Feed, crowd_share, stream_share
+from swarmfill.transfer.fetch.streams import SMALL_BYTES, Feed, crowd_share, stream_share
 from swarmfill.transfer.rolling import check
 from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS
 
 _WITNESSES = 3
 _MAX_KNOWN = 64
+_STRAINED_CROWD, _STRAINED_DONORS = 8, 2
+"""While cores are the limit, more streams and more donors only add work."""
+_STRAIN_S, _BRIEF_S, _FEW_IN_ALL = 0.3, 2.0, 24
 _LEADING = 1.6
 """Of the least round trip. Such donors give most of a state that is done within slow start."""
 _REDIAL_S = (0.05, 0.1, 0.25, 0.5, 1.0, 2.0)
@@ -130,7 +133,8 @@ class Roster:
         self._discovery = discovery
         self.known: dict[str, None] = {}
         self._outline_claimed = False
-        self._served_at = time.monotonic()
+        self._strained_until = 0.0
+        self._began = self._served_at = time.monotonic()
 
     @property
     def open(self) -> list[Member]:
@@ -180,6 +184,12 @@ class Roster:
         reached = [m for m in self.members.values() if m.feed and m.promising and m.peer.endpoint]
         nearest_s = min((each.peer.rtt_s for each in reached), default=0.0)
         crowd = max((each.opened.joiners for each in reached if each.opened), default=0)
+        if self._is_strained(reached):
+            brief = self.state_bytes < SMALL_BYTES and time.monotonic() - self._began < _BRIEF_S
+            if brief and crowd != 1 and not self.wants_donors:
+                reached.sort(key=lambda each: (each.name in self.shunned, each.peer.rtt_s))
+                del reached[_STRAINED_DONORS:]
+            crowd = max(crowd, _STRAINED_CROWD)
         share = stream_share(max(len(self.neighbors), len(self.members)))
         for each in reached:
             rtt_s = each.peer.rtt_s
@@ -191,6 +201,14 @@ class Roster:
                 continue
             if each.feed:
                 each.feed.dial(self.state_bytes, most, leading=rtt_s < _LEADING * nearest_s)
+
+    def _is_strained(self, reached: list[Member]) -> bool:
+        """Others have the cores, as when a node's workers all join at once. Once this worker has
+        many streams of its own, that can no longer be told."""
+        now, dialed = time.monotonic(), sum(each.feed.dialed for each in reached if each.feed)
+        if (now < self._strained_until or dialed <= _FEW_IN_ALL) and machine.demand() > 1:
+            self._strained_until = now + _STRAIN_S
+        return now < self._strained_until
 
     def claim_outline(self, name: str) -> bool:
         """The first to connect is asked at once, which saves a round trip."""

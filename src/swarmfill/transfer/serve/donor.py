@@ -8,7 +8,6 @@ import itertools
 import logging
 import math
 import mmap
-import os
 import socket
 import time
 from collections import deque
@@ -22,7 +21,7 @@ from swarmfill.net import frames
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
-from swarmfill.transfer import blocks, wire
+from swarmfill.transfer import blocks, machine, wire
 from swarmfill.transfer.rolling.server import Client, PartServer
 from swarmfill.transfer.serve.cadence import Phase
 from swarmfill.transfer.serve.membership import Directory, Membership, Sounded
@@ -250,7 +249,7 @@ class Donor:
         self._timer = None
         sent_bytes = self.statistics().sent_bytes
         rate = (sent_bytes - self._sent_by_tick) / _TICK_S
-        may_pack = self._parts.may_pack = blocks.packing_pays(rate) and not _overloaded()
+        may_pack = self._parts.may_pack = blocks.packing_pays(rate) and machine.demand() < _OVERLOAD
         if not self._sessions:
             self._rates.clear()
         elif rate or self._rates:
@@ -273,9 +272,3 @@ class Donor:
             self._pacer.observe(time.monotonic(), paths, _native.ceded_total(), own_s)
             _native.set_pace(self._pacer.rate)
         self._settle()
-
-
-def _overloaded() -> bool:
-    """Several threads want each of the machine's cores just now."""
-    with open("/proc/loadavg", "rb") as file:
-        return int(file.read().split()[3].partition(b"/")[0]) > _OVERLOAD * (os.cpu_count() or 1)
