@@ -20,7 +20,7 @@ MAX_STREAMS = 64
 _LONG_BYTES, _FACTOR, _MOST_STREAMS = 8 << 30, 2, 96
 """With stock buffers, a stream for each ms of round trip carries 20 Gbps in all. So a state that
 takes seconds gets more. So do the nearest of far donors, for a round trip less of slow start."""
-MAX_ALL_STREAMS = 768
+MAX_ALL_STREAMS, _CORE_STREAMS = 768, 64
 SMALL_BYTES, _DONOR_STREAMS_PER_S = 1 << 30, 4000
 _STREAM_BYTES = 1 << 20
 """A stream is not worth its handshake for less."""
@@ -61,9 +61,12 @@ def crowd_share(rtt_s: float, joiners: int, state_bytes: int) -> int:
 
 
 def stream_share(donors: int) -> int:
-    """All streams together take at most half of the descriptors that this process may have."""
+    """All streams together take at most half of the descriptors that this process may have, and
+    no more handshakes than its cores can finish within a round trip or two."""
     descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    return max(1, min(MAX_ALL_STREAMS, descriptors // 2) // max(donors, 1))
+    return max(
+        1, min(MAX_ALL_STREAMS, _CORE_STREAMS * blocks.cores(), descriptors // 2) // max(donors, 1)
+    )
 
 
 def stop_later(feeds: Sequence[Feed], delay_s: float) -> None:

@@ -43,8 +43,8 @@ _ROOM_WAIT_S = 0.15
 _FAR_WINDOW = 0.75
 """Of a pull at one step. A lost packet costs more here, since nobody can race its block."""
 _SETTLED_RTTS, _STREAM_FLIGHT_BYTES = 12, 2 * BLOCK_BYTES
-_RAMP_BLOCKS, _RAMP_S = 6, 0.06
-"""In slow start, the least for each stream, and the time that a larger window takes to be used."""
+_RAMP_BLOCKS = 6
+"""For each stream. On the shorter of the far paths, slow start would outrun the joiner's orders."""
 _COMPARED_AT_ONCE = 256
 _USEFUL_RTTS, _MARGINAL_SHARE = 6, 0.25
 
@@ -105,8 +105,8 @@ class _Donor:
             streams = min(streams, max(FEW_STREAMS, round(flight_bytes / _STREAM_FLIGHT_BYTES)))
         blocks += 2 * (streams - width) * self.supply.young
         if self.supply.meter.ramping:
-            blocks = max(blocks, _RAMP_BLOCKS * streams)
-            blocks += round(self.supply.meter.rate * _RAMP_S / BLOCK_BYTES)
+            nearness = min(1, 2 * FAR_S / self.offer.reading.rtt_s)
+            blocks = max(blocks, round(_RAMP_BLOCKS * streams * nearness**2))
         return _FAR_WINDOW * blocks * BLOCK_BYTES + self.measured * self.rate * SLACK_S, streams
 
     def allow(self, window: float) -> bool:

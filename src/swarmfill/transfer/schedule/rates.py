@@ -11,7 +11,6 @@ MUTE_S = 0.25
 _MIN_SPAN_S = 0.006
 _MAX_SPAN_S = 0.3
 _SPANS = 4
-_LEAST_RAMP_RTTS = 6
 _OWN_PAUSE_S = 0.05
 _MIN_RATE = 1000.0
 
@@ -75,8 +74,7 @@ class Meter:
         steady = (now - self._total_at(self.busy_s - long_s)) / long_s
         if recent > 1.25 * self._best[0]:
             self._best = recent, self.busy_s
-        early = self.busy_s < max(3 * span_s, _LEAST_RAMP_RTTS * rtt_s)
-        self.ramping &= early or self.busy_s - self._best[1] < 1.5 * span_s
+        self.ramping &= self.busy_s - self._best[1] < 1.5 * span_s or self.busy_s < 3 * span_s
         if self.ramping:
             latest = 4 * (now - self._total_at(self.busy_s - span_s / 4)) / span_s
             rate = max(min(1.5 * recent, 1.15 * max(recent, latest)), before)
