@@ -23,8 +23,7 @@ MAX_COMMON_BYTES = 16 << 20
 MAX_BUNDLES = 4098
 LEAST_ROLLED_BYTES = 128 << 20
 """A smaller state is bound by round trips, and two copies of it cost little."""
-_BUNDLE_BYTES = 4 << 20
-"""Each costs a dozen turns of Python in three processes, whatever its size."""
+_BUNDLE_BYTES = 1 << 20
 _PADDING = memoryview(bytes(BLOCK_BYTES))
 
 
