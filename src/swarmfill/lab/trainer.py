@@ -75,7 +75,8 @@ class Trainer:
     ) -> None:
         """Enters the group, and trains until a step satisfies `until`. Records how it ended."""
         stop = threading.Event()
-        threading.Thread(target=self._measure, args=(stop,), daemon=True).start()
+        measuring = threading.Thread(target=self._measure, args=(stop,), daemon=True)
+        measuring.start()
         try:
             with contextlib.ExitStack() as stack:
                 worker = self._enter(config, on_progress, stack)
@@ -89,6 +90,7 @@ class Trainer:
             self._record(history.Ended("finished"))
         finally:
             stop.set()
+            measuring.join()  # Or it might record to a history that has been closed.
 
     def promote(self) -> None:
         """Takes effect once there is a standby to promote."""

@@ -33,6 +33,7 @@ MUTE_S = 0.6
 NEXT_STEP_WAIT_S = 0.6
 """How long pieces wait for a step that seemed imminent, before they take the present one."""
 _LONGEST_COVER_S = 0.25
+_LONGEST_REST_S = 3.0
 _MEASURE_S = 0.6
 _SMOOTH_S = 0.2
 _BURST_S = 0.08
@@ -307,7 +308,9 @@ class Planner:
                 late, rest_s = donor.jobs[-1:], rtt_s + 0.05
             else:
                 continue
-            donor.rests_until = now + rest_s
+            # What it sent at its old rate is still in the queues, before any new order.
+            backlog_s = 2 * rtt_s * donor.supply.meter.peak_rate / donor.rate
+            donor.rests_until = now + max(rest_s, min(backlog_s, _LONGEST_REST_S))
             for bundle in {job.item.bundle for job in late}:
                 plan.recalled.extend(self._ledger.recall(bundle))
             for each in self._donors.items():
@@ -334,7 +337,8 @@ class Planner:
             size = self._ledger.sizes[job.item.bundle]
             anew = (d.finish_s(size) for d in others if size <= d.offer.usual_bytes and not d.jobs)
             anew_s = min(anew, default=math.inf) * 2.0 ** self._late[job.item.bundle]
-            if anew_s < overdue_s and not (moving and donor.finish_s(0) < 2 * anew_s):
+            spared = moving and max(donor.finish_s(0), overdue_s) < 2 * anew_s
+            if anew_s < overdue_s and not spared:
                 stuck.append(job)
         return stuck
 
