@@ -39,10 +39,10 @@ shares that queue, and the longest step was 2.5 s on a loaded machine.
 | Loss alone | Would throttle a link that loses 2% at random |
 | Both, on most joiners' paths at once | Used: then the queue is the donor's own |
 
-The donor then sends at 88% of what got through, and creeps back up. Resent bytes fell to a few percent
+The first law, which [a later one](step-traffic.md) replaced: the donor sends at 88% of what got through, and creeps back up. Resent bytes fell to a few percent
 or less between probes. The first version dropped its limit whenever a joiner arrived, which in a burst is all the time.
 
-**The target of 800 ms for the longest step is still missed.** On an idle machine it was 1.25 to 1.35 s in
+**The target of 800 ms for the longest step was missed.** On an idle machine it was 1.25 to 1.35 s in
 the slow case (0.93 s without relays), and 0.73 to 1.0 s in the fast one. We have no run on an idle machine
 without pacing, so its share of the gain is not known. The first overflow comes before there is anything
 to measure, and in the slow case the members must also feed each update to 25 learners.

@@ -101,12 +101,8 @@ Windows for far donors, as the first join of `eighth`, two runs each on a busy m
 Holding back far donors until the near ones are measured was meant to cure the waste on `mixed`. Two of three
 joins then took 0.58 s, and it was dropped.
 
-## What still limits it
+## Room in a crowd
 
-- **`eighth`**: seven of ten donors are 70 to 80 ms away, and carry three quarters of the bytes. Their first
-  byte comes after four round trips, and slow start takes seven more. The links are full only from about
-  0.85 s, which puts the end of the transfer near 2.2 s against a bound of 1.4. Admission adds up to 0.2 s.
-- **`full`**: the same for the donor at 70 ms, which then carries 2.0 to 2.4 GB/s of its 3.1.
-- **`crowd`**: room. A part holds its whole size in a pool until its last block is sent. Joiners whose links
-  are fastest wait longest for their large parts. Freeing a part's room as it goes would halve that.
-- **Steps** are 500 to 1,250 ms during a join, because updates queue behind the state on full links.
+A part held its whole size in a pool until its last block was sent, so the joiners with the fastest links waited
+longest for their large parts. Now a part takes any free blocks, and each is free again once it is sent.
+[What limits the join today](slow-joins.md#what-still-limits-it) is elsewhere.
