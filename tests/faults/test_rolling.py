@@ -60,6 +60,14 @@ def test_a_donors_parts_move_to_others_and_landed_ones_are_kept(rolled, fault):
     assert ("w1" in result.survivors) == (fault in ("freezes", "slows"))
 
 
+@pytest.mark.parametrize("fault", ["dies", "freezes", "leaves"])
+def test_a_failed_donor_of_small_parts_has_some_kept(rolled, fault):
+    result = rolled(f"donor-{fault}", tensors=2000)
+    assert max(sizes_of_parts(result.run)) < result.report.state_bytes / 20
+    assert_rolled_once(result)
+    assert result.joins["j0"].bytes_by_source["w1"] > result.report.state_bytes / 50
+
+
 def test_a_dense_state_with_a_slow_apply_rolls(rolled):
     assert_rolled_once(rolled("donor-dies", dense=True, apply_ms=100))
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+import time
 
 import pytest
 import uvloop
@@ -168,6 +169,23 @@ def test_a_link_that_is_backing_off_is_replaced_once_its_host_answers(play, monk
         a.links.send(b.address, numbered(1), b"")
         await until(lambda: len(b.got) == 2)
         assert a.losses == (timeouts > 1)
+
+    play(story)
+
+
+def test_a_link_that_has_timeouts_but_is_still_heard_is_kept(play, monkeypatch):
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: b.got)
+        monkeypatch.setattr(tcp, "timeouts", lambda _: 2)
+        (crowded,) = a.links._open[b.address]
+        crowded.link.last_heard = 1000.0
+        with monkeypatch.context() as patch:
+            patch.setattr(time, "monotonic", lambda: 1000.5)
+            crowded.knocked_at = 0.0
+            a.links.survey()
+        await asyncio.sleep(0.3)
+        assert not a.losses
 
     play(story)
 

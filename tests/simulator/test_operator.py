@@ -8,7 +8,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.worker.life import Life
-from tests.simulator.staging import group, take_steps
+from tests.simulator.staging import group, run_briskly_until, take_steps
 
 
 def stale_member_is_saved(recovered=False):
@@ -91,3 +91,19 @@ def test_a_standby_needs_a_restart_only_if_every_member_that_it_knows_has_gone(s
     assert standby.sidecar.status.stall_cause == "majority"
     world.settle()
     assert standby.lane.dead == stranded and world.workers["spare"].training
+
+
+@pytest.mark.parametrize("ahead", [1, 2, 3, 6])
+def test_a_survivor_needs_a_restart_only_if_it_is_over_two_steps_past_the_recovery(ahead):
+    world = group("aaaaa")
+    origin, survivor = world.workers["w4"], world.workers["w0"]
+    world.cut(["w4"], world.workers)
+    goal = origin.sidecar.node.view.step + ahead
+    run_briskly_until(world, lambda: survivor.sidecar.node.view.step == goal)
+    for name in ("w1", "w2", "w3"):
+        world.kill(name)
+    world.timeline.run(8)
+    assert survivor.step - origin.step == ahead
+    world.recover([origin])
+    world.settle()
+    assert survivor.lane.dead == (ahead > 2) and world.workers["w0"].training

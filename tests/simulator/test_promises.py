@@ -265,3 +265,14 @@ def test_a_dropped_member_whose_donors_all_leave_as_it_begins_to_pull_is_called_
     world.timeline.run(2)
     world.settle()
     assert away.training
+
+
+def test_flipped_bits_with_sound_steps_between_them_never_stop_a_member():
+    world = group("aaa")
+    member = world.workers["w2"]
+    for _ in range(5):
+        world.fault("w2", "has a bit flipped")
+        member.flip_bit()
+        take_steps(world, 6)
+    world.settle()
+    assert member.training and member.life.pulls == 6

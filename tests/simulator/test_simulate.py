@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from swarmfill.cli import main
 from swarmfill.group.reduce.sums import Sum
-from swarmfill.lab.simulator import story
+from swarmfill.lab.simulator import batch, story
 
 
 def test_a_quick_set_of_seeds_keeps_every_promise():
@@ -35,8 +35,16 @@ def test_a_seed_replays_exactly_whatever_the_hash_seed(seed):
 
 
 def test_a_failure_names_the_seed_that_replays_it(monkeypatch):
-    total = Sum.total
-    monkeypatch.setattr(Sum, "total", lambda *args: total(*args)._replace(weight=123.0))
+    total, play = Sum.total, story.play
+
+    def broken_in_one_seed(seed, *tracer):
+        with monkeypatch.context() as patch:
+            if seed == 3:
+                patch.setattr(Sum, "total", lambda *args: total(*args)._replace(weight=123.0))
+            return play(seed, *tracer)
+
+    monkeypatch.setattr(story, "play", broken_in_one_seed)
+    monkeypatch.setattr(batch, "play", broken_in_one_seed)
     result = CliRunner().invoke(main, "lab simulate --seed 0 --runs 500 --processes 1")
     assert result.exit_code == 1
     replay = CliRunner().invoke(main, result.output.split("Replay: swarmfill ")[1])

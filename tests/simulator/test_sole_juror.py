@@ -220,3 +220,16 @@ def test_a_learner_that_does_not_know_why_steps_have_stopped_holds_up_no_recover
     for survivors in ([learner], [member, learner._replace(step=8)]):
         with pytest.raises(recovery.SwarmfillError, match="alive"):
             recovery.choose(survivors)
+
+
+def test_a_sound_newcomer_waits_for_the_only_juror_and_says_so():
+    world = group("a", step_s=1.5)
+    (newcomer,) = joined(world, "a", proven=False)
+    run_briskly_until(world, lambda: "w1" in view(world).ranked)
+    world.pause("w0", 60.0, trainer_only=True)
+    step = view(world).step
+    world.timeline.run(55)
+    assert view(world).step == step and newcomer.sidecar.status.stall_cause == "jury"
+    assert "Waiting for: w0" in newcomer.sidecar.stalled
+    world.settle()
+    assert [each.life.pulls for each in world.workers.values()] == [0, 1]

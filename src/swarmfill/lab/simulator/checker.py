@@ -101,7 +101,8 @@ class Checker:
         if worker.defect or run.tied:
             return
         what = f"{worker.name} was stopped"
-        if self.flipped and run.unseconded & {worker.step - 1, worker.step}:
+        differs = not run.is_right(worker.step, worker.state)
+        if differs and self.flipped and run.unseconded & {worker.step - 1, worker.step}:
             self.truth.concede(what)
         elif any(each.corrupt or each.misbuilt for each in self._world.workers.values()):
             self.truth.excuse(what, [w for w in self.truth.jurors(run.view) if w is not worker])

@@ -140,7 +140,7 @@ class World:
                     if self._stranded(worker):
                         self.trace(worker.name, "knows no live member, and is restarted")
                         self._restart(worker)
-                if worker.sidecar.node.beats.stalls.ahead_of_successor:
+                if self._outran_recovery(worker):
                     self.trace(worker.name, "is ahead of the recovered run, and is restarted")
                     self._restart(worker)
             survivors = [each for each in self.live() if each.sidecar.node.member]
@@ -173,6 +173,13 @@ class World:
             and not any(standby.name in each.members for each in views)
             and self._quorate()
         )
+
+    def _outran_recovery(self, worker: Worker) -> bool:
+        """It says so, and is indeed more than two steps past the recovered one."""
+        view, latest = worker.sidecar.node.view, self.checker.latest
+        if not (view and latest and worker.sidecar.node.beats.stalls.ahead_of_successor):
+            return False
+        return any(each.run == view.run and view.step > each.step + 2 for each in latest.formers)
 
     def _orphaned(self, survivors: list[Worker]) -> bool:
         """The last copy has died in the middle of the survivors' repairs, and they say so."""
