@@ -31,6 +31,12 @@ def joiner(history: History) -> Life:
     return next(life for life in joined if not life["flip"])
 
 
+def sample(history: History) -> Record:
+    """A hash taken in training. One after a join or a reload falls under promise 1."""
+    unflipped = (x for x in history.lives.values() if x.build == "sound" and not x["flip"])
+    return next(r for life in unflipped for r in life["state"] if r["why"] == "sample")
+
+
 def change(records: list[Record], **fields: object) -> None:
     for record in records:
         record.update(fields)
@@ -63,8 +69,8 @@ def spare(history: History, life: Life) -> None:
 
 
 def refuse(history: History, _: Life) -> None:
-    calm = (x for x in history.lives.values() if x.records[0]["t"] > history.plan["calm_at"] + 15)
-    life = next(x for x in calm if x["member"] and x.build == "sound")
+    joined = (x for x in history.lives.values() if x["member"] and x.build == "sound")
+    life = max(joined, key=lambda x: x.records[0]["t"])  # The furthest from any fault.
     addresses = [member["address"] for member in everybody(history, "member")]
     life.records[0]["neighbors"] = addresses
     life.records[1:] = [error("JoinRefused", life.records[0]["t"] + 1)]
@@ -143,7 +149,7 @@ def fail_pull(history: History, _: Life) -> None:
 
 PLANTS: list[tuple[str, str, Plant]] = [
     ("1", "a joiner's bytes differ", lambda h, _: joiner(h)["state"][0].update(digest="wrong")),
-    ("2", "a donor's bytes change", lambda h, _: joiner(h)["state"][1].update(digest="wrong")),
+    ("2", "a donor's bytes change", lambda h, _: sample(h).update(digest="wrong")),
     ("2", "a donor skips a step", lambda _, x: x.records.remove(x["apply"][-5])),
     ("3", "a needless refusal", refuse),
     ("4", "a gradient from before the join", lambda h, x: used_offer(h, x).update(ranked=False)),
