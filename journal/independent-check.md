@@ -156,7 +156,7 @@ Twelve runs of 3 to 11 minutes, on `43841b8` (seed 101), `d498003` (201 to 203),
 | `contributors` was empty after an outvote, and `WorkerClosed` in mid-repair left a partly loaded state. The manual said neither. | `43841b8`, `815fe95` | The first is in the manual now. The error's note says the second. |
 | A gap of 3.2 s, under a cut, a hung trainer and a second cut. | `815fe95`, large | Stands, like the earlier ones. |
 
-### The last run, on `5ede6db`
+### A run on `5ede6db`
 
 Once each, with 440 s of faults and 35 s of calm. **No state, update, sample or checkpoint was wrong. The judge exits 1
 on three of the four.**
@@ -189,3 +189,57 @@ on three of the four.**
 - It counted a sample's failures by index, and a use in the next epoch hid them. It now counts by batch.
 - It held its own flipped bit against a refused joiner, a standby's wait for promotion against `live`, and joins
   beside its own cuts against promise 5. It took a survivor's reload after `recover` for one with no cause.
+
+## The last run, on `74ac4bb`
+
+Once each, with fresh seeds and the same options and judge. The four jobs shared 8 cores of a machine whose load was 24
+to 31. **No state, update, sample or checkpoint was wrong. The judge exits 1 on both jobs that roll, for promise 5.**
+
+| | budget | small | large | stripes |
+| --- | --- | --- | --- | --- |
+| seed | 601 | 602 | 603 | 604 |
+| steps; whole-state hashes | 1,897; 15,418 | 1,542; 13,038 | 1,007; 8,411 | 1,899; 15,176 |
+| joins and standbys; reloads; recoveries | 89; 44; 2 | 86; 50; 2 | 96; 38; 2 | 92; 43; 2 |
+| gradients not finite | 479 | 392 | 244 | 463 |
+| used gradients of a flipped state; longest spell | 15; 0.2 s | 0 | 28; 1.2 s | 29; 1.1 s |
+| checkpoints saved; pulls killed | 24; 13 | 29; 15 | 27; 14 | 29; 14 |
+| joins with no cut near: count; median, worst | 13; 1.02, 3.75 s | 21; 0.58, 1.97 s | 13; 0.93, 2.99 s | 9; 1.18, 1.47 s |
+| all unharmed joins: median, worst | 1.31, 10.9 s | 0.57, 2.33 s | 0.97, 6.10 s | 1.03, 6.25 s |
+| worst gap between steps | 2.50 s | 2.52 s | 2.53 s | 2.64 s |
+| longest donor pause | 30 ms | under 1 ms | 58 ms | 11 ms |
+| labels broken | `5` | none | `5` | none |
+
+Four joins took over 2 s. Each began while another worker was paused or had just vanished, which the judge does not
+excuse. Whether that worker was a donor was not traced.
+
+| job | took | what else happened, in seconds from its start |
+| --- | --- | --- |
+| budget | 3.75 s | A trainer was paused at -1.5, one was killed at 1.7, and two got SIGTERM at 1.9 and 2.5. |
+| large | 2.35 and 2.62 s | One worker was paused, at -0.3 and -0.7. |
+| large | 2.99 s | Its `apply` was not separable, so it pulled twice. A worker vanished at -0.9, and one was killed at 1.4. |
+
+`checks.plant` failed at first, by two faults of its own. A wrong hash meant for promise 2 fell on a standby's promotion, and
+the judge reported it under promise 1. Another plant needed a join that this record lacked. With those two placed
+differently, the judge finds all 52 plants in each of the four records.
+
+## A review of the tests that changed after `d16baf5`
+
+A fault test may be replaced only by one as strict, and someone else checks that. Where a test was restored or
+added, the product was broken on purpose to see it fail, except for the hung juror and the stop of a right state.
+
+| change | verdict |
+| --- | --- |
+| A failed donor of parts may have nothing kept. | The old test was wrong: one run in five kept nothing. But in all five the donor had sent less than the largest part, so the new clause asserted nothing. The check of scopes still found dropped parts. A test with small parts now asserts the bytes. |
+| The simulated operator restarts a survivor that is ahead of a recovery. | Weaker: it trusted the worker's own flag, which is also up for one that should join by itself. It now counts the steps. |
+| The checker forgives a stop in the step after a lone verdict. | Weaker: it forgave a worker with the right state too. The state must now differ. |
+| A simulated worker gets at most two flipped bits. | Three in a row rightly stop it, but three apart must not. A directed test now flips five. |
+| A standby whose acquaintances have all left is restarted. | The condition is narrow. It is a limit of the product, which the manual states. |
+| A lost state may win back; jurors seated after a pin; misbuilt heirs; another bit for a wrong `apply`. | The checker was wrong, and is as strict as the manual. |
+| One of a pair is paused only from step 3. | As strict for the repair. The earlier pause met a limit that the table of failures lacked: a sound newcomer waits without end for a hung sole juror. It is now stated and tested. |
+| A directed test replaces seed 92215. | As strict. It fails when the fix's condition is put back. |
+| The test of a stuck link waits 0.7 s. | It follows the product's new 0.6 s. Nothing tested the reason for that, so a crowded link that is kept has a test now. |
+| The test of a failure's message breaks every seed. | Weaker: it passed when the command always named the first seed. It now breaks only the fourth. |
+| The lab's checker lets a joiner wait for older ones under a budget. | As the manual has it. One that is overtaken, or whose queue stands, still fails. |
+
+With the stricter simulator, 3,000 fresh seeds from 9,100,000 pass. Seed 7001853 fails, as it did before: the only right copy is
+outside the group, which waits for an operator.
