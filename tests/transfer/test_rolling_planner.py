@@ -9,7 +9,8 @@ import pytest
 
 from swarmfill.transfer.rolling import pool
 from swarmfill.transfer.rolling.ledger import Ledger
-from swarmfill.transfer.rolling.planner import Offer, Planner
+from swarmfill.transfer.rolling.planner import Planner
+from swarmfill.transfer.rolling.supplier import Offer
 from swarmfill.transfer.schedule.donor_queue import Reading
 
 TICK_S = 0.004
@@ -77,7 +78,7 @@ def play(sizes, donors, change=lambda now: None, step_s=0.4):
                 if step is None or job.item.ticket not in ledger.jobs:
                     continue
                 if not ledger.take(job, step, False):
-                    planner.missed()
+                    planner.steps.missed()
                     send(donors, now, [], ledger.recall(job.item.bundle))
             ledger.reached[name], phase = divmod(max(0.0, now - donor.rtt_s / 2 - TICK_S), step_s)
             ledger.reached[name] = int(ledger.reached[name])

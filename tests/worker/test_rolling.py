@@ -108,7 +108,7 @@ class Group:
 @pytest.fixture
 def group(tmp_path, monkeypatch):
     # One bundle at a time, or loopback would carry them all within a step.
-    monkeypatch.setattr("swarmfill.transfer.rolling.planner._Donor.window", lambda _: (1, 4))
+    monkeypatch.setattr("swarmfill.transfer.rolling.supplier.Supplier.window", lambda _: (1, 4))
     monkeypatch.setattr("swarmfill.transfer.rolling.planner.COVER_S", 0.0)
     group = Group(tmp_path / "run")
     yield group

@@ -16,7 +16,8 @@ from swarmfill.transfer.rolling import check
 from swarmfill.transfer.rolling.bundles import COMMON
 from swarmfill.transfer.rolling.check import Check, Faults, Outlook, Remedy
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.rolling.planner import Offer, Planner
+from swarmfill.transfer.rolling.planner import Planner
+from swarmfill.transfer.rolling.supplier import Offer
 from swarmfill.transfer.schedule.donor_queue import Reading
 from swarmfill.worker import effects
 
@@ -204,11 +205,11 @@ class Roller:
             case wire.Taken() if job := ledger.jobs.get(answer.ticket):
                 if not ledger.take(job, answer.step, answer.same):
                     if job.item.exact:
-                        self._planner.missed()
+                        self._planner.steps.missed()
                     self._order([], ledger.recall(job.item.bundle))
                     return
                 if job.item.exact:
-                    self._planner.hit()
+                    self._planner.steps.hit()
                 if copy:
                     job.left_bytes, self._copies[job] = 0, copy
 

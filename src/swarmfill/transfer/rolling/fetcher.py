@@ -22,8 +22,9 @@ from swarmfill.transfer.rolling.bundles import COMMON, Division
 from swarmfill.transfer.rolling.check import Check, Faults, Outlook
 from swarmfill.transfer.rolling.landing import Landing
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.rolling.planner import Offer, Plan, Planner
+from swarmfill.transfer.rolling.planner import Plan, Planner
 from swarmfill.transfer.rolling.roster import Dial, Member, Roster
+from swarmfill.transfer.rolling.supplier import Offer
 from swarmfill.transfer.schedule.estimates import Outlook as Pace
 
 _TICK_S = (0.002, 0.01)
@@ -403,12 +404,12 @@ class Fetcher:
     def _taken(self, job: Job, taken: wire.Taken, landing: Landing) -> None:
         if self.ledger.take(job, taken.step, taken.same):
             if job.item.exact:
-                self._planner.hit()
+                self._planner.steps.hit()
             if taken.same:
                 landing.keep(job)
         else:
             if job.item.exact:
-                self._planner.missed()
+                self._planner.steps.missed()
             self._send(Plan([], self.ledger.recall(job.item.bundle), {}), landing)
 
     def _other_layout(self, member: Member) -> None:

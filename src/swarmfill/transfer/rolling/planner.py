@@ -12,14 +12,14 @@ import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping
-from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from swarmfill.transfer.blocks import BLOCK_BYTES, block_count
+from swarmfill.transfer.rolling.cuts import ExactSteps, shares_of
 from swarmfill.transfer.rolling.ledger import Job, Ledger
-from swarmfill.transfer.schedule.donor_queue import FAR_S, FEW_STREAMS, SLACK_S, Reading, Supply
+from swarmfill.transfer.rolling.supplier import BURST_S, Offer, Supplier
+from swarmfill.transfer.schedule.donor_queue import Supply
 from swarmfill.transfer.schedule.earliest_finish import Line, water_fill
-from swarmfill.transfer.wire import UNLIMITED_BYTES
 
 COVER_S = 0.1
 """Orders cover this much more than the round trips, since a donor copies nothing in `apply`.
@@ -30,36 +30,16 @@ HOLD_SHARE = 0.7
 POOL_SHARE = 0.8
 """Of a donor's pool, for one piece. The rest keeps its link busy while that one is copied."""
 MUTE_S = 0.6
-NEXT_STEP_WAIT_S = 0.6
-"""How long pieces wait for a step that seemed imminent, before they take the present one."""
 _LONGEST_COVER_S = 0.25
 _LONGEST_REST_S = 3.0
 _MEASURE_S = 0.6
 _SMOOTH_S = 0.2
-_BURST_S = 0.08
 _LARGE = 32
 """A piece of more than this share of a pool may have to wait for room in a crowd."""
 _ROOM_WAIT_S = 0.15
 """An order that is not taken so long after its round trip is waiting for room."""
-_FAR_WINDOW = 0.75
-"""Of a pull at one step. A lost packet costs more here, since nobody can race its block."""
-_SETTLED_RTTS, _STREAM_FLIGHT_BYTES = 12, 2 * BLOCK_BYTES
-_RAMP_BLOCKS = 6
-"""For each stream. On the shorter of the far paths, slow start would outrun the joiner's orders."""
 _COMPARED_AT_ONCE = 256
 _USEFUL_RTTS, _MARGINAL_SHARE = 6, 0.25
-
-
-class Offer(NamedTuple):
-    """One donor, as it is now."""
-
-    reading: Reading
-    usual_bytes: int
-    """The largest piece that its pool usually takes."""
-    most_bytes: int
-    steady: bool
-    """Nobody can have left the step that it has reached."""
-    joiners: int = 1
 
 
 class Plan(NamedTuple):
@@ -68,98 +48,20 @@ class Plan(NamedTuple):
     widths: dict[str, int]
 
 
-@dataclass
-class _Donor:
-    offer: Offer
-    supply: Supply
-    jobs: list[Job] = field(default_factory=list)
-    """Those that it can send now, and not at a step that it has yet to reach."""
-    waiting: list[Job] = field(default_factory=list)
-    """Large ones for which its pool has had no room yet."""
-    base_bytes: int = 0
-    """What it had sent before its rate was last forgotten."""
-    idle_since: float = math.inf
-    forgiven: int = 0
-    owed_bytes: int = 0
-    delay_s: float = 0.0
-    rate: float = 1.0
-    rests_until: float = 0.0
-    reordered_at: float = -math.inf
-    allowed_bytes: int = 0
-    due_at: float = math.inf
-    """The earliest time for which the end of its present jobs was ever forecast."""
-
-    @property
-    def measured(self) -> bool:
-        """A near link's first burst is over within a few round trips, and says nothing."""
-        return not self.supply.meter.ramping and self.supply.meter.busy_s > _BURST_S
-
-    def window(self) -> tuple[float, int]:
-        """How many bytes may be in flight, and on how many streams."""
-        blocks, width = self.supply.window(gentle=False)
-        if self.offer.reading.rtt_s < FAR_S:
-            return blocks * BLOCK_BYTES, width
-        # A stream that is set aside takes its open window with it, so only a slow link loses any.
-        streams = self.offer.reading.streams
-        if self.measured and self.supply.meter.busy_s > _SETTLED_RTTS * self.offer.reading.rtt_s:
-            flight_bytes = self.rate * self.offer.reading.rtt_s
-            streams = min(streams, max(FEW_STREAMS, round(flight_bytes / _STREAM_FLIGHT_BYTES)))
-        blocks += 2 * (streams - width) * self.supply.young
-        if self.supply.meter.ramping:
-            nearness = min(1, 2 * FAR_S / self.offer.reading.rtt_s)
-            blocks = max(blocks, round(_RAMP_BLOCKS * streams * nearness**2))
-        return _FAR_WINDOW * blocks * BLOCK_BYTES + self.measured * self.rate * SLACK_S, streams
-
-    def allow(self, window: float) -> bool:
-        """Whether it should be told that it may send more. A near donor is left to TCP."""
-        reading = self.offer.reading
-        allowed = reading.received_bytes + window * (1 + reading.breaks)
-        if reading.rtt_s < FAR_S:
-            allowed = UNLIMITED_BYTES
-        if allowed < self.allowed_bytes + window / 8:
-            return False
-        self.allowed_bytes = min(int(allowed), UNLIMITED_BYTES)
-        return True
-
-    def finish_s(self, more_bytes: int) -> float:
-        busy_s = self.delay_s + self.owed_bytes / self.rate
-        return max(busy_s, self.offer.reading.rtt_s) + more_bytes / self.rate
-
-
 class Planner:
     def __init__(self, ledger: Ledger, now: float) -> None:
         self._ledger = ledger
-        self._donors: dict[str, _Donor] = {}
-        self._began = self._read_at = self._stepped_at = self._cut_at = now
-        self._top_step = 0
+        self._donors: dict[str, Supplier] = {}
+        self._began = self._read_at = now
+        self.steps = ExactSteps(now)
         self._late: Counter[int] = Counter()
         """How often each bundle was recalled for that. Its next order may well be no better."""
         self._measured = False
         """Until the far donors are up to speed, the end seems much further than it is."""
         self._ordered_at: dict[Job, float] = {}
-        self._lead, self._missed_at = 0, -math.inf
-        self._wait_s, self._gave_up = NEXT_STEP_WAIT_S, False
         self.finish_s = math.inf
         self.uncovered = 0
         """The size of a bundle that all the donors' pools together cannot hold."""
-
-    def missed(self) -> None:
-        """A donor had left an exact step, so the next pieces are ordered further ahead.
-
-        Or waited for longer, if the next step came just after it was given up. Steps of that
-        length would otherwise be missed every time.
-        """
-        if self._missed_at == self._cut_at:  # Bundles that were cut together miss together.
-            return
-        self._missed_at = self._cut_at
-        if self._gave_up:
-            self._wait_s, self._lead = 2 * self._wait_s, 0
-        else:
-            self._lead = min(2 * self._lead + 1, 64)
-
-    def hit(self) -> None:
-        """A donor had an exact step, so the lead may be longer than it need be."""
-        self._lead -= self._lead > 1
 
     def allowed_bytes(self, donor: str) -> int:
         return self._donors[donor].allowed_bytes if donor in self._donors else 0
@@ -184,9 +86,8 @@ class Planner:
             supply = donor.supply
             window, width = donor.window()
             cover = 0 if supply.meter.ramping else cover_s * donor.rate
-            target = min(
-                window + cover, max(window, 2 * donor.offer.usual_bytes / donor.offer.joiners)
-            )
+            share = 2 * donor.offer.usual_bytes / donor.offer.joiners
+            target = min(window + cover, max(window, share))
             while free and (owed := sum(job.left_bytes for job in donor.jobs)) < target:
                 if (at := self._pick(donor, free, able, target - owed)) is None:
                     break
@@ -202,10 +103,9 @@ class Planner:
     def _read(self, now: float, offers: Mapping[str, Offer], plan: Plan) -> None:
         ledger, known = self._ledger, self._donors
         passed_s, self._read_at = now - self._read_at, now
-        if (top := max(ledger.reached.values(), default=0)) > self._top_step:
-            self._top_step, self._stepped_at = top, now
+        self.steps.observe(now, max(ledger.reached.values(), default=0))
         self._donors = {
-            name: known.get(name) or _Donor(offer, Supply(offer.reading))
+            name: known.get(name) or Supplier(offer, Supply(offer.reading))
             for name, offer in offers.items()
         }
         # A stream that broke may have taken blocks with it.
@@ -218,11 +118,10 @@ class Planner:
             if donor.offer.reading.breaks and silent_s > MUTE_S + 4 * donor.offer.reading.rtt_s:
                 donor.reordered_at = now
                 broken.add(name)
-        stuck = now - max(self._stepped_at, self._cut_at) > self._wait_s
         for job in list(ledger.jobs.values()):
             lost = job.left_bytes or job.step is None
             lost = lost and (job.donor not in offers or job.donor in broken)
-            early = job.item.exact and job.item.step > self._top_step and stuck
+            early = job.item.exact and self.steps.is_overdue(now, job.item.step)
             if (lost or early or self._waits_in_vain(now, job)) and job.item.ticket in ledger.jobs:
                 plan.recalled.extend(ledger.recall(job.item.bundle))
         self._ordered_at = {job: self._ordered_at.get(job, now) for job in ledger.jobs.values()}
@@ -240,12 +139,12 @@ class Planner:
             if not donor.supply.young:
                 donor.delay_s = min(donor.delay_s, max(0.0, donor.delay_s - 2 * COVER_S))
 
-    def _forgive(self, now: float, donor: _Donor) -> None:
+    def _forgive(self, now: float, donor: Supplier) -> None:
         """A donor that is given nothing can never show that it has recovered."""
         donor.idle_since = math.inf if donor.owed_bytes else min(donor.idle_since, now)
         idle_s = now - max(donor.idle_since, donor.rests_until)
         if (
-            idle_s > _BURST_S * 4**donor.forgiven
+            idle_s > BURST_S * 4**donor.forgiven
             and self.finish_s > 2 * MUTE_S
             and self._ledger.free
         ):
@@ -260,10 +159,10 @@ class Planner:
             return False
         vain = now - self._ordered_at.get(job, now) > MUTE_S * 2.0**late
         self._late[job.item.bundle] += vain
-        donor.rests_until = now + vain * _BURST_S
+        donor.rests_until = now + vain * BURST_S
         return vain
 
-    def _count(self, name: str, donor: _Donor) -> None:
+    def _count(self, name: str, donor: Supplier) -> None:
         own = [job for job in self._ledger.jobs.values() if job.donor == name and job.left_bytes]
         reached = self._ledger.reached.get(name, 0)
         due_by = self._read_at - donor.offer.reading.rtt_s - _ROOM_WAIT_S
@@ -316,7 +215,7 @@ class Planner:
             for each in self._donors.items():
                 self._count(*each)
 
-    def _relieve(self, donor: _Donor, others: list[_Donor], plan: Plan) -> None:
+    def _relieve(self, donor: Supplier, others: list[Supplier], plan: Plan) -> None:
         """Takes back all that it has yet to copy, and would send long after the others end."""
         excess = (donor.finish_s(0) - 1.5 * self.finish_s - COVER_S) * donor.rate
         room = max(each.offer.usual_bytes for each in others)
@@ -326,7 +225,7 @@ class Planner:
                 plan.recalled.extend(self._ledger.recall(job.item.bundle))
                 self._count(job.donor, donor)
 
-    def _stuck(self, now: float, donor: _Donor, others: list[_Donor]) -> list[Job]:
+    def _stuck(self, now: float, donor: Supplier, others: list[Supplier]) -> list[Job]:
         """The last blocks are often behind a lost packet, which no rate foretells. A job is given
         up once it is overdue by as long as another donor would take over all of it."""
         if not donor.supply.young:
@@ -342,7 +241,7 @@ class Planner:
                 stuck.append(job)
         return stuck
 
-    def _is_late(self, donor: _Donor, others: list[_Donor]) -> bool:
+    def _is_late(self, donor: Supplier, others: list[Supplier]) -> bool:
         """Whether its last job should go to others, who would have to begin it again.
 
         Rates swing by half for a round trip or two, so what has begun is given far longer.
@@ -359,7 +258,7 @@ class Planner:
         tolerance = (2.0 if begun else 1.25) * 2.0 ** self._late[job.item.bundle]
         return due_s > tolerance * max(min(roomy), self.finish_s) + (0.1 if begun else 0.02)
 
-    def _compare(self, now: float, able: Mapping[str, _Donor], plan: Plan) -> None:
+    def _compare(self, now: float, able: Mapping[str, Supplier], plan: Plan) -> None:
         """Asks whether a donor has what the joiner has, by ordering one byte with its root."""
         ledger = self._ledger
         for name, donor in able.items():
@@ -369,14 +268,18 @@ class Planner:
                 now, [job for each in bundles for job in ledger.order(each, {name: 1})], plan
             )
 
-    def _limit(self, donor: _Donor) -> float:
+    def _limit(self, donor: Supplier) -> float:
         """The most that it should be given at once."""
         rate = donor.supply.meter.rate if donor.measured else donor.rate
         hold_s = max(HOLD_S, HOLD_SHARE * self.finish_s) if self._measured else HOLD_S
         return min(POOL_SHARE * donor.offer.usual_bytes, min(donor.rate, rate) * hold_s)
 
     def _pick(
-        self, donor: _Donor, free: list[tuple[int, int]], able: Mapping[str, _Donor], short: float
+        self,
+        donor: Supplier,
+        free: list[tuple[int, int]],
+        able: Mapping[str, Supplier],
+        short: float,
     ) -> int | None:
         limit = min(self._limit(donor), (self.finish_s - donor.finish_s(0)) * donor.rate)
         if self._is_marginal(donor, able):
@@ -398,7 +301,7 @@ class Planner:
         best_s = min(d.finish_s(size) for d in able.values() if size <= d.offer.usual_bytes)
         return 0 if donor.finish_s(size) <= max(best_s, self.finish_s) else None
 
-    def _is_marginal(self, donor: _Donor, able: Mapping[str, _Donor]) -> bool:
+    def _is_marginal(self, donor: Supplier, able: Mapping[str, Supplier]) -> bool:
         """Far behind in slow start, near the end. It could add little, and would come in last."""
         rtt_s = donor.offer.reading.rtt_s
         nearer = sum(d.rate for d in able.values() if 1.3 * d.offer.reading.rtt_s < rtt_s)
@@ -406,14 +309,12 @@ class Planner:
         return soon and donor.supply.meter.ramping and donor.rate < _MARGINAL_SHARE * nearer
 
     def _cut_largest(
-        self, now: float, free: list[tuple[int, int]], able: Mapping[str, _Donor], plan: Plan
+        self, now: float, free: list[tuple[int, int]], able: Mapping[str, Supplier], plan: Plan
     ) -> None:
         """Once the rates are known, or nothing else is left to measure them with."""
         self.uncovered, ledger = 0, self._ledger
-        rate = sum(each.rate for each in able.values())
-        if not free or sum(d.owed_bytes for d in able.values()) >= rate * (
-            _LONGEST_COVER_S + HOLD_S
-        ):
+        enough_bytes = sum(each.rate for each in able.values()) * (_LONGEST_COVER_S + HOLD_S)
+        if not free or sum(each.owed_bytes for each in able.values()) >= enough_bytes:
             return
         size, bundle = free[-1]
         usual_bytes = max(each.offer.usual_bytes for each in able.values())
@@ -433,22 +334,12 @@ class Planner:
         if not cut.total():
             rooms.append({name: each.offer.most_bytes for name, each in able.items()})
         for room in rooms:
-            if shares := _shares(size, room, {name: each.rate for name, each in able.items()}):
+            if shares := shares_of(size, room, {name: each.rate for name, each in able.items()}):
                 free.pop()
-                self._cut_at = now
-                exact = self._exact_step(now, [*shares]) if len(shares) > 1 else None
-                self._give(now, ledger.order(bundle, shares, exact), plan)
+                places = [(ledger.reached.get(n, 0), able[n].offer.steady) for n in shares]
+                self._give(now, ledger.order(bundle, shares, self.steps.choose(now, places)), plan)
                 return
         self.uncovered = size * (size > sum(d.offer.most_bytes for d in self._donors.values()))
-
-    def _exact_step(self, now: float, names: list[str]) -> int:
-        top = max(self._ledger.reached.get(name, 0) for name in names)
-        self._gave_up = now - self._stepped_at > self._wait_s
-        if self._gave_up:
-            return top
-        ahead = (name for name in names if self._ledger.reached.get(name, 0) == top)
-        steady = all(self._donors[name].offer.steady for name in ahead)
-        return top + max(self._lead, not steady)
 
     def _give(self, now: float, jobs: list[Job], plan: Plan) -> None:
         plan.ordered.extend(jobs)
@@ -456,21 +347,3 @@ class Planner:
             self._donors[name].supply.expect(now)
             self._donors[name].due_at = math.inf
             self._count(name, self._donors[name])
-
-
-def _shares(size: int, room: Mapping[str, float], rates: Mapping[str, float]) -> dict[str, int]:
-    """By rate, among the fastest donors and as far as their room goes. Empty if that is short."""
-    chosen, total = dict[str, int](), 0
-    for name in sorted(room, key=lambda name: -rates[name]):
-        if total < size and room[name] >= 1:
-            chosen[name] = int(room[name])
-            total += chosen[name]
-    if total < size:
-        return {}
-    shares, left = {}, size
-    for name in sorted(chosen, key=lambda name: chosen[name] / rates[name]):
-        own = chosen.pop(name)
-        fair = math.ceil(left * rates[name] / (rates[name] + sum(map(rates.__getitem__, chosen))))
-        shares[name] = min(own, left, max(fair, left - sum(chosen.values())))
-        left -= shares[name]
-    return {name: share for name, share in shares.items() if share}
