@@ -46,6 +46,6 @@ def test_a_failure_names_the_seed_that_replays_it(monkeypatch):
     monkeypatch.setattr(story, "play", broken_in_one_seed)
     monkeypatch.setattr(batch, "play", broken_in_one_seed)
     result = CliRunner().invoke(main, "lab simulate --seed 0 --runs 500 --processes 1")
-    assert result.exit_code == 1
+    assert result.exit_code == 1 and "Replay" in result.output, (result.exception, result.output)
     replay = CliRunner().invoke(main, result.output.split("Replay: swarmfill ")[1])
     assert replay.exit_code == 1 and "promise 4" in replay.output

@@ -7,7 +7,7 @@ import signal
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from swarmfill.lab.simulator.story import play
+from swarmfill.lab.simulator import story
 from swarmfill.lab.simulator.violation import Violation
 
 
@@ -23,7 +23,7 @@ class Outcome(NamedTuple):
 
 def outcome(seed: int) -> Outcome:
     try:
-        world = play(seed)
+        world = story.play(seed)
     except Violation as violation:
         return Outcome(seed, str(violation))
     except Exception as error:
