@@ -28,7 +28,7 @@ class Stalls:
         self.ahead_of_successor = False
         """A recovered run has called, and would take this worker back."""
         self._undecided_since: float | None = None
-        self._step = (b"", -1)
+        self._step, self._started = (b"", -1), False
         self._stepped_at = self._said_at = context.clock.now
         self._gaps_s: deque[float] = deque(maxlen=64)
 
@@ -39,11 +39,14 @@ class Stalls:
             if step[0] == self._step[0]:
                 self._gaps_s.append(now - self._stepped_at)
             self._step, self._stepped_at, self.ahead_of_successor = step, now, False
+        if context.view.started and not self._started:  # The founding was no part of a step.
+            self._stepped_at = now
+        self._started = context.view.started
         self.inquorate_since = None if quorate else self.inquorate_since or now
         undecided = replica.office and replica.office.undecided
         self._undecided_since = self._undecided_since or now if undecided else None
         stall = self._find(replica, informant)
-        reworded = stall.cause == self.current.cause == "waiting"
+        reworded = stall.cause == self.current.cause and stall.cause in ("waiting", "founding")
         if stall != self.current and not (reworded and now - self._said_at < _OVERDUE_S / 2):
             self.current, self._said_at = stall, now
             context.outputs.append(stall)

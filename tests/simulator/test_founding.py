@@ -1,0 +1,29 @@
+"""What the members say while a run gathers its founders."""
+
+from swarmfill.group.stalls import Stalls
+from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.worker import Worker
+from swarmfill.lab.simulator.world import World
+
+
+def test_a_long_founding_is_reported_now_and_then_and_is_no_overdue_step(monkeypatch):
+    said, poll = {}, Stalls.poll
+
+    def record(stalls, *arguments):
+        before = stalls.current
+        poll(stalls, *arguments)
+        if stalls.current != before and stalls.current.reason:
+            said.setdefault(stalls, []).append(stalls.current.cause)
+
+    monkeypatch.setattr(Stalls, "poll", record)
+    world = World(0, Job())
+    founder, *others = (Host(f"w{number}") for number in range(13))
+    world.network.hosts[founder.name] = founder
+    world.workers[founder.name] = Worker(world, founder, (), founding_size=13)
+    world.timeline.run(11)
+    for host in others:
+        world.join(host, (founder.name,))
+        world.timeline.run(0.5)
+    world.run_until(lambda: len(world.checker.step_times) > 3, "the run did not start")
+    assert {cause for causes in said.values() for cause in causes} == {"founding"}
+    assert max(map(len, said.values())) <= 3
