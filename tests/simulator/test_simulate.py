@@ -8,7 +8,7 @@ from click.testing import CliRunner
 
 from swarmfill.cli import main
 from swarmfill.group.reduce.sums import Sum
-from swarmfill.lab.simulator import batch, story
+from swarmfill.lab.simulator import story
 
 
 def test_a_quick_set_of_seeds_keeps_every_promise():
@@ -44,7 +44,6 @@ def test_a_failure_names_the_seed_that_replays_it(monkeypatch):
             return play(seed, *tracer)
 
     monkeypatch.setattr(story, "play", broken_in_one_seed)
-    monkeypatch.setattr(batch, "play", broken_in_one_seed)
     result = CliRunner().invoke(main, "lab simulate --seed 0 --runs 500 --processes 1")
     assert result.exit_code == 1 and "Replay" in result.output, (result.exception, result.output)
     replay = CliRunner().invoke(main, result.output.split("Replay: swarmfill ")[1])
