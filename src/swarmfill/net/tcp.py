@@ -10,6 +10,7 @@ import sys
 import termios
 
 _RTT_US = struct.Struct("=68xI")  # tcpi_rtt, in Linux's struct tcp_info
+_TIMEOUTS = struct.Struct("=2xB")  # tcpi_retransmits
 _WINDOW = struct.Struct("=16xI60xI")  # tcpi_snd_mss and tcpi_snd_cwnd
 _RATE = struct.Struct("=160xQ")  # tcpi_delivery_rate
 _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
@@ -41,28 +42,29 @@ def restart_bbr(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
+def _info(sock: socket.socket, fields: struct.Struct) -> tuple[int, ...]:
+    return fields.unpack(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size))
+
+
 def rtt_s(sock: socket.socket) -> float:
     """The kernel's smoothed round trip."""
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RTT_US.size)
-    return float(_RTT_US.unpack(info)[0]) / 1e6
+    return _info(sock, _RTT_US)[0] / 1e6
 
 
 def timeouts(sock: socket.socket) -> int:
     """How many in a row it has had. Each doubles the wait for the next try."""
-    return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)[2]  # tcpi_retransmits
+    return _info(sock, _TIMEOUTS)[0]
 
 
 def window_bytes(sock: socket.socket) -> int:
     """What congestion control would let it send in one round trip."""
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
-    segment_bytes, segments = _WINDOW.unpack(info)
-    return int(segment_bytes * segments)
+    segment_bytes, segments = _info(sock, _WINDOW)
+    return segment_bytes * segments
 
 
 def delivery_rate(sock: socket.socket) -> float:
     """Bytes a second, when it last had enough to send, or its best since."""
-    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _RATE.size)
-    return float(_RATE.unpack(info)[0])
+    return float(_info(sock, _RATE)[0])
 
 
 def unacknowledged_bytes(sock: socket.socket) -> int:
