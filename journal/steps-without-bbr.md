@@ -17,9 +17,11 @@ One probe sent 8 MB there and back over such a link. Median of one run each:
 
 | other option | verdict |
 | --- | --- |
-| Turn off `tcp_slow_start_after_idle` | It needs root too. Eight bytes every 150 ms do the same. |
+| Turn off `tcp_slow_start_after_idle` | It needs root too. Eight bytes every 40 ms do the same. |
 | A congestion control of our own, over UDP | Far more code, and slower in Python. |
 | Shares by window under BBR as well | Its window says little of its rate. Steps of 8 workers took 596 ms, against 474 under CUBIC, so BBR keeps equal shares. |
 
 The price is up to 64 connections on a far edge, more memory (385 MB against 290 in that group), and first steps that are slow while they open.
+The padding first came every 150 ms. When the least timeout fell from 200 ms to 40, windows closed between two pads, and steps
+took 1,220 to 1,270 ms. At 40 ms they take 524 and 589, and the busiest sidecar uses 7.8 s of CPU in a 15 s run, against 4.9 under BBR.
 The pull needed no change: with its 64 streams, a far join of 300 MB at that loss took 816 to 822 ms under CUBIC and 754 to 816 under BBR.

@@ -157,6 +157,10 @@ def test_far_links_without_bbr_are_padded_for_a_while_and_nobody_seems_to_speak(
     play(story)
 
 
+def test_padding_comes_before_the_least_timeout_could_halve_a_window():
+    assert connection._PAD_S * 1e6 <= connection.tcp._LEAST_TIMEOUT_US
+
+
 @pytest.mark.parametrize("timeouts", [1, 2])
 def test_a_link_that_is_backing_off_is_replaced_once_its_host_answers(play, monkeypatch, timeouts):
     async def story(a, b):

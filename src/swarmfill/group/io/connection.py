@@ -29,8 +29,9 @@ _UNIT_BYTES = 32 << 10
 _PIECE_BYTES = 512 << 10
 _STREAM_BYTES, _LOSSY_STREAM_BYTES = 2 << 20, 256 << 10
 """What one stream is given for each round trip, with BBR and without."""
-_PAD_S = 0.15
-"""Linux halves a window for each retransmission timeout, of 200 ms or more, without traffic."""
+_PAD_S = 0.04
+"""Linux halves a window for each retransmission timeout without traffic. That is at least a round
+trip and the 40 ms that `tcp.tune` asks for."""
 _PADDED_S = 10.0
 _FAR_S = 0.01
 _BEATS_BYTES = 8 << 10
