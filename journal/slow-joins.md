@@ -49,6 +49,10 @@ and gave no time. Neither version of the lab was run with the other's library.
   Of 85 core-seconds, the streams took 43, the lab's wires 21, and the trainers' steps, copies and hashes 15.
   The joiner's last hash adds 0.15 to 0.2 s. Hashing the parts that have landed while the last are in flight
   would hide about half of that, on a machine with cores to spare.
+- **`crowd`**: in the trace of a 9.1 s join, almost nothing came in the first 0.5 s, and the joiner's NIC was full only after
+  1.5 s. It then took 130 to 175 MB/s of its 156, packing included, and in the last half second some links had run dry.
+- **24 GB on loopback** is bound by cores and memory. Of 39 core-seconds in a 1.9 s join, the streams took 22 and the trainers 15,
+  half of that for hashes. The joiner's last hash, 0.24 s, follows the last byte.
 - **A large part on a link that slows** has to be cut again at an agreed step. If that step is missed, it costs a second.
 - **Dense steps**: a donor copies nothing during `apply`, and its pool lasts 0.17 s at 25 Gbps. With four 6 GB
   workers on one machine, `apply` took longer than that, and every link stood still at every step.
