@@ -1,10 +1,12 @@
 """The programs whose checkpoints, each after four steps of the group, are in `data/`.
 
 `NAME-1` was saved by commit 5155921, and `NAME-2` by 8fad8a0. So the defaults here must stay.
+Those in `data/028297a/` were saved by that commit, after five batches.
 """
 
 import torch
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.optim import lr_scheduler
 
 import swarmfill
@@ -58,3 +60,29 @@ def rounds(model, inner_steps=2, **options):
         model, optimizer, scheduler, inner_steps=inner_steps, **options
     )
     return optimizer, training
+
+
+def sampled_rounds(model, **options):
+    return rounds(model, sampler=swarmfill.Sampler(40, 4, epochs=2, inner_steps=2), **options)
+
+
+def sampled_streaming(model, **options):
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    sampler = swarmfill.Sampler(40, 4, epochs=2)
+    options = {"inner_steps": 4, "overlap": 0, "sampler": sampler, **options}
+    return optimizer, swarmfill.torch.StreamingDiLoCo(model, optimizer, **options)
+
+
+class Nested(nn.Module):
+    """If `wrapped`, each kind of tensor lies within activation checkpointing."""
+
+    def __init__(self, seed=0, wrapped=False):
+        super().__init__()
+        inner = Rotary(seed)
+        inner.norm.bias = inner.linear.bias
+        if wrapped:
+            inner.norm = checkpoint_wrapper(inner.norm)
+        self.inner = checkpoint_wrapper(inner) if wrapped else inner
+
+    def forward(self, x):
+        return self.inner(x)

@@ -19,8 +19,8 @@ from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
 from swarmfill.torch.components import Component
 from swarmfill.torch.memory import HostViews, assign, on_host
 from swarmfill.torch.meta import Unset
+from swarmfill.torch.names import modules_of, plain
 from swarmfill.torch.tensors import spec_of
-from swarmfill.torch.weights import modules_of
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +44,8 @@ class FirstBuffers:
             for prefix, module in modules_of(root):
                 for key in sorted(module._non_persistent_buffers_set & module._buffers.keys()):
                     name, buffer = f"{owner}.{prefix}{key}", module._buffers[key]
-                    patterns = {p for p in local if fnmatchcase(name.removeprefix("model."), p)}
+                    path = name.removeprefix("model.")
+                    patterns = {each for each in local if fnmatchcase(path, plain(each))}
                     unmatched -= patterns
                     if not patterns:
                         self.slots[name] = module, key

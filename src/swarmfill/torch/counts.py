@@ -9,7 +9,8 @@ import numpy as np
 import torch
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.weights import Weights, modules_of
+from swarmfill.torch.names import modules_of, plain
+from swarmfill.torch.weights import Weights
 
 
 class Counts:
@@ -20,7 +21,7 @@ class Counts:
         unmatched, seen = set(patterns), set[int]()
         for prefix, module in modules_of(weights.model):
             for key, buffer in module._buffers.items():
-                matched = {each for each in patterns if fnmatchcase(prefix + key, each)}
+                matched = {each for each in patterns if fnmatchcase(prefix + key, plain(each))}
                 if matched and buffer is not None:
                     unmatched -= matched
                     if id(buffer) in weights.names:

@@ -11,6 +11,7 @@ from torch.optim.lr_scheduler import LambdaLR, MultiplicativeLR
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch.components import Component, OptimizerComponent, Stateful
+from swarmfill.torch.names import CHECKPOINTED, plain
 from swarmfill.torch.weights import Weights
 
 
@@ -43,9 +44,10 @@ class ModuleComponent(Component):
         self._slots = {
             path: (module, key)
             for prefix, module in target.named_modules(remove_duplicate=False)
-            for path, _ in module.named_buffers(prefix, recurse=False)
-            for key in [path.rpartition(".")[2]]
-            if path in saved and (isinstance(module, _NormBase) or f".{path}".endswith(of_model))
+            for name, _ in module.named_buffers(prefix, recurse=False)
+            for path, key in [(plain(name, (CHECKPOINTED,)), name.rpartition(".")[2])]
+            if path in saved
+            and (isinstance(module, _NormBase) or f".{plain(path)}".endswith(of_model))
         }
         self._constants = {path: each.detach().clone() for path, each in self.statistics().items()}
 

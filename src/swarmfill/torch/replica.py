@@ -34,6 +34,7 @@ from swarmfill.torch.member import (
     require_clip_norm,
     sampler_entries,
 )
+from swarmfill.torch.names import accept_plain_names
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.scaling import (
     broken_workers,
@@ -109,6 +110,7 @@ class Replica(Training):
             own = self._weights.replicated
             self._average = objects["ema"] = Average(self._optimized(own), ema_decay)
             settings = {**settings, "ema_decay": self._average.decay}
+            accept_plain_names(model)
         if taken := objects.keys() & (extra or {}).keys():
             raise ConfigError(f"the name {min(taken)!r} is taken; choose another")
         self._clip_norm = require_clip_norm(clip_norm)

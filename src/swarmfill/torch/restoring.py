@@ -121,7 +121,7 @@ class Restore:
             or (name in self._fresh and isinstance(self._components.get(name), OptimizerComponent))
         ]
         strict += [name for name in self.settings if name.startswith("model.")]
-        strict += [name for name in self._dropped if _is_optimizer(self._theirs.get(name))]
+        strict += [name for name in self._dropped if is_optimizer(self._theirs.get(name))]
         lost, gained = (
             sorted(filter(self._is_own_object, each)) for each in (self._dropped, self._fresh)
         )
@@ -139,9 +139,9 @@ class Restore:
 
     def _inferred(self) -> bytes:
         states = {
-            name: {"param_groups": state["param_groups"]} if _is_optimizer(state) else state
+            name: {"param_groups": state["param_groups"]} if is_optimizer(state) else state
             for name in self._kept & self._components.keys()
-            if _is_optimizer(state := self._theirs[name])
+            if is_optimizer(state := self._theirs[name])
             or self._is_schedule(name)
             or isinstance(self._components[name].target, torch.amp.GradScaler)
         }
@@ -202,5 +202,5 @@ def require_settings(
             raise LayoutMismatch(name, ours.get(name, absent), theirs.get(name, absent))
 
 
-def _is_optimizer(state: Any) -> bool:
+def is_optimizer(state: Any) -> bool:
     return isinstance(state, dict) and {"forms", "param_groups"} <= state.keys()

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import dataclasses
 import functools
 import operator
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -28,6 +29,7 @@ from swarmfill.torch.restoring import OWN, Restore, require_settings, values_of
 from swarmfill.torch.sentinel import Sentinel
 from swarmfill.torch.settings import Settings
 from swarmfill.torch.stream import TensorCapture, TensorLoad, TensorPartLoad
+from swarmfill.torch.upgrading import upgraded
 from swarmfill.torch.weights import Weights
 
 _Survey = tuple[tensors.Flat, dict[str, Place]]
@@ -145,6 +147,7 @@ class TorchState:
         ours = self.capture().describe()
         self._last = None
         with _well_formed():
+            saved = dataclasses.replace(saved, description=upgraded(saved.description))
             plan = Restore(saved, ours, self._components, self._chosen, self._replaceable)
             rewritten = plan.rewritten()
 

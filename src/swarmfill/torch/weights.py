@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -14,11 +14,11 @@ from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.state.layout import Tensor, require_same
 from swarmfill.torch.memory import assign
 from swarmfill.torch.meta import Unset
+from swarmfill.torch.names import modules_of, peeled, plain
 from swarmfill.torch.tensors import spec_of
 
 MAX_SEEDED_BYTES = 16 << 20
 CONFIGURATION = "config.json"
-_COMPILED = "_orig_mod"
 _REPLICATE = "torch.distributed._composable.replicate"
 
 
@@ -56,7 +56,9 @@ class Weights:
             for key, buffer in module._buffers.items():
                 if buffer is None or key in module._non_persistent_buffers_set:
                     continue
-                if patterns := {each for each in constant if fnmatchcase(prefix + key, each)}:
+                if patterns := {
+                    each for each in constant if fnmatchcase(prefix + key, plain(each))
+                }:
                     self._replicate(f"model.{prefix}{key}", buffer)
                     unmatched -= patterns
                 else:
@@ -81,7 +83,7 @@ class Weights:
 
     def configuration(self) -> dict[str, tuple[str, str]]:
         """A Hugging Face model's class and `config.json`, for `swarmfill export`."""
-        model = getattr(self.source, _COMPILED, self.source)
+        model = peeled(self.source)[-1]
         to_json = getattr(getattr(model, "config", None), "to_json_string", None)
         # FSDP gives a model a class of its own making.
         kinds = (kind for kind in type(model).__mro__ if not kind.__module__.startswith("torch."))
@@ -160,12 +162,6 @@ def require_no_inner_ddp(model: torch.nn.Module) -> None:
                 "it is under DistributedDataParallel, but the model as a whole is not, so the "
                 "ranks would drift apart. Nothing was started. Wrap the whole model in that class",
             )
-
-
-def modules_of(root: torch.nn.Module) -> Iterator[tuple[str, torch.nn.Module]]:
-    """Each with the prefix of its tensors' names, which compiling does not change."""
-    for path, module in root.named_modules(remove_duplicate=False):
-        yield "".join(f"{part}." for part in path.split(".") if part not in ("", _COMPILED)), module
 
 
 def _device_for(model: torch.nn.Module, chosen: torch.device | str | None) -> torch.device:

@@ -11,6 +11,7 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 from swarmfill.errors import UnsupportedValue
+from swarmfill.torch.names import peeled
 from swarmfill.torch.tensors import PLAIN
 
 
@@ -49,8 +50,7 @@ def sharding_of(model: torch.nn.Module) -> Sharding | None:
     """None for a model that one process holds alone."""
     if not isinstance(model, torch.nn.Module):
         return None
-    bare = getattr(model, "_orig_mod", model)
-    if isinstance(bare, DistributedDataParallel):
+    for bare in (each for each in peeled(model) if isinstance(each, DistributedDataParallel)):
         for name, param in bare.module.named_parameters():
             if is_sharded(param):
                 raise _tensor_parallel(f"model.{name}")

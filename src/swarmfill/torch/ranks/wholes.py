@@ -16,6 +16,7 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch.names import modules_of
 from swarmfill.torch.ranks.node import ALIGNMENT_BYTES, Node
 from swarmfill.torch.ranks.sharding import (
     Sharding,
@@ -26,7 +27,7 @@ from swarmfill.torch.ranks.sharding import (
     rows_in,
     speaks_for,
 )
-from swarmfill.torch.weights import Weights, modules_of
+from swarmfill.torch.weights import Weights
 
 _SHARD = "_swarmfill_shard"
 

@@ -21,6 +21,7 @@ from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
+from swarmfill.torch.names import accept_plain_names
 from swarmfill.torch.ranks.spread import SpreadLive
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.scaling import may_be_overflow
@@ -124,6 +125,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._work = np.zeros(schedule.parts)
         """The weight of the steps that each part has been through and has yet to offer."""
         self._spares: list[torch.Tensor] = []
+        accept_plain_names(model)
         if team:
             team.attach(self, frozen.replicated.values())
 
