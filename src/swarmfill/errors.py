@@ -1,5 +1,7 @@
 """The errors that callers see. Each names its cause, and says what became of the caller's state."""
 
+_OUTCOMES = {False: "Nothing was loaded.", True: "The state is partly loaded: do not train on it."}
+
 
 class SwarmfillError(Exception):
     """Base of every error that Swarmfill raises."""
@@ -35,6 +37,9 @@ class UnsupportedValue(SwarmfillError):
 class LayoutMismatch(SwarmfillError):
     """The caller's tensors differ from the group's in name, shape or type."""
 
+    state_changed = False
+    """An earlier try had loaded some of another layout."""
+
     def __init__(self, tensor: str, ours: str, theirs: str) -> None:
         super().__init__(tensor, ours, theirs)
         self.tensor, self.ours, self.theirs = tensor, ours, theirs
@@ -42,7 +47,8 @@ class LayoutMismatch(SwarmfillError):
     def __str__(self) -> str:
         return (
             f"Cannot join: {self.tensor!r} is {self.ours} here but {self.theirs} in the group. "
-            "Nothing was loaded. Build the state from the group's configuration and join again."
+            f"{_OUTCOMES[self.state_changed]} Build the state from the group's configuration and "
+            "join again."
         )
 
 
@@ -54,9 +60,7 @@ class JoinRefused(SwarmfillError):
         self.reason, self.state_changed = reason, state_changed
 
     def __str__(self) -> str:
-        if self.state_changed:
-            return f"Cannot join: {self.reason}. The state is partly loaded: do not train on it."
-        return f"Cannot join: {self.reason}. Nothing was loaded."
+        return f"Cannot join: {self.reason}. {_OUTCOMES[self.state_changed]}"
 
 
 class NoRunFound(JoinRefused):
@@ -65,6 +69,17 @@ class NoRunFound(JoinRefused):
 
 class NotReproducible(SwarmfillError):
     """The same updates gave different bytes on different workers."""
+
+
+class Misloaded(NotReproducible):
+    """After a load, the state did not hold what had been verified."""
+
+    def __str__(self) -> str:
+        return (
+            f"The state is not what was loaded into it: {self.args[0]}. It has been changed, so do "
+            "not train on it. Nothing else may write to a state during a load, and a `State` of "
+            "your own must give its tensors' buffers in the description's order."
+        )
 
 
 class WorkerClosed(SwarmfillError):

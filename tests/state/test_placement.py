@@ -194,4 +194,5 @@ def test_a_description_without_a_placement_loads_into_the_arrays_as_they_lie(cap
 def test_a_new_array_that_cannot_be_is_refused(spec):
     good = Tree(start()).capture().describe()
     with pytest.raises(ProtocolError, match="'x'"):
-        Tree(start()).load(Description((*good.tensors, Tensor("x", *spec)), b"", good.seeded))
+        tensors = (*good.tensors, Tensor("x", *spec))
+        Tree(start()).load(Description(tensors, good.values, good.seeded))

@@ -95,17 +95,37 @@ def test_a_pull_that_wrote_nothing_costs_nothing():
 
 
 @pytest.mark.parametrize("lack", ["It is in memory", "No space left"])
-def test_where_it_fits_nowhere_the_repair_goes_on(chunks_in_memory, monkeypatch, caplog, lack):
+def test_where_it_fits_nowhere_nothing_is_overwritten(chunks_in_memory, monkeypatch, lack):
     chunks_in_memory(1)
     if lack == "It is in memory":
         monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
     else:
         monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 60)
-    made = kept(tree := Tree([np.ones(1000)]))
-    assert lack in caplog.text
-    chunks_in_memory(100)
+    (made := Backup()).keep()
+    with pytest.raises(swarmfill.WorkerClosed, match=f"{lack}.*Nothing was overwritten"):
+        made.before_write(tree := Tree([np.ones(1000)]))
+    assert not made.held and made.revert(tree)
+
+
+def test_with_no_disk_any_memory_that_holds_it_will_do(monkeypatch):
+    monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
+    monkeypatch.setattr(headroom, "free_memory_bytes", lambda: 100 << 20)
+    made = kept(tree := Tree(state := [np.ones(1 << 20)]))
+    state[0][:] = 0
+    assert made.revert(tree) and state[0].all()
+
+
+def test_a_copy_that_could_not_be_put_back_stays_for_another_try(monkeypatch):
+    def no_memory(_):
+        raise MemoryError
+
+    made = kept(tree := Tree(state := [np.ones(1000)]))
+    state[0][:] = 0
+    with monkeypatch.context() as patch:
+        patch.setattr(tree, "load", no_memory)
+        assert not made.revert(tree)
     made.before_write(tree)
-    assert not made.held and not made.revert(tree)
+    assert made.revert(tree) and state[0].all()
 
 
 def test_a_copy_that_the_disk_has_damaged_is_not_taken_for_the_state(chunks_in_memory, tmp_path):

@@ -24,12 +24,18 @@ Array = NDArray[Any]
 _BYTE = np.dtype(np.uint8)
 _CASTABLE = frozenset(map(np.dtype, "?bBhHiIlLfd"))
 """Python itself can view these as bytes, in half of the time."""
-dtype_name = functools.cache(str)
+_cached_name = functools.cache(str)
 _first_byte = ctypes.c_char.from_buffer
 
+_RECORDS = "(numpy.record, "
 _ALIGNMENT_BYTES = 16
 """Numpy's own allocations have no more than this in common."""
 _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
+
+
+def dtype_name(dtype: np.dtype[Any]) -> str:
+    """Types of records can be equal and yet have different names, so theirs are not cached."""
+    return _cached_name(dtype) if dtype.names is None else str(dtype)
 
 
 def spec_of(name: str, array: Array) -> Tensor:
@@ -54,6 +60,24 @@ def bytes_of(array: Array | np.generic) -> memoryview:
 
 def fill(array: Array, content: bytes | memoryview) -> None:
     array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
+
+
+def reduce_scalar(value: Any, _path: str) -> Any:
+    """A numpy scalar as its type's name and its bytes."""
+    if isinstance(value, np.generic) and not value.dtype.hasobject:
+        return dtype_name(value.dtype), bytes(bytes_of(value))[: value.dtype.itemsize]
+    return NotImplemented
+
+
+def rebuild_scalar(plain: Any) -> Any:
+    name, content = plain
+    dtype = _dtype_of(Tensor("a numpy scalar", name, (), len(content)))
+    # An array drops the zeros at the end of its strings, and a scalar keeps them.
+    if dtype.kind == "U":
+        return np.str_(content.decode("utf-32-le", "surrogatepass"))
+    if dtype.kind == "S":
+        return np.bytes_(content)
+    return np.frombuffer(content, dtype).copy()[0] if content else np.void(b"")
 
 
 def places_of(arrays: Mapping[str, Array], own: Sequence[memoryview] = ()) -> dict[str, Place]:
@@ -124,8 +148,12 @@ def _memory_of(array: Array) -> Array:
 
 def _dtype_of(spec: Tensor) -> np.dtype[Any]:
     try:
-        structured = spec.dtype.startswith(("[", "{"))
-        dtype = np.dtype(ast.literal_eval(spec.dtype) if structured else spec.dtype)
+        if spec.dtype.startswith(_RECORDS):
+            dtype = np.dtype((np.record, ast.literal_eval(spec.dtype[len(_RECORDS) : -1])))
+        elif spec.dtype.startswith(("[", "{")):
+            dtype = np.dtype(ast.literal_eval(spec.dtype))
+        else:
+            dtype = np.dtype(spec.dtype)
     except (TypeError, ValueError, SyntaxError):
         raise ProtocolError(f"{spec.name!r} is {spec}, which this numpy cannot make") from None
     if dtype.hasobject or math.prod(spec.shape) * dtype.itemsize != spec.nbytes:

@@ -6,6 +6,7 @@ tuple stays a tuple, and infinity and NaN survive.
 
 from __future__ import annotations
 
+import re
 import struct
 from collections import Counter, OrderedDict
 from collections.abc import Callable
@@ -23,6 +24,8 @@ _SEQUENCES: dict[str, type] = {kind.__name__: kind for kind in (list, tuple, set
 _MAPPINGS: dict[str, type] = {kind.__name__: kind for kind in (dict, OrderedDict, Counter)}
 _KNOWN = {*_NATIVE.values(), *_SEQUENCES.values(), *_MAPPINGS.values(), int, float}
 EXTENSION = "extension"
+_RAW_STR, _RAW_TEXT = "raw str", ("utf-8", "surrogatepass")
+_SURROGATE = re.compile("[\ud800-\udfff]")
 
 Reduce = Callable[[Any, str], Any]
 """From a value of an unknown type and its path to plain values, or to NotImplemented."""
@@ -32,6 +35,11 @@ Rebuild = Callable[[Any], Any]
 
 def child_path(path: str, key: object) -> str:
     return f"{path}.{key}" if path else str(key)
+
+
+def is_utf8(text: str) -> bool:
+    """A file's name that is in another encoding is not, once Python has decoded it."""
+    return text.isascii() or not _SURROGATE.search(text)
 
 
 def require_depth(path: str, depth: int) -> None:
@@ -46,7 +54,7 @@ def encode(value: object, reduce: Reduce | None = None, path: str = "", depth: i
         require_depth(path, depth)
         kind, name = type(value), type(value).__name__
         if kind is str:
-            return name, value
+            return (name, value) if is_utf8(value) else (_RAW_STR, value.encode(*_RAW_TEXT))
         if kind not in _KNOWN:
             plain = reduce(value, path) if reduce else NotImplemented
             if plain is NotImplemented:
@@ -71,6 +79,14 @@ def encode(value: object, reduce: Reduce | None = None, path: str = "", depth: i
     return msgspec.msgpack.encode(tag(value, path, depth))
 
 
+def type_name(data: bytes) -> str:
+    """Of the value that `data` encodes."""
+    try:
+        return msgspec.msgpack.decode(data, type=tuple[str, msgspec.Raw])[0]
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ProtocolError(f"malformed values: {error}") from None
+
+
 def decode(data: bytes, rebuild: Rebuild | None = None) -> Any:
     """Raises `ProtocolError` for anything that `encode` cannot have written."""
 
@@ -85,6 +101,8 @@ def decode(data: bytes, rebuild: Rebuild | None = None) -> Any:
             return content
         if name == EXTENSION and rebuild:
             return rebuild(untag(content, depth))
+        if kind is bytes and name == _RAW_STR:
+            return content.decode(*_RAW_TEXT)
         if kind is bytes and name == "int":
             return int.from_bytes(content, "big", signed=True)
         if kind is bytes and name == "float":

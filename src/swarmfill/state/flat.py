@@ -3,18 +3,16 @@
 from __future__ import annotations
 
 import functools
-import operator
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
-import numpy as np
-
-from swarmfill.errors import LayoutMismatch
-from swarmfill.state import arrays, codec, collector
+from swarmfill.state import arrays, codec, collector, sharing
 from swarmfill.state.arrays import Array
 from swarmfill.state.buffers import with_copies
+from swarmfill.state.layout import Tensor
 from swarmfill.state.outline import Outline
 from swarmfill.state.placement import Place
+from swarmfill.state.sharing import Path, Sharing, Twins
 
 _NONE = memoryview(b"")
 
@@ -45,20 +43,67 @@ class Flat:
         if last and self.memory.tensors == last.memory.tensors:
             self.memory.tensors = last.memory.tensors
 
+    @property
+    def ids(self) -> dict[Path, int]:
+        """Of every array and mutable container."""
+        return self._outline.array_ids | self._container_ids
+
+    @functools.cached_property
+    def twins(self) -> Twins:
+        return sharing.twins_in(self._container_ids)
+
+    def tied_paths(self) -> list[Path]:
+        """Those whose object is at another path too, or has a place in memory."""
+        outline, places = self._outline, self.memory.places
+        paths = [path for group in self.twins for path in group]
+        if len(outline.array_ids) > len(outline.arrays):
+            paths += (path for group in sharing.twins_in(outline.array_ids) for path in group)
+        if places:
+            paths += (p for p, each in outline.array_ids.items() if outline.names[each] in places)
+        return paths
+
+    def id_at(self, path: Path) -> int | None:
+        return self._outline.array_ids.get(path) or self._container_ids.get(path)
+
     @collector.paused()
-    def take_values(self, values: bytes, loaded: Mapping[str, Array]) -> None:
+    def namesakes(
+        self, specs: Sequence[Tensor], values: bytes, rebound: Collection[Path]
+    ) -> dict[str, str]:
+        """The group's name for each of our arrays that has the path and the form of one of its own.
+
+        An array's name is the first of its paths, so the same one may have another name here.
+        """
+        theirs, names = codec.decode(values, _named), self._outline.names
+        forms = {spec.name: (spec.dtype, spec.shape) for spec in specs}
+        own = {spec.name: (spec.dtype, spec.shape) for spec in self.memory.tensors}
+        offers = []
+        for path, each in self._outline.array_ids.items():
+            there = sharing.at(theirs, path)
+            if type(there) is _Name and forms.get(there) == own[names[each]]:
+                offers.append((path, there, self.arrays[names[each]]))
+        pairs = sharing.matched(offers, rebound).items()
+        return {names[id(array)]: str(name) for name, array in pairs}
+
+    def names_at(self, paths: Iterable[Path]) -> set[str]:
+        ids = self._outline.array_ids
+        return {self._outline.names[ids[path]] for path in paths if path in ids}
+
+    @collector.paused()
+    def take_values(self, values: bytes, loaded: Mapping[str, Array], said: Sharing) -> None:
         """Makes the tree that of `values`, with `loaded` for its arrays."""
         rebuild = functools.partial(_rebuild, loaded)
-        changes = None
-        if loaded is self.arrays and self._outline.refresh():
-            changes = self._outline.compare(values, rebuild)
+        changes, outline = None, self._outline
+        if loaded is self.arrays and not said.twins and outline.refresh():
+            alone = not sharing.twins_in(outline.container_ids())
+            changes = outline.compare(values, rebuild) if alone else None
         for container, key, value in changes or ():
-            container[key] = _merge(container[key], value)
-        if changes is not None:
-            return
-        theirs = codec.decode(values, rebuild)
-        if _merge(self._root, theirs) is not self._root:
-            raise LayoutMismatch("state", type(self._root).__name__, type(theirs).__name__)
+            container[key] = sharing.merged(container[key], value, said)
+        if changes is None:
+            sharing.merged(self._root, codec.decode(values, rebuild), said)
+
+    @functools.cached_property
+    def _container_ids(self) -> dict[Path, int]:
+        return self._outline.container_ids()
 
 
 class Memory:
@@ -84,29 +129,13 @@ class Memory:
                 arrays.fill(self._arrays[at], buffers[at])
 
 
+class _Name(str):
+    """An array's, in its place among the values."""
+
+
+def _named(plain: Any) -> Any:
+    return _Name(plain) if isinstance(plain, str) else arrays.rebuild_scalar(plain)
+
+
 def _rebuild(loaded: Mapping[str, Array], plain: Any) -> Any:
-    if isinstance(plain, str):
-        return loaded[plain]
-    dtype, content = plain
-    return np.frombuffer(content, dtype)[0]
-
-
-def _merge(ours: Any, theirs: Any) -> Any:
-    """`theirs`, rebuilt inside our own containers wherever they are of the same type."""
-    if ours is theirs or type(ours) is not type(theirs):
-        return theirs
-    if isinstance(ours, dict):
-        items = list(map(_merge, map(ours.get, theirs), theirs.values()))
-        if list(ours) != list(theirs) or not set(map(type, [*ours, *theirs])) <= {str, int}:
-            ours.clear()  # Otherwise our keys stay the same objects, and the outline stands.
-        for key, item in zip(theirs, items, strict=True):
-            ours[key] = item
-        return ours
-    if isinstance(ours, list | tuple):
-        merged = [*map(_merge, ours, theirs), *theirs[len(ours) :]]
-        if isinstance(ours, list):
-            ours[:] = merged
-        elif len(merged) != len(ours) or not all(map(operator.is_, merged, ours)):
-            return tuple(merged)
-        return ours
-    return theirs
+    return loaded[plain] if isinstance(plain, str) else arrays.rebuild_scalar(plain)

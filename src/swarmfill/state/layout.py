@@ -68,8 +68,12 @@ class State(Protocol):
         """Checks and allocates. Raises `LayoutMismatch` before anything has changed."""
 
 
-def require_same(ours: Sequence[Tensor], theirs: Sequence[Tensor]) -> None:
-    """Raises `LayoutMismatch` for the first tensor that differs, whatever their order."""
+def require_same(ours: Sequence[Tensor], theirs: Sequence[Tensor], in_order: bool = True) -> None:
+    """Raises `LayoutMismatch` for the first tensor that differs.
+
+    Bytes go to a load's buffers by position. So only a load that gives its buffers in the order of
+    `theirs`, whatever its own, may leave out `in_order`.
+    """
     own = {tensor.name: tensor for tensor in ours}
     for tensor in theirs:
         found = own.pop(tensor.name, None)
@@ -77,6 +81,14 @@ def require_same(ours: Sequence[Tensor], theirs: Sequence[Tensor]) -> None:
             raise LayoutMismatch(tensor.name, str(found or "missing"), str(tensor))
     for name, tensor in own.items():
         raise LayoutMismatch(name, str(tensor), "missing")
+    for at, (mine, other) in enumerate(zip(ours, theirs, strict=True) if in_order else ()):
+        if mine != other:
+            raise LayoutMismatch(f"tensor {at}", repr(mine.name), repr(other.name))
+
+
+def arrangement_of(capture: Capture) -> bytes:
+    """A capture may have `arrangement()`, a hash of its tensors' strides and overlaps."""
+    return bytes(getattr(capture, "arrangement", bytes)())
 
 
 def is_swapped(capture: Capture) -> bool:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import itertools
 import operator
 import secrets
-from collections import Counter, OrderedDict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -13,12 +12,11 @@ import msgspec
 import numpy as np
 
 from swarmfill.errors import ProtocolError, UnsupportedValue
-from swarmfill.state import arrays, codec
+from swarmfill.state import arrays, codec, sharing
 from swarmfill.state.arrays import Array
+from swarmfill.state.sharing import CONTAINERS, MAPPINGS, Path
 
 _ARRAYS = frozenset((np.ndarray, np.memmap))
-_MAPPINGS = frozenset((dict, OrderedDict, Counter))
-_CONTAINERS = _MAPPINGS | {list, tuple}
 _IMMUTABLE = frozenset((type(None), bool, int, float, str, bytes))
 _MARK = secrets.token_bytes(16)
 _GAP = msgspec.Raw(_MARK)
@@ -34,7 +32,7 @@ class _Gap(msgspec.Struct, gc=False):
     container: Any
     key: Any
     path: str
-    depth: int
+    keys: Path
     value: Any = _GAP
     encoded: bytes = b""
 
@@ -44,14 +42,17 @@ class Outline:
 
     def __init__(self, root: Any) -> None:
         self.arrays: dict[str, Array] = {}
-        self._names: dict[int, str] = {}
+        self.array_ids: dict[Path, int] = {}
+        self.names: dict[int, str] = {}
+        """By an array's id."""
+        self._container_ids: dict[Path, int] = {}
         self._gaps: list[_Gap] = []
         self._containers: list[Any] = []
         self._kept: list[bool] = []  # For each item of those: it is no gap.
-        if type(root) not in _CONTAINERS:
+        if type(root) not in CONTAINERS:
             codec.encode(root)  # Raises, since it is of a subclass.
-        self._between = msgspec.msgpack.encode(self._walk(root, "", 0)).split(_MARK)
-        self._mappings = [each for each in self._containers if type(each) in _MAPPINGS]
+        self._between = msgspec.msgpack.encode(self._walk(root, "", ())).split(_MARK)
+        self._mappings = [each for each in self._containers if type(each) in MAPPINGS]
         self._lengths = list(map(len, self._containers))
         self._keys, self._items = list(self._live_keys()), list(self._live_items())
         self._forms = list(map(_FORM, self.arrays.values()))
@@ -78,6 +79,14 @@ class Outline:
             and _all(map(operator.eq, map(_FORM, self.arrays.values()), self._forms))
         )
 
+    def container_ids(self) -> dict[Path, int]:
+        """Of the mutable ones, as they were when `values` was last brought up to date."""
+        found = self._container_ids.copy()
+        for gap in self._gaps:
+            if type(gap.value) not in _IMMUTABLE:
+                found.update(sharing.mutable_ids(gap.value, gap.keys))
+        return found
+
     def has_arrays_of(self, other: Outline) -> bool:
         return (
             list(self.arrays) == list(other.arrays)
@@ -89,7 +98,7 @@ class Outline:
         for gap in self._gaps:
             value = gap.container[gap.key]
             if value is not gap.value or type(value) not in _IMMUTABLE:
-                encoded = codec.encode(value, _reduce_scalar, gap.path, gap.depth)
+                encoded = codec.encode(value, arrays.reduce_scalar, gap.path, len(gap.keys))
                 if encoded != gap.encoded:
                     self.values = b""
                 gap.value, gap.encoded = value, encoded
@@ -125,22 +134,23 @@ class Outline:
             start = end + len(after)
         return changes if start == len(values) else None
 
-    def _walk(self, container: Any, path: str, depth: int) -> Any:
+    def _walk(self, container: Any, path: str, trail: Path) -> Any:
         """Its tagged form, or `_GAP` if it is not the root and has no array."""
-        first_gap, is_mapping = len(self._gaps), type(container) in _MAPPINGS
+        first_gap, is_mapping = len(self._gaps), type(container) in MAPPINGS
         keys: Sequence[Any] = list(container) if is_mapping else range(len(container))
-        tagged = []
+        tagged, depth = [], len(trail)
         for key, item in zip(keys, _items_of(container), strict=True):
             inner = codec.child_path(path, key)
             found: Any = _GAP
             if type(item) in _ARRAYS:
                 codec.require_depth(inner, depth + 2)
                 found = (codec.EXTENSION, ("str", self._name(item, inner)))
-            elif type(item) in _CONTAINERS:
+                self.array_ids[*trail, key] = id(item)
+            elif type(item) in CONTAINERS:
                 codec.require_depth(inner, depth + 1)
-                found = self._walk(item, inner, depth + 1)
+                found = self._walk(item, inner, (*trail, key))
             if found is _GAP:
-                self._gaps.append(_Gap(container, key, inner, depth + 1))
+                self._gaps.append(_Gap(container, key, inner, (*trail, key)))
             tagged.append(found)
         kept = [each is not _GAP for each in tagged]
         if depth and not any(kept):
@@ -148,24 +158,28 @@ class Outline:
             return _GAP
         self._containers.append(container)
         self._kept += kept
+        if type(container) is not tuple:
+            self._container_ids[trail] = id(container)
         if not is_mapping:
             return type(container).__name__, tagged
         tagged_keys = [
             ("str", key)
-            if type(key) is str
-            else msgspec.Raw(codec.encode(key, _reduce_scalar, path, depth + 1))
+            if type(key) is str and codec.is_utf8(key)
+            else msgspec.Raw(codec.encode(key, arrays.reduce_scalar, path, depth + 1))
             for key in keys
         ]
         return type(container).__name__, list(zip(tagged_keys, tagged, strict=True))
 
     def _name(self, array: Array, path: str) -> str:
-        if id(array) in self._names:
-            return self._names[id(array)]
+        if id(array) in self.names:
+            return self.names[id(array)]
+        if not codec.is_utf8(path):
+            raise UnsupportedValue(path, "an array's path must be text that UTF-8 can encode")
         if array.dtype.hasobject:
             raise UnsupportedValue(path, "an array of Python objects has no bytes to send")
         if path in self.arrays:
             raise UnsupportedValue(path, "two arrays have this path; rename a key")
-        self._names[id(array)], self.arrays[path] = path, array
+        self.names[id(array)], self.arrays[path] = path, array
         return path
 
     def _live_keys(self) -> Iterator[Any]:
@@ -177,7 +191,7 @@ class Outline:
 
 
 def _items_of(container: Any) -> Iterable[Any]:
-    items: Iterable[Any] = container.values() if type(container) in _MAPPINGS else container
+    items: Iterable[Any] = container.values() if type(container) in MAPPINGS else container
     return items
 
 
@@ -187,9 +201,3 @@ def _all(verdicts: Iterator[bool]) -> bool:
         if not all(batch):
             return False
     return True
-
-
-def _reduce_scalar(value: Any, _path: str) -> Any:
-    if isinstance(value, np.number | np.bool_):
-        return arrays.dtype_name(value.dtype), bytes(arrays.bytes_of(value))
-    return NotImplemented

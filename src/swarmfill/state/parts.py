@@ -40,8 +40,8 @@ def parts_of(state: object) -> Parts | None:
 
 
 @runtime_checkable
-class PartLoad(Load, Protocol):
-    """The load of a state that has parts. `finish` is not called on it."""
+class PartLoad(Protocol):
+    """The load of a state that has parts, which needs no `finish`."""
 
     def begin(self, description: Description) -> None:
         """Takes on the values and seeded state, so that `apply` can run on what has arrived.
@@ -51,3 +51,12 @@ class PartLoad(Load, Protocol):
 
     def settle(self, tensors: Sequence[int]) -> None:
         """The buffers at these places are complete, and `apply` may now use their tensors."""
+
+
+def finish(load: Load, description: Description) -> None:
+    """Ends a load of which every byte has been written and verified."""
+    if hasattr(load, "finish") or not isinstance(load, PartLoad):
+        load.finish(description)
+    else:
+        load.begin(description)
+        load.settle(range(len(description.tensors)))

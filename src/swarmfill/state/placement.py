@@ -40,11 +40,13 @@ class Place(msgspec.Struct, frozen=True, array_like=True, gc=False):
 Places = Mapping[str, Place]
 
 
-class Placement(msgspec.Struct, frozen=True, array_like=True):
+class Placement(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     origin: bytes
     """The `fingerprint` of the state that the run began with. A worker that began with the same
     runs the same program, so whatever differs now is the work of `apply`, and it can follow."""
     places: dict[str, Place]
+    sharing: bytes = b""
+    """A tree's `Sharing`, encoded. Older checkpoints have none."""
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self, order="deterministic")
@@ -60,6 +62,25 @@ class Placement(msgspec.Struct, frozen=True, array_like=True):
 def fingerprint(tensors: Iterable[Tensor], places: Places) -> bytes:
     ordered = sorted(tensors, key=operator.attrgetter("name"))
     return xxhash.xxh3_128_digest(msgspec.msgpack.encode((ordered, sorted(places.items()))))
+
+
+def arrangement(places: Places) -> bytes:
+    """A hash of what a load reproduces: strides, skews and overlaps, but no block's address."""
+    rows = []
+    for members in _homes(places).values():
+        first, low = min(members), min(places[name].offset_bytes for name in members)
+        for name in members:
+            place = places[name]
+            if len(members) > 1 or place.strides or place.skew_bytes:
+                rows.append(
+                    (name, first, place.offset_bytes - low, place.strides, place.skew_bytes)
+                )
+    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(sorted(rows)))
+
+
+def renamed(places: Places, rename: Callable[[str], str]) -> dict[str, Place]:
+    replace = msgspec.structs.replace
+    return {rename(name): replace(each, home=rename(each.home)) for name, each in places.items()}
 
 
 @functools.lru_cache(4096)

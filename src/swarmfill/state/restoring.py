@@ -11,8 +11,10 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol, runtime_checkable
 
-from swarmfill.errors import LayoutMismatch
-from swarmfill.state import codec
+from xxhash import xxh3_128_digest
+
+from swarmfill.errors import LayoutMismatch, Misloaded
+from swarmfill.state import codec, parts
 from swarmfill.state.layout import Description, Load, State
 from swarmfill.state.store import Range, own_store
 
@@ -44,7 +46,20 @@ class Saved:
             for buffer, content in zip(load.buffers(), self.contents, strict=True):
                 if content:
                     buffer.cast("B")[:] = content
-        load.finish(self.description)
+        parts.finish(load, self.description)
+
+    def load_into(self, state: State) -> None:
+        """And then compares what the program really holds with what was saved."""
+        self.fill(state.load(self.description))
+        capture = state.capture()
+        held = capture.describe().tensors
+        saved = dict(zip(self.description.tensors, self.contents, strict=True))
+        if {*held} != saved.keys():
+            raise Misloaded("it has other tensors")
+        buffers = () if own_store(capture) else capture.buffers()
+        for tensor, buffer in zip(held, buffers, strict=False):
+            if tensor.nbytes and xxh3_128_digest(buffer) != xxh3_128_digest(saved[tensor]):
+                raise Misloaded(f"{tensor.name!r} has other bytes")
 
 
 @runtime_checkable
@@ -73,7 +88,7 @@ def restore(state: State, saved: Saved) -> None:
         if isinstance(state, Restorable):
             state.restore(saved)
         else:
-            saved.fill(state.load(saved.description))
+            saved.load_into(state)
     except LayoutMismatch as error:
         raise CheckpointMismatch(error.tensor, error.ours, error.theirs) from None
 

@@ -6,25 +6,36 @@ import contextlib
 import dataclasses
 import logging
 import threading
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Collection, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 
-from swarmfill.errors import LayoutMismatch, ProtocolError, UnsupportedValue
+from swarmfill.errors import LayoutMismatch, Misloaded, ProtocolError, UnsupportedValue
 from swarmfill.state import arrays, codec, placement, restoring
 from swarmfill.state.arrays import Array
 from swarmfill.state.flat import Flat, Memory
 from swarmfill.state.layout import Description, Tensor, require_same
 from swarmfill.state.parts import Declaration, Parts
 from swarmfill.state.placement import Place, Placement
+from swarmfill.state.sharing import Path, Sharing
 
 log = logging.getLogger(__name__)
 
 _Odd = dict[str, tuple[Array, Place | None, Place | None]]
 """Arrays that the caller laid out in a way of its own: each with its place, and the group's."""
-_began_as: dict[int, tuple[bytes, bytes]] = {}
-"""By the id of a root that has grown: its layout as a `Tree` left it, and as it was built."""
+
+
+class _Birth(NamedTuple):
+    """A tree as it was built."""
+
+    layout: bytes
+    ids: dict[Path, int]
+    tied: list[Path]
+
+
+_began_as: dict[int, tuple[bytes, _Birth]] = {}
+"""By the id of a root that has changed: its layout as a `Tree` left it, and how it was built."""
 
 
 class Tree:
@@ -44,8 +55,10 @@ class Tree:
     def capture(self) -> _Capture:
         if self._replicated.failure:
             raise self._replicated.failure
+        self._replicated.in_use = True
         if self._seeded is None:
             return _Capture(self._replicated, None)
+        self._seeded.in_use = True
         flat = self._seeded.flatten()
         pairs = zip(flat.memory.tensors, flat.memory.buffers(), strict=True)
         contents = [(spec.name, spec.dtype, spec.shape, bytes(data)) for spec, data in pairs]
@@ -54,7 +67,7 @@ class Tree:
 
     def load(self, description: Description) -> _Load:
         said, seeded = _read(description.seeded)
-        filling = self._replicated.load(description.tensors, said)
+        filling = self._replicated.load(description.tensors, description.values, said)
         self.load_seeded(seeded)
         return _Load(self, filling)
 
@@ -62,7 +75,7 @@ class Tree:
         """Nothing tells a setting from a value that training has made, except in a sampler."""
         values = self._replicated.resumed(saved.description.values)
         description = msgspec.structs.replace(saved.description, values=values)
-        dataclasses.replace(saved, description=description).fill(self.load(description))
+        dataclasses.replace(saved, description=description).load_into(self)
 
     def prepare(self) -> tuple[Tensor, ...]:
         """Called as a run is founded, and while a pull waits for its first answer.
@@ -89,7 +102,7 @@ class Tree:
         try:
             values, contents, said = seeded
             specs = [Tensor(name, dtype, shape, len(data)) for name, dtype, shape, data in contents]
-            filling = self._seeded.load(specs, said and Placement.decode(said))
+            filling = self._seeded.load(specs, values, said and Placement.decode(said))
         except (TypeError, ValueError) as error:
             raise ProtocolError(f"malformed seeded state: {error}") from None
         return filling, values, [data for *_, data in contents]
@@ -105,10 +118,12 @@ class _Root:
         self.failure: UnsupportedValue | None = None
         self._flat: Flat | None = None
         self._lock = threading.Lock()
-        self._origin = self._built = b""
-        """The layout that the run began with, and the one that this tree did."""
-        self._first_ids: set[int] = set()
+        self._origin = b""
+        """The layout that the run began with."""
+        self._birth = _Birth(b"", {}, [])
         self._read_only: list[str] = []
+        self.in_use = False
+        """It has been captured, so its arrays are the run's and no longer only the caller's."""
         self._odd: _Odd = {}
 
     def flatten(self) -> Flat:
@@ -125,17 +140,20 @@ class _Root:
         flat = self._flat or self.flatten()
         if not self._origin:
             now = self.placement(flat).origin
-            left, built = _began_as.pop(id(self._root), (now, now))
-            self._origin = self._built = built if left == now else now
-            self._first_ids = set(map(id, flat.arrays.values()))
+            left, birth = _began_as.get(id(self._root), (b"", self._birth))
+            self._birth = birth if left == now else _Birth(now, flat.ids, flat.tied_paths())
+            self._origin = self._birth.layout
             self._read_only = [name for name, a in flat.arrays.items() if not a.flags.writeable]
         return flat
 
     def release(self) -> None:
-        if self._built:
-            memory = self.flatten().memory
-            if (now := placement.fingerprint(memory.tensors, memory.places)) != self._built:
-                _began_as[id(self._root)] = now, self._built
+        if self._birth.layout:
+            flat = self.flatten()
+            now = placement.fingerprint(flat.memory.tensors, flat.memory.places)
+            if now != self._birth.layout or self._rebound(flat):
+                _began_as[id(self._root)] = now, self._birth
+            else:
+                _began_as.pop(id(self._root), None)
 
     def resumed(self, values: bytes) -> bytes:
         return restoring.resumed_values(self._root, values)
@@ -147,36 +165,69 @@ class _Root:
             if flat.arrays.get(name) is array and places.get(name) == own:
                 places.pop(name, None)
                 places |= {name: usual} if usual else {}
-        return Placement(self._origin or placement.fingerprint(flat.memory.tensors, places), places)
+        origin = self._origin or placement.fingerprint(flat.memory.tensors, places)
+        said = codec.encode((flat.twins, self._rebound(flat)), arrays.reduce_scalar)
+        return Placement(origin, places, said)
 
-    def load(self, specs: Sequence[Tensor], theirs: Placement | None) -> _Filling:
+    def load(self, specs: Sequence[Tensor], values: bytes, theirs: Placement | None) -> _Filling:
         flat = self.flatten()
         self.begin()
         ours = self.placement(flat)
         follows = theirs is not None and theirs.origin == ours.origin
         same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors
         if not follows and not same:
-            require_same(flat.memory.tensors, specs)
-        for name in self._read_only:
+            require_same(flat.memory.tensors, specs, in_order=False)
+        for name in () if self.in_use else self._read_only:
             raise UnsupportedValue(name, "the array is read-only")
-        theirs = theirs or ours
-        kept = self._held(flat, None if same else specs, {*ours.places, *theirs.places})
-        plan = placement.plan(ours.places, theirs.places, kept, () if follows else kept)
+        self._require_kind(values)
+        filling = self._allocate(flat, specs, values, theirs or ours, follows)
+        if same and filling.replaces and values == flat.values and theirs == ours:
+            filling.take_over()
+        return filling
+
+    def _require_kind(self, values: bytes) -> None:
+        if (own := type(self._root).__name__) != (kind := codec.type_name(values)):
+            raise LayoutMismatch(self._path, f"of type {own}", f"of type {kind}")
+
+    def _rebound(self, flat: Flat) -> list[Path]:
+        built = self._birth.ids
+        paths = dict.fromkeys([*self._birth.tied, *flat.tied_paths()]) if built else ()
+        return [path for path in paths if flat.id_at(path) not in (None, built.get(path))]
+
+    def _allocate(
+        self, flat: Flat, specs: Sequence[Tensor], values: bytes, theirs: Placement, follows: bool
+    ) -> _Filling:
+        said = _sharing_of(theirs) or Sharing(flat.twins)
+        same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors
+        names = {name: name for name in flat.arrays}
+        if follows and (said.rebound or not same):
+            names = flat.namesakes(specs, values, said.rebound)
+
+        def rename(name: str) -> str:
+            return names.get(name, f"\0{name}")
+
+        places = placement.renamed(self.placement(flat).places, rename)
+        held = {new: flat.arrays[old] for old, new in names.items()}
+        replaced = set(map(rename, flat.names_at(said.rebound)))
+        kept = self._ranked(held, {*places, *theirs.places}, replaced)
+        plan = placement.plan(places, theirs.places, kept, () if follows else kept)
         for name in plan.moved:
             del kept[name]
         new = [spec for spec in specs if spec.name not in kept] if len(kept) < len(specs) else []
         made = arrays.make(new, theirs.places, plan, kept)
         odd = {name: each for name, each in self._odd.items() if kept.get(name) is each[0]}
-        for name in () if follows else {*ours.places, *theirs.places} & kept.keys():
+        for name in () if follows else {*places, *theirs.places} & kept.keys():
             own, usual = flat.memory.places.get(name), theirs.places.get(name)
             if own != usual:
                 odd[name] = kept[name], own, usual
-        if made or not same:  # Another `State` may order them otherwise.
+        targets = flat.arrays
+        if made or not same or any(old != new for old, new in names.items()):
             made |= kept
-            return _Filling(self, flat, {s.name: made[s.name] for s in specs}, theirs.origin, odd)
-        return _Filling(self, flat, flat.arrays, theirs.origin, odd)
+            targets = {spec.name: made[spec.name] for spec in specs}  # In the group's order.
+        return _Filling(self, flat, targets, theirs, said, odd)
 
-    def loaded(self, origin: bytes, odd: _Odd) -> None:
+    def loaded(self, origin: bytes, odd: _Odd, rebound: Collection[Path]) -> None:
+        """From now on it tells the group's `rebound` paths, and not those of its own past."""
         if (new := odd.keys() - self._odd.keys()) and self._path == "state":
             log.warning(
                 "%r has other strides or alignment here than in the group. A sum or a product of "
@@ -185,23 +236,20 @@ class _Root:
                 min(new),
             )
         self._origin, self._odd = origin, odd
+        built, flat = self._birth.ids, self.flatten()
+        built.update({path: flat.id_at(path) or 0 for path in self._rebound(flat)})
+        built.update(dict.fromkeys(rebound, 0))
 
-    def _held(
-        self, flat: Flat, specs: Sequence[Tensor] | None, placed: set[str]
+    def _ranked(
+        self, named: Mapping[str, Array], placed: set[str], replaced: Collection[str]
     ) -> dict[str, Array]:
-        """Our arrays that can take the group's bytes, with those that matter most at the front.
-
-        `specs` are the group's, or None if they are ours.
-        """
-        own = flat.memory.tensors
-        named = flat.arrays
-        if specs is not None:
-            named = {spec.name: named[spec.name] for spec in set(specs) & set(own)}
+        """Our arrays that can take the group's bytes, with those that matter most at the front."""
         held = {name: array for name, array in named.items() if array.flags.writeable}
+        built = set(self._birth.ids.values()) if placed else set()
 
-        def rank(name: str) -> tuple[bool, int, str]:
+        def rank(name: str) -> tuple[bool, bool, int, str]:
             # The program may refer to the arrays that it began with from outside the tree.
-            return id(held[name]) not in self._first_ids, -held[name].nbytes, name
+            return id(held[name]) not in built, name in replaced, -held[name].nbytes, name
 
         front = {name: held[name] for name in sorted(placed & held.keys(), key=rank)}
         return front | held if front else held
@@ -211,19 +259,47 @@ class _Filling:
     """One root's arrays, old and new, while they are written."""
 
     def __init__(
-        self, root: _Root, flat: Flat, targets: dict[str, Array], origin: bytes, odd: _Odd
+        self,
+        root: _Root,
+        flat: Flat,
+        targets: dict[str, Array],
+        theirs: Placement,
+        said: Sharing,
+        odd: _Odd,
     ) -> None:
         self._root, self._flat, self._targets = root, flat, targets
-        self._origin, self._odd = origin, odd
-        self._memory = flat.memory if targets is flat.arrays else Memory(targets)
+        self._theirs, self._said, self._odd = theirs, said, odd
+        self.replaces = targets is not flat.arrays
+        self._memory = Memory(targets) if self.replaces else flat.memory
         self.buffers = list(self._memory.buffers())
 
     def settle(self, tensors: Sequence[int] | None = None) -> None:
         self._memory.write_back(self.buffers, tensors)
 
-    def take(self, values: bytes) -> None:
-        self._flat.take_values(values, self._targets)
-        self._root.loaded(self._origin, self._odd)
+    def take(self, values: bytes, theirs: Placement | None = None) -> None:
+        said = _sharing_of(theirs) if theirs and theirs != self._theirs else None
+        said = said or self._said
+        self._flat.take_values(values, self._targets, said)
+        self._root.loaded(self._theirs.origin, self._odd, said.rebound)
+
+    def take_over(self) -> None:
+        """Puts writable copies in the place of read-only arrays, and changes no value.
+
+        A repair writes only some of the blocks, and expects the state to hold the rest.
+        """
+        for name, target in self._targets.items():
+            if target is not self._flat.arrays[name]:
+                target[...] = self._flat.arrays[name]
+        self.buffers = list(self._memory.buffers())
+        self.take(self._flat.values)
+
+    def require_taken(self, values: bytes) -> None:
+        flat = self._root.flatten()
+        if flat.values != values:
+            raise Misloaded("its plain values, or the paths of its arrays, are others")
+        places = self._root.placement(flat).places
+        if placement.arrangement(places) != placement.arrangement(self._theirs.places):
+            raise Misloaded("its arrays have other strides or overlaps")
 
 
 class _Capture:
@@ -241,6 +317,9 @@ class _Capture:
     def buffers(self) -> Sequence[memoryview]:
         return self._flatten().memory.buffers()
 
+    def arrangement(self) -> bytes:
+        return placement.arrangement(self._root.placement(self._flatten()).places)
+
     def _flatten(self) -> Flat:
         self._flat = self._flat or self._root.flatten()
         return self._flat
@@ -256,18 +335,30 @@ class _Load:
     def finish(self, description: Description) -> None:
         self._filling.settle()
         self.begin(description)
+        self._filling.require_taken(description.values)
 
     def settle(self, tensors: Sequence[int]) -> None:
         self._filling.settle(tensors)
 
     def begin(self, description: Description) -> None:
-        self._filling.take(description.values)
-        if found := self._tree.load_seeded(_read(description.seeded)[1]):
+        said, seeded = _read(description.seeded)
+        self._filling.take(description.values, said)
+        if found := self._tree.load_seeded(seeded):
             filling, values, contents = found
             for buffer, content in zip(filling.buffers, contents, strict=True):
                 buffer[:] = content
             filling.settle()
             filling.take(values)
+
+
+def _sharing_of(theirs: Placement) -> Sharing | None:
+    if not theirs.sharing:
+        return None
+    try:
+        twins, rebound = codec.decode(theirs.sharing, arrays.rebuild_scalar)
+        return Sharing([[tuple(path) for path in group] for group in twins], set(rebound))
+    except (TypeError, ValueError) as error:
+        raise ProtocolError(f"malformed sharing: {error}") from None
 
 
 def _read(data: bytes) -> tuple[Placement | None, Any]:

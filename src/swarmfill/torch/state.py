@@ -304,7 +304,8 @@ class TorchState:
             if own.get(name) != others.get(name)
             and (self._is_fixed(name) or (name in own and name in others and not follows))
         ]
-        require_same(*([side[n] for n in differing if n in side] for side in (own, others)))
+        mine, other = ([side[n] for n in differing if n in side] for side in (own, others))
+        require_same(mine, other, in_order=False)
         for name, spec in zip(self.tensors, theirs, strict=False):
             if name != spec.name:  # Gradients and flags are sent by position.
                 raise LayoutMismatch(name, f"declared before {spec.name!r}", "after it")

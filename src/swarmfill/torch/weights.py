@@ -102,7 +102,9 @@ class Weights:
         """Without `forms`, shapes and types may differ: a forward pass may have changed them."""
         if forms or self._buffers.keys() != theirs["buffers"].keys():
             require_same(
-                self.seeded_specs(), [spec_of(*item) for item in theirs["buffers"].items()]
+                self.seeded_specs(),
+                [spec_of(*item) for item in theirs["buffers"].items()],
+                in_order=False,
             )
 
     def load_seeded(self, theirs: dict[str, Any]) -> None:

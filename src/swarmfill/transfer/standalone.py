@@ -6,24 +6,24 @@ import asyncio
 import socket
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
-from pathlib import Path
-from typing import Any, Self
+from typing import Self
 
 from swarmfill.net import forks
 from swarmfill.net.advertising import advertised
-from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.state.layout import State
 from swarmfill.transfer.background import Background
 from swarmfill.transfer.fetch.join import PATIENCE_S
-from swarmfill.transfer.fetch.puller import Puller
+from swarmfill.transfer.fetch.puller import (
+    AnyCredentials,
+    AnyState,
+    Puller,
+    credentials_of,
+    state_of,
+)
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.donor import Donor, DonorStatistics
 from swarmfill.transfer.serve.keeper import Keeper
 from swarmfill.transfer.serve.membership import Directory
-
-AnyState = State | dict[Any, Any] | list[Any]
-AnyCredentials = Credentials | Path | str
 
 
 class Server:
@@ -37,7 +37,7 @@ class Server:
         budget_bytes: int | None = None,
         group: Directory | None = None,
     ) -> None:
-        credentials = _credentials(credentials)
+        credentials = credentials_of(credentials)
         self._listener = Listener(listen, credentials)
         self.address = advertised(listen, self._listener.port)
         ours, self._channel = map(forks.private, socket.socketpair(type=socket.SOCK_SEQPACKET))
@@ -55,7 +55,7 @@ class Server:
     def publish(self, step: int, state: AnyState) -> None:
         """The state must not change from now until `changing` or `withdraw` is called."""
         self._background.owner.require()
-        self.keeper.publish(step, _state(state).capture())
+        self.keeper.publish(step, state_of(state).capture())
 
     def changing(self) -> AbstractContextManager[None]:
         """Waits for any copy under way. Pulls that have begun go on from the copy."""
@@ -101,22 +101,10 @@ def pull(
 ) -> Pulled:
     """Loads one verified step into `state`, in place, from all the neighbors at once."""
     with Puller(
-        _credentials(credentials),
+        credentials,
         neighbors,
         shards=shards,
         authority=authority,
         patience_s=patience_s,
     ) as puller:
-        return puller.pull(_state(state), reuse=reuse, min_step=min_step, on_progress=on_progress)
-
-
-def _credentials(given: AnyCredentials) -> Credentials:
-    return given if isinstance(given, Credentials) else Credentials.load(given)
-
-
-def _state(given: AnyState) -> State:
-    if isinstance(given, State):
-        return given
-    from swarmfill.state.tree import Tree  # It imports numpy, which a sidecar does without.
-
-    return Tree(given)
+        return puller.pull(state, reuse=reuse, min_step=min_step, on_progress=on_progress)

@@ -1,7 +1,7 @@
 """Keeps a whole state while a repair overwrites it, since the repair's donors may all die.
 
 It goes to memory for as long as there is plenty, and the rest to a file that has no name, so that a
-crash leaves nothing behind.
+crash leaves nothing behind. Failing a disk, any memory will do.
 """
 
 from __future__ import annotations
@@ -19,7 +19,9 @@ from pathlib import Path
 
 import xxhash
 
+from swarmfill.errors import WorkerClosed
 from swarmfill.state.layout import Capture, State
+from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
 from swarmfill.transfer.store import store_of
 from swarmfill.worker import headroom
@@ -30,6 +32,8 @@ CHUNK_BYTES = 256 << 20
 """Free memory is looked at this often, since other workers on the host may be copying too."""
 SPARE_BYTES = 256 << 20
 """Left free in memory and on the disk."""
+_LAST_SPARE_BYTES = 32 << 20
+"""Left free in memory if no disk has room."""
 _PIECE_BYTES = 16 << 20
 _THREADS = 4
 _MADV_WIPEONFORK = 18
@@ -41,7 +45,7 @@ class Backup:
     """Copies only when the first write is near, so that a pull that is refused costs nothing."""
 
     def __init__(self) -> None:
-        self._wanted = self._overwritten = False
+        self._wanted = False
         self._copy: _Copy | None = None
 
     def keep(self) -> None:
@@ -49,36 +53,35 @@ class Backup:
         self._wanted = True
 
     def before_write(self, state: State) -> None:
-        if not self._wanted or self._overwritten:
+        if not self._wanted or self._copy:
             return
         try:
             self._copy = _Copy(state.capture())
         except (OSError, MemoryError) as error:
-            log.warning(
-                "The repair goes on without a copy of this worker's old state, which is lost if "
-                "every other worker dies meanwhile: %s. Point TMPDIR at a disk with room for it.",
-                error,
-            )
-        self._overwritten = True
+            raise WorkerClosed(
+                "This worker has to pull the state again, and has no room for a copy of its own, "
+                f"which may be the run's last: {error}. Nothing was overwritten. Give it more "
+                "memory, or point TMPDIR at a disk with room for the state, and join again."
+            ) from None
 
     def revert(self, state: State) -> bool:
-        """Whether the state is now as it was at `keep`."""
+        """Whether the state is now as it was at `keep`. If not, the copy stays for another try."""
+        wanted = self._wanted
         try:
             if self._copy:
                 self._copy.put_back(state)
-            return self._wanted and (bool(self._copy) or not self._overwritten)
         except (OSError, MemoryError) as error:
-            log.error("Cannot put this worker's old state back: %s.", error)
+            log.error("Cannot put this worker's old state back for now: %s.", error)
             return False
-        finally:
-            self.discard()
+        self.discard()
+        return wanted
 
     @property
     def held(self) -> bool:
         return bool(self._copy)
 
     def discard(self) -> None:
-        copy, self._copy, self._wanted, self._overwritten = self._copy, None, False, False
+        copy, self._copy, self._wanted = self._copy, None, False
         if copy:
             copy.close()
 
@@ -91,14 +94,23 @@ class _Copy:
         self._written = xxhash.xxh3_128()
         store, size = store_of(capture), self._description.nbytes
         self._whole = Range(range(len(self._description.tensors)), 0, size)
+        # The repair itself may need the state's size, for the updates that pass meanwhile.
+        spare_bytes = size + SPARE_BYTES
         try:
             for chunk in _cut(self._whole, CHUNK_BYTES):
-                # The repair itself may need the state's size, for the updates that pass meanwhile.
-                if not self._file and (memory := _allocate(chunk.size, size + SPARE_BYTES)):
+                memory = None if self._file else _allocate(chunk.size, spare_bytes)
+                if not (memory or self._file):
+                    try:
+                        self._file = _open_file(size - chunk.start)
+                    except OSError:
+                        spare_bytes = _LAST_SPARE_BYTES
+                        left = size - chunk.start - chunk.size
+                        if not (memory := _allocate(chunk.size, left + spare_bytes)):
+                            raise
+                if memory:
                     self._memory.append(memory)
                     store.scan([chunk], [memoryview(memory)]).run(_THREADS)
-                else:
-                    self._file = self._file or _open_file(size - chunk.start)
+                elif self._file:
                     self._write(self._file, store, chunk)
         except BaseException:
             self.close()
@@ -117,7 +129,7 @@ class _Copy:
                 store.write([piece], [buffer])
         if read.digest() != self._written.digest():
             raise OSError(errno.EIO, "the disk gave back other bytes")
-        load.finish(self._description)
+        finish(load, self._description)
 
     def close(self) -> None:
         self._memory.clear()

@@ -40,12 +40,9 @@ class Custody:
 
     def revert(self) -> Generator[effects.Effect, Any, Copy | None]:
         """Offers the state from before the repair again, if there is one."""
-        if not (kept := self.kept):
+        if not (kept := self.kept) or not (yield effects.Revert()):
             return None
-        self._keeping, self.kept = False, None
-        if not (yield effects.Revert()):
-            return None
-        self.offered = kept
+        self._keeping, self.kept, self.offered = False, None, kept
         yield effects.Tell(events.Stranded(*kept))
         yield effects.Publish(kept.step)
         return kept

@@ -17,7 +17,6 @@ from swarmfill.errors import (
     LayoutMismatch,
     NoRunFound,
     NotReproducible,
-    UnsupportedValue,
     WorkerClosed,
 )
 from swarmfill.group import events
@@ -48,7 +47,6 @@ T = TypeVar("T")
 MIN_BACKLOG_BYTES = 256 << 20
 _REPAIR_DONORS = 8
 _ONE_PART = "The state is one part, so serving a join takes up to two more copies of it: %s."
-_SAY_WHAT_CHANGED = (JoinRefused, LayoutMismatch, UnsupportedValue)
 
 
 class _FellBehind(Exception):
@@ -114,6 +112,7 @@ class Engine:
                 try:
                     result = self._perform(effect)
                 except JoinRefused as refusal:
+                    refusal.state_changed |= self._torn
                     effect = flow.throw(refusal)
                 except StopIteration as stray:
                     raise RuntimeError("a callback raised StopIteration") from stray
@@ -129,7 +128,9 @@ class Engine:
                 if isinstance(error, NotReproducible):
                     self._differences.explain(error)
                 self._undo_repair(error)
-            if self._torn and not isinstance(error, _SAY_WHAT_CHANGED):
+            if isinstance(error, JoinRefused | LayoutMismatch):
+                error.state_changed |= self._torn
+            elif self._torn:
                 error.add_note("The state is partly loaded or updated: do not train on it.")
             self.close()
             raise

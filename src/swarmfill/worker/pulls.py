@@ -61,7 +61,12 @@ class Pulls:
                 self.parts = len(parts.names)
                 return effects.Loaded(run, step, None)
         self._account.pulled = pulled = puller.pull(
-            state, reuse=reuse, min_step=pull.min_step, on_pinned=on_pinned, on_progress=on_progress
+            state,
+            reuse=reuse,
+            min_step=pull.min_step,
+            on_pinned=on_pinned,
+            on_progress=on_progress,
+            recheck=False,  # A life compares the state itself, and mends what differs.
         )
         return effects.Loaded(pulled.run, pulled.step, pulled.root, pulled.witnesses)
 

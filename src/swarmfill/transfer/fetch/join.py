@@ -83,6 +83,9 @@ class Target(Protocol):
     def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
         """Of the real arrays: as loaded and with the outline's values, or else as they are now."""
 
+    def arrangement(self) -> bytes:
+        """A hash of the real arrays' strides and overlaps. Asked only if a witness gave its own."""
+
     def finish(self, outline: Outline) -> None: ...
 
 

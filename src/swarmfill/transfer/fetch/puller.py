@@ -6,14 +6,16 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
 from swarmfill.bulk import streams
-from swarmfill.errors import ConfigError
+from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.transfer import wire
+from swarmfill.transfer.division import root_of
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.join import PATIENCE_S, Calls, Join, Task
 from swarmfill.transfer.fetch.rolling import Rolling
@@ -28,6 +30,8 @@ from swarmfill.transfer.ticks import Coalesced
 
 T = TypeVar("T")
 J = TypeVar("J", bound=Join)
+AnyState = State | dict[Any, Any] | list[Any]
+AnyCredentials = Credentials | Path | str
 OnPinned = Callable[[bytes, int, Sequence[str], int], None]
 
 _TICK_S = (0.002, 0.01)
@@ -95,7 +99,7 @@ class Puller:
 
     def __init__(
         self,
-        credentials: Credentials,
+        credentials: AnyCredentials,
         neighbors: Sequence[str],
         *,
         run: bytes | None = None,
@@ -109,6 +113,7 @@ class Puller:
         dialer: Dialer | None = None,
         wall: Wall | None = None,
     ) -> None:
+        credentials = credentials_of(credentials)
         listed = _checked([*([authority] if authority else []), *neighbors])
         if shards is not None and shards < 1:
             raise ConfigError(f"The shard count must be at least 1, not {shards}.")
@@ -141,27 +146,34 @@ class Puller:
 
     def pull(
         self,
-        state: State,
+        state: AnyState,
         *,
         reuse: bool = False,
         min_step: int = 0,
         on_pinned: OnPinned | None = None,
         on_progress: Callable[[Progress], None] | None = None,
+        recheck: bool = True,
     ) -> Pulled:
         """Loads one step into `state`. With `reuse`, blocks that it already has are not fetched.
 
-        Raises `JoinRefused`, `LayoutMismatch` or `CredentialsError`.
+        Raises `JoinRefused`, `LayoutMismatch` or `CredentialsError`. With `recheck` it hashes the
+        state once more as the program sees it, and raises `NotReproducible` if that differs.
         """
-        target = StateTarget(state)
+        target = StateTarget(state := state_of(state))
         calls = self._calls(on_pinned, on_progress, lambda: target.loading)
         drive = self._start(Whole, target, calls, min_step)
         drive.join.shards = self._shards
         try:
             pulled = drive.run(drive.join.pull(reuse))
+        except LayoutMismatch as error:
+            error.state_changed = drive.join.changed
+            raise
         finally:
             self.end()
             if self._keeper and drive.join.roster.fellows:
                 self._keeper.withdraw()
+        if recheck and root_of(state.capture()) != pulled.root:
+            raise Misloaded(f"it has another hash than step {pulled.step}")
         self._terms = self._terms._replace(run=pulled.run)
         return pulled
 
@@ -229,3 +241,15 @@ def _checked(neighbors: Sequence[str]) -> tuple[str, ...]:
     for each in unique:
         addresses.parse(each)
     return unique
+
+
+def credentials_of(given: AnyCredentials) -> Credentials:
+    return given if isinstance(given, Credentials) else Credentials.load(given)
+
+
+def state_of(given: AnyState) -> State:
+    if isinstance(given, State):
+        return given
+    from swarmfill.state.tree import Tree  # It imports numpy, which a sidecar does without.
+
+    return Tree(given)

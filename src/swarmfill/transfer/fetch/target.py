@@ -10,8 +10,8 @@ import msgspec
 from swarmfill import _native
 from swarmfill.bulk import blocks
 from swarmfill.errors import LayoutMismatch, ProtocolError
-from swarmfill.state.layout import Description, Load, State
-from swarmfill.state.parts import PartLoad, parts_of
+from swarmfill.state.layout import Description, Load, State, arrangement_of
+from swarmfill.state.parts import PartLoad, finish, parts_of
 from swarmfill.state.store import Store, own_store
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, Division, Hashing, Shape, divided
@@ -126,11 +126,14 @@ class StateTarget:
             raise Restart("the layout has changed")
         return Hashing(division, store_of(capture), description.values, of).run()
 
+    def arrangement(self) -> bytes:
+        return arrangement_of(self._state.capture())
+
     def finish(self, outline: Outline) -> None:
         self._flush()
         if stored := getattr(self.loading.load, "stored", None):  # The forerunner of `store`.
             stored(0, self.loading.description.nbytes)
-        self.loading.load.finish(self._described(outline))
+        finish(self.loading.load, self._described(outline))
 
     def _flush(self) -> None:
         if self._uploader:

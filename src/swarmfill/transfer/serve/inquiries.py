@@ -79,7 +79,8 @@ class Inquiries:
                 return
             case ipc.Rooted(step=step, layout=layout, roots=roots) if self._membership.verified:
                 other = wire.OtherLayout(visit.number, layout)
-                visit.send(wire.Roots(visit.number, step, layout, roots) if roots else other)
+                answer = wire.Roots(visit.number, step, layout, roots, reply.arrangement)
+                visit.send(answer if roots else other)
         if read.exact:
             visit.replies = {
                 key: each for key, each in visit.replies.items() if key[1] == read.step

@@ -133,6 +133,7 @@ class Rooted(Message, frozen=True):
     step: int
     layout: bytes
     roots: dict[int, bytes]
+    arrangement: bytes = b""
 
 
 class Missed(Message, frozen=True):

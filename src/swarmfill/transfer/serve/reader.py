@@ -15,7 +15,7 @@ from typing import TypeVar
 import msgspec
 
 from swarmfill.bulk import blocks
-from swarmfill.state.layout import Capture, Tensor, is_swapped
+from swarmfill.state.layout import Capture, Tensor, arrangement_of, is_swapped
 from swarmfill.state.parts import Parts
 from swarmfill.state.store import Scan, Store, own_store
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
@@ -184,10 +184,11 @@ class Reader:
 
             if not (roots := self._unswapped(read)):
                 return False
+        arrangement = arrangement_of(self.capture)
         for watch, bundles in wanted.items():
             for batch in ipc.batches(bundles, [_ROOT_BYTES] * len(bundles)):
                 own = {each: roots[each] for each in batch if each in roots}
-                self._send(ipc.Rooted(watch.serial, self.step, layout, own))
+                self._send(ipc.Rooted(watch.serial, self.step, layout, own, arrangement))
         return True
 
     def _unswapped(self, read: Callable[[], T]) -> T:
