@@ -21,7 +21,9 @@ LENGTHS = {"a": 8, "b": 12, "c": 16}
 STEP = 9
 
 
-def ruled(round, contribution, reduction="mean", remarks=None, others=(), left=(), **view):
+def ruled(
+    round, contribution, reduction="mean", remarks=None, others=(), left=(), standbys=(), **view
+):
     first = genesis(Member("w0", 1, "w0", "a"), Found(STEP, reduction, 1, 0))
     total = Sum(reduction)
     for rank, letter in enumerate(round):
@@ -31,11 +33,12 @@ def ruled(round, contribution, reduction="mean", remarks=None, others=(), left=(
     total.shed()
     names = {f"w{rank}": letter for rank, letter in enumerate(round)}
     staying = {name: 0 for name, letter in names.items() if letter != "-" and name not in left}
+    stable = {name: Member(name, 1, name, "a", True, True) for name in standbys}
     context = Context(first.members["w0"])
     context.begin(
         msgspec.structs.replace(
             first,
-            members={name: Member(name, 1, name, "a") for name in staying},
+            members={name: Member(name, 1, name, "a") for name in staying} | stable,
             slots=tuple(names),
             ranked=staying,
             trees={"a": tuple(names)},
@@ -158,6 +161,16 @@ def test_an_acting_juror_changes_the_length_only_with_every_member(round, length
     assert ruled(round, with_length, length=8, acting=True).length == length
 
 
+def test_stable_standbys_and_members_with_no_gradient_do_not_keep_the_old_length():
+    assert ruled("bb", with_length, standbys=("s0",), length=8, acting=True).length == 12
+    assert ruled("Dbb", with_length, length=8, acting=True).length == 12
+
+
+@pytest.mark.parametrize(("round", "used"), [("Dbb", "bb"), ("Dabb", "bb"), ("DAbb", "A")])
+def test_the_others_set_the_first_length_if_no_juror_has_a_gradient(round, used):
+    assert letters(round, ruled(round, with_length, audited=True).used) == used
+
+
 def test_gradients_of_those_who_have_left_do_not_stand_in_for_members():
     assert ruled("bb..", with_length, left=("w0", "w1"), length=8, acting=True).length == 8
 
@@ -180,7 +193,10 @@ def test_an_audited_step_waits_while_the_jurors_heard_cannot_tell(round):
         ("Bpp", 8, "pp", "B"),
         ("AN", 8, "A", ""),
         ("NDb", 8, "", "b"),
-        ("DDB", 8, "", ""),
+        ("DDB", 12, "B", ""),
+        ("DDAB", 8, "A", "B"),
+        ("DDBB", 12, "BB", ""),
+        ("Dbb", 8, "", "bb"),
     ],
 )
 def test_the_length_belongs_to_the_run(round, length, used, rejected):

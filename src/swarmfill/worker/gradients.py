@@ -15,8 +15,9 @@ from swarmfill.bulk import blocks
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.consensus.proposer import MAX_MEMBERS
+from swarmfill.group.reduce import peaks
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
-from swarmfill.worker import headroom, quantized
+from swarmfill.worker import headroom
 
 T = TypeVar("T")
 
@@ -87,9 +88,7 @@ def _measured(
     shared = take(len(payload)) if len(payload) >= events.STRIPED_BYTES else None
     if reduction == "mean" and shared:
         return shared, _copy(shared, payload)
-    if reduction == "mean":
-        return payload, _peak(np.frombuffer(payload, np.float32))
-    peak = quantized.peak(payload, reduction)
+    peak = peaks.peak(payload, reduction)
     if shared:
         np.copyto(np.asarray(shared), np.asarray(payload))
     return shared or payload, peak
@@ -116,8 +115,3 @@ def in_pieces(work: Callable[[slice], T], count: int, item_bytes: int) -> list[T
     size = -(-blocks.block_count(count) // threads) * blocks.BLOCK_BYTES
     with ThreadPoolExecutor(threads) as pool:
         return [*pool.map(work, (slice(at, at + size) for at in range(0, count, size)))]
-
-
-def _peak(values: NDArray[np.float32]) -> float:
-    """A NaN carries through `min` and `max`, which need no temporary array."""
-    return float(np.maximum(-values.min(initial=0), values.max(initial=0)))

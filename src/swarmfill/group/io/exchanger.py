@@ -19,12 +19,13 @@ import xxhash
 
 from swarmfill import _native
 from swarmfill.group.context import Summed
-from swarmfill.group.events import VALUE_BITS
+from swarmfill.group.events import UNIT_BYTES, VALUE_BITS
 from swarmfill.group.io.step_streams import KEPT_S, Inbound, Outbound, stream_count
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Shipping
 from swarmfill.group.reduce.attempts import Exchange, Headway
 from swarmfill.group.reduce.stripes import Circuit
+from swarmfill.group.reduce.sums import peak_of
 from swarmfill.group.status import Traffic
 from swarmfill.net.frames import allocate
 
@@ -76,6 +77,7 @@ class _Job:
             for sender in (duty.parent, *duty.feeders):
                 self._due_from[sender].append(stripe)
         self.worked_bytes = 0
+        self.hasher, self.peak = xxhash.xxh3_128(), 0.0
         self.summed: Summed | None = None
         self.told_at = 0.0
         self.rate = 0
@@ -147,6 +149,12 @@ class _Job:
                 place = self.places[stripe, name]
                 terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
             _native.add_up(self.update[start:stop], terms, VALUE_BITS[self.exchange.reduction])
+
+    def hash(self, total: memoryview) -> None:
+        """Everybody must hold the leader's very bytes, so it alone looks for a flipped bit."""
+        self.hasher.update(total)
+        if self.exchange.plan.leader == self.exchange.me.name:
+            self.peak = max(self.peak, peak_of(total, self.exchange.reduction))
 
 
 class Exchanger:
@@ -306,7 +314,8 @@ class Exchanger:
     def _report(self, job: _Job) -> None:
         moved_bytes = job.worked_bytes + sum(each.received_bytes for each in job.inbound.values())
         clogged = tuple(name for name, each in job.outbound.items() if each.clogged)
-        self._host.on_headway(job.exchange, Headway(moved_bytes, clogged, job.summed, job.rate))
+        headway = Headway(moved_bytes, clogged, job.summed, job.rate, job.peak)
+        self._host.on_headway(job.exchange, headway)
 
     async def _work(self, job: _Job) -> None:
         try:
@@ -317,7 +326,8 @@ class Exchanger:
     async def _circulate(self, job: _Job) -> None:
         """One thread adds while another hashes what is whole, so the digest comes with the end."""
         loop, circuit, duties = asyncio.get_running_loop(), job.circuit, job.exchange.duties
-        hasher, hashed_bytes = xxhash.xxh3_128(), 0
+        hashed_bytes = 0
+        most_bytes = _HASHED_BYTES - _HASHED_BYTES % UNIT_BYTES[job.exchange.reduction]
         look_s = min(_LOOK_S_PER_BYTE * len(job.update), _LONGEST_LOOK_S)
         adding = hashing = None
         stripes: list[int] = []
@@ -346,8 +356,8 @@ class Exchanger:
             if hashing and hashing.done():
                 hashing = hashing.result()
             whole_bytes = duties[circuit.whole_stripes - 1].stop if circuit.whole_stripes else 0
-            if not hashing and (size := min(whole_bytes - hashed_bytes, _HASHED_BYTES)):
-                hashing = beside(hasher.update, job.update[hashed_bytes : hashed_bytes + size])
+            if not hashing and (size := min(whole_bytes - hashed_bytes, most_bytes)):
+                hashing = beside(job.hash, job.update[hashed_bytes : hashed_bytes + size])
                 hashed_bytes, job.worked_bytes = hashed_bytes + size, job.worked_bytes + size
             if not hashing and hashed_bytes == len(job.update):
                 break
@@ -355,5 +365,5 @@ class Exchanger:
                 await asyncio.sleep(look_s)
             await self._stirred.wait()
         job.measure(last=True)
-        job.summed = Summed(job.update.toreadonly(), hasher.digest())
+        job.summed = Summed(job.update.toreadonly(), job.hasher.digest())
         self._report(job)

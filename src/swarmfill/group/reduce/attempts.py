@@ -49,6 +49,8 @@ class Headway(NamedTuple):
     summed: Summed | None = None
     rate: int = 0
     """The most bytes a second that it has sent."""
+    peak: float = 0.0
+    """The largest magnitude in the total, which only the leader measures."""
 
 
 class Attempts:

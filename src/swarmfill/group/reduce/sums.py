@@ -228,6 +228,14 @@ def _frozen(piece: Payload) -> Payload:
 # numpy is imported on first use: the sidecar's start is on a join's critical path.
 
 
+def peak_of(total: Payload, reduction: Reduction) -> float:
+    """Infinite if it holds a NaN."""
+    from swarmfill.group.reduce import peaks
+
+    peak = peaks.peak(total, reduction)
+    return math.inf if math.isnan(peak) else peak
+
+
 def _floats(data: Payload) -> NDArray[float32]:
     import numpy
 

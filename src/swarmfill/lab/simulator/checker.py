@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import array
+import math
 from typing import TYPE_CHECKING
 
 from swarmfill.errors import JoinRefused, NotReproducible
@@ -85,7 +86,7 @@ class Checker:
             self._unchecked.pop(offer, None)
             self._spots.offered(offer, worker.state)
             if worker.corrupt and command.root != model.root_of(worker.state):
-                if command.peak == model.WILD_PEAK:
+                if model.WILD_PEAK <= command.peak < math.inf:
                     self._unchecked[offer] = "it was far out of line"
                 elif worker in self._misled and not command.root:
                     self._unchecked[offer] = "no audit had compared its copy"

@@ -21,6 +21,7 @@ PIPE_S = 2e-4
 """Between a trainer and its sidecar."""
 GRADIENT = struct.Struct("=4f")
 WILD_PEAK = 1e30
+_LARGEST = 1000
 
 
 @dataclass(frozen=True)
@@ -119,9 +120,10 @@ def state_of(root: bytes) -> Blocks:
 
 
 def contribution(serial: int, step: int, defect: str, peak: float = 1.0) -> Contribute:
-    """Differs between processes and between steps."""
+    """Differs between processes and between steps. Its `peak` is a multiple of the usual one."""
     weight = 1.0 + serial % 3
     if defect == "nan":
         return Contribute(step, weight, b"", Flaw.NONFINITE, GRADIENT.size)
-    values = GRADIENT.pack(1, serial % 1000, step % 1000, (serial * 31 + step * 17) % 101)
-    return Contribute(step, weight, values[4:] if defect == "length" else values, peak=peak)
+    values = GRADIENT.pack(1, serial % _LARGEST, step % _LARGEST, (serial * 31 + step * 17) % 101)
+    payload = values[4:] if defect == "length" else values
+    return Contribute(step, weight, payload, peak=peak * _LARGEST)
