@@ -166,6 +166,11 @@ def test_stable_standbys_and_members_with_no_gradient_do_not_keep_the_old_length
     assert ruled("Dbb", with_length, length=8, acting=True).length == 12
 
 
+def test_a_new_length_is_not_refused_for_a_member_that_has_yet_to_give_a_gradient():
+    ruling = ruled("bb.", with_length, length=8, acting=True)
+    assert (ruling.length, ruling.used, ruling.rejected) == (8, 0, 0)
+
+
 @pytest.mark.parametrize(("round", "used"), [("Dbb", "bb"), ("Dabb", "bb"), ("DAbb", "A")])
 def test_the_others_set_the_first_length_if_no_juror_has_a_gradient(round, used):
     assert letters(round, ruled(round, with_length, audited=True).used) == used
