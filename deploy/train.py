@@ -32,7 +32,7 @@ def train(state_bytes: int, step_s: float, standby: bool) -> None:
     config = swarmfill.Config.load()
     swarmfill.prepare(config)  # A busy port must not use up the file `found`.
     if FOUND.exists():
-        if CHECKPOINT.exists():
+        if os.path.lexists(CHECKPOINT):  # A link to a missing volume must fail here.
             step = swarmfill.restore(state, CHECKPOINT)
         elif others := sorted(map(str, Path().glob("checkpoint.*.safetensors"))):
             raise swarmfill.ConfigError(

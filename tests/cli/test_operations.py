@@ -250,6 +250,14 @@ def test_the_shipped_job_does_not_begin_again_beside_an_earlier_checkpoint(site)
     site.logged("a", "Rename one of checkpoint.0123abcd-7")
 
 
+def test_the_shipped_job_does_not_begin_again_beside_a_link_to_a_missing_volume(site):
+    site.issue("a")
+    Path("a/checkpoint.safetensors").symlink_to("volume/checkpoint.safetensors")
+    site.launch("a")
+    assert site.jobs["a"].wait(60) == 2
+    assert Path("a/found").exists()
+
+
 def test_a_busy_port_lets_the_shipped_job_be_restarted_and_still_found(site):
     site.issue("a")
     with socket.create_server(("127.0.0.1", 0)) as busy:

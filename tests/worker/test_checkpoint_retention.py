@@ -10,7 +10,7 @@ import pytest
 
 import swarmfill
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.finite import Worst, worst, worst_values
+from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
 from swarmfill.checkpoint.retention import place
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
@@ -119,6 +119,20 @@ def test_a_new_tensor_may_be_a_mask_but_not_nan(shelf):
     assert shelf.save("x", 20, moment=np.array([np.nan])).reason
     assert not shelf.save("x", 30, second_mask=np.array([-np.inf])).reason
     assert "'mask'" in shelf.save("x", 40, mask=np.array([0, np.nan])).reason
+
+
+@pytest.mark.parametrize("dtype", ["f2", "f4", "c8"])
+@pytest.mark.parametrize("name", ["moment", "mask"])
+def test_an_overflow_is_no_mask(shelf, name, dtype):
+    shelf.save("x", 10)
+    assert name in shelf.save("x", 20, **{name: np.array([-np.inf, np.inf], dtype)}).reason
+    assert not shelf.save("x", 30, **{name: np.array([-np.inf, 1], dtype)}).reason
+
+
+def test_the_pytorch_adapters_seeded_state_is_scanned():
+    torch, tensors = map(pytest.importorskip, ["torch", "swarmfill.torch.tensors"])
+    _, found = seeded_state(tensors.pack({"buffers": {"mean": torch.tensor([math.nan])}}))
+    assert [worst(dtype, memoryview(data)) for dtype, data in found.values()] == [Worst.NAN]
 
 
 def test_a_file_full_of_nan_gives_way_to_an_earlier_step(shelf):

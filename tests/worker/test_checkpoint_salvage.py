@@ -1,10 +1,14 @@
 """Which copies of a stopped group are saved, also when the group changes during the pull."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 import swarmfill
 from swarmfill.checkpoint import salvage
 from swarmfill.group.consensus.recovery import Survivor
+from swarmfill.group.status import GroupStatus, Traffic
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from tests.worker.test_checkpoint import donor, noise  # noqa: F401
@@ -32,6 +36,33 @@ def test_what_a_person_might_choose_is_saved(held, saved):
     ]
     found = salvage._contenders(survivors, None)
     assert ["".join(each.agreeing) + "?" * bool(doubt) for each, doubt in found] == saved
+
+
+@pytest.mark.parametrize(
+    ("cause", "idle_s"), [("waiting", 900), ("founding", 20), ("majority", 20)]
+)
+def test_the_present_run_is_saved_and_not_a_former_one_at_a_later_step(monkeypatch, cause, idle_s):
+    def status(name, **group):
+        return SimpleNamespace(name=name, unit="step", group=GroupStatus(name, Traffic(), **group))
+
+    given = {
+        "old": status("old", run="x", step=400, stall_cause="majority", idle_s=300),
+        "new": status("new", run="y", step=20, stall_cause=cause, idle_s=idle_s, member=True),
+    }
+
+    async def ask_all(*_):
+        return given, {}
+
+    async def survey(*_):
+        return given
+
+    async def examine(found, _):
+        return [each.group.survivor((each.group.step, b"root")) for each in found.values()]
+
+    for each in ask_all, survey, examine:
+        monkeypatch.setattr(salvage, each.__name__, each)
+    plan = asyncio.run(salvage.plan(list(given), SimpleNamespace(name="timer"), None))
+    assert (plan.neighbors, [[*each.holders] for each in plan.copies]) == (["new"], [["new"]])
 
 
 def plans(monkeypatch, *answers):

@@ -28,7 +28,8 @@ def restore(state: State, path: Path | str) -> int:
 def read(path: Path | str, purpose: str) -> tuple[form.Contents, list[memoryview]]:
     """A checkpoint whose every byte has been checked, and each tensor's bytes in its file."""
     try:
-        contents = form.check(file := form.open_file(path))
+        contents = form.check(stored := form.Stored(path))
+        file = stored.map()
     except (OSError, ValueError) as error:
         reason = error.strerror if isinstance(error, OSError) else error
         message = f"Cannot {purpose} {path}: {reason}. Nothing was loaded."

@@ -4,17 +4,20 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import errno
 import fcntl
 import mmap
 import os
 import shutil
-from collections.abc import Iterator
+import stat
+from collections.abc import Callable
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.history import KEEP, make_room
-from swarmfill.checkpoint.retention import Placed, expendable, place
+from swarmfill.checkpoint import history, retention, writers
+from swarmfill.checkpoint.copies import LONGEST_LABEL_BYTES, Copy
+from swarmfill.checkpoint.retention import Placed
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.state.layout import Description
 
@@ -22,38 +25,41 @@ _PAGE_BYTES = 4096
 
 
 class Draft:
-    """A `State` that takes any layout, in `PATH.partial`. A failed pull leaves that to resume."""
+    """A `State` that takes any layout, in `PATH.partial`. A failed pull leaves that to resume.
 
-    def __init__(self, path: Path, resume: bool) -> None:
-        self._target = path.resolve()
-        if self._target.exists() and not self._target.is_file():
-            raise ConfigError(f"{path} is not a regular file. Name the checkpoint's file.")
-        self._resume = resume
+    A worker's `own` has another name, so that any number can save at once, and beside a pull.
+    No file is deleted for a draft before `load`, when a state is known to be there.
+    """
+
+    def __init__(self, path: Path, resume: bool, own: bool = False) -> None:
+        self._resume, self._own = resume, own
         self.description = Description((), b"", b"")
         self._map: mmap.mmap
+        self._path: Path | None = None
+        self._file: IO[Any]
+        self._worthless = False
         try:
-            self._path, self._file = _claim(self._target)
-        except BlockingIOError:
-            raise ConfigError(f"Another pull is writing {path}.") from None
+            self._target = _target_of(path)
+            self._through_link = self._target.name != path.name
+            self._claim()
         except OSError as error:
-            raise ConfigError(f"Cannot write beside {path}: {error.strerror}.") from None
-        if resume and not self._size():
-            # It only saves fetching, so a file that is missing or another user's is passed over.
-            with contextlib.suppress(OSError), self._target.open("rb") as last:
-                self._reserve(os.fstat(last.fileno()).st_size or 1)
-                shutil.copyfileobj(last, self._file, 1 << 20)
-                self._file.flush()
+            if error.errno not in history.FULL:  # Otherwise `load` makes room for one more file.
+                raise ConfigError(f"Cannot write beside {path}: {error.strerror}.") from None
+        if resume and self._path and not self._size():
+            self._seed()
 
     def close(self) -> None:
-        if not self._file.closed and not self._size():
-            self._path.unlink(missing_ok=True)
+        if self._path and not self._file.closed and (self._worthless or not self._size()):
+            history.delete(self._path)
         self._release()
 
     def capture(self) -> NoReturn:
         raise TypeError("a checkpoint that is being pulled has no step to serve")
 
     def load(self, description: Description) -> Draft:
-        self.description = description
+        self.description, self._worthless = description, self._own
+        if not self._path:
+            self._make_room("Cannot create a file", 1, self._claim)
         room = int.from_bytes(os.pread(self._file.fileno(), form.LENGTH.size, 0), "little")
         spare = self._size() - form.LENGTH.size - room - description.nbytes
         fits = 0 < room <= form.MAX_HEADER_BYTES and (
@@ -71,7 +77,12 @@ class Draft:
     def finish(self, description: Description) -> None:
         self.description = description
 
-    def publish(self, contents: form.Contents, keep: int = KEEP, doubt: str = "") -> Placed:
+    def publish(self, contents: form.Contents, keep: int | None = None, doubt: str = "") -> Placed:
+        """With no `keep`, it goes by what the last writer of this name was told."""
+        assert self._path
+        keep = retention.told_to_keep(self._target) if keep is None else keep
+        linked_as = self._target.name if self._through_link else ""
+        contents = dataclasses.replace(contents, keep=keep, linked_as=linked_as)
         text = form.header(contents)
         (room,) = form.LENGTH.unpack_from(self._map)
         start, data_bytes = form.LENGTH.size, self.description.nbytes
@@ -85,10 +96,16 @@ class Draft:
         for piece in tail:
             self._map.write(piece)
         form.seal(memoryview(self._map), text)
-        self._map.flush()
+        self._worthless = False
         try:
-            with _alone_in(self._target.parent):
-                placed = place(self._path, self._target, keep, doubt)
+            self._map.flush()
+            writers.tidy(self._target)
+            with writers.turn(self._target) as ours:
+                if ours:
+                    placed = retention.place(self._path, self._target, keep, doubt)
+                else:
+                    path = retention.set_beside(self._path, self._target)
+                    placed = Placed(path, "another writer is still replacing it")
             return dataclasses.replace(placed, unit=contents.unit)
         except OSError as error:
             raise SwarmfillError(
@@ -98,8 +115,23 @@ class Draft:
         finally:
             self._release()
 
+    def _claim(self) -> None:
+        try:
+            self._path, self._file = writers.claim(self._target, shared=not self._own)
+        except BlockingIOError:
+            raise ConfigError(f"Another pull is writing {self._target}.") from None
+
+    def _seed(self) -> None:
+        """It only saves fetching, so it takes no room that is not free, and may fail."""
+        self._worthless = True
+        with contextlib.suppress(OSError), self._target.open("rb") as last:
+            if history.has_room(self._target.parent, size := os.fstat(last.fileno()).st_size):
+                self._allocate(size)
+                with open(self._file.fileno(), "wb", closefd=False) as copy:
+                    shutil.copyfileobj(last, copy, 1 << 20)
+
     def _release(self) -> None:
-        if not self._file.closed:
+        if self._path and not self._file.closed:
             fcntl.flock(self._file, fcntl.LOCK_UN)  # A mapping would keep the lock alive.
             self._file.close()
 
@@ -117,61 +149,81 @@ class Draft:
 
     def _reserve(self, size: int) -> None:
         """On a full disk, a write to a mapping with no blocks behind it would kill the process."""
+        what = f"Cannot set aside {size:,} bytes"
+        self._make_room(what, size - self._size(), lambda: self._allocate(size))
+
+    def _allocate(self, size: int) -> None:
+        self._file.truncate(before := min(size, self._size()))
         try:
-            self._file.truncate(min(size, self._size()))
-            with _alone_in(self._target.parent):
-                make_room(
-                    lambda: expendable(self._target),
-                    self._target.parent,
-                    size - self._size(),
-                    lambda: os.posix_fallocate(self._file.fileno(), 0, size),
-                )
+            os.posix_fallocate(self._file.fileno(), 0, size)
+        except OSError:
+            self._file.truncate(before)  # What it did get is of no use.
+            raise
+
+    def _make_room(self, what: str, size: int, take: Callable[[], None]) -> None:
+        target, folder = self._target, self._target.parent
+
+        def fits() -> bool:
+            try:
+                if roomy := size <= 0 or history.has_room(folder, size):
+                    take()
+            except OSError as error:
+                if error.errno not in history.FULL:
+                    raise
+                return False
+            return roomy
+
+        try:
+            if fits() or any(fits() for _ in writers.await_others(target, self._path)):
+                return
+            writers.tidy(target, short_of_room=True)
+            with writers.turn(target):
+                if not fits():
+                    found = retention.expendable(target)
+                    found = history.Expendable((), ()) if self._is_over_quota() else found
+                    history.make_room(found, folder, size, take)
         except OSError as error:
-            self._give_up(f"Cannot set aside {size:,} bytes in {self._path.parent}", error)
+            self._give_up(f"{what} in {folder}", error)
+
+    def _is_over_quota(self) -> bool:
+        """By how much, nothing tells. A timer that tried one file each time would lose them all."""
+        if self._own or not self._path:
+            return False
+        size = self._size()
+        try:
+            self._allocate(size + 1)
+        except OSError as error:
+            return error.errno == errno.EDQUOT
+        self._file.truncate(size)
+        return False
 
     def _give_up(self, what: str, error: OSError) -> NoReturn:
-        self._path.unlink()
-        self._release()
+        self._worthless = True
+        self.close()
         kept = f" {self._target} is unchanged." if self._target.exists() else ""
         raise SwarmfillError(f"{what}: {error.strerror}.{kept}") from None
 
 
-def _claim(target: Path) -> tuple[Path, IO[Any]]:
-    """Opens and locks the draft. Raises `BlockingIOError` if another pull has it."""
-    path = target.with_name(f"{target.name}.partial")
+def _target_of(path: Path) -> Path:
+    """A link is followed, unless it leads to a file that has a name of the user's own."""
+    target = Path(os.path.realpath(path))
     try:
-        return path, _lock(path, os.O_RDWR | os.O_CREAT)
-    except PermissionError:  # Another user's pull has left it.
-        pass
-    try:
-        with _lock(path, os.O_RDONLY):
-            path.unlink()
-    except (PermissionError, FileNotFoundError):  # It may be in use, or is not ours to delete.
-        path = target.with_name(f"{target.name}.partial-{os.geteuid()}")
-    return path, _lock(path, os.O_RDWR | os.O_CREAT)
-
-
-def _lock(path: Path, flags: int) -> IO[Any]:
-    writing = flags & os.O_RDWR  # NFS gives an exclusive lock only to a writer.
-    with contextlib.ExitStack() as stack:
-        descriptor = os.open(path, flags, 0o666)
-        file = stack.enter_context(open(descriptor, "r+b" if writing else "rb"))
-        fcntl.flock(file, (fcntl.LOCK_EX if writing else fcntl.LOCK_SH) | fcntl.LOCK_NB)
-        # The lock's last holder may have just renamed this very file.
-        if not path.exists() or not os.path.samestat(os.fstat(descriptor), path.stat()):
-            raise BlockingIOError
-        stack.pop_all()
-    return file
-
-
-@contextlib.contextmanager
-def _alone_in(folder: Path) -> Iterator[None]:
-    """Two users' pulls may have a draft each. They take turns, where a folder can be locked."""
-    with contextlib.ExitStack() as stack:
-        with contextlib.suppress(OSError):
-            stack.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
+        regular = stat.S_ISREG(target.stat().st_mode)
+    except FileNotFoundError:
+        regular = True
+    if not regular:
+        raise ConfigError(f"{path} is not a regular file. Name the checkpoint's file.")
+    if target.name != path.name and target.exists():
+        saved = Copy.at(target)
+        if not (saved and saved.contents.linked_as == target.name):
+            target = path.parent.resolve() / path.name
+    most_bytes = os.pathconf(target.parent, "PC_NAME_MAX") - LONGEST_LABEL_BYTES
+    if len(os.fsencode(target.name)) > most_bytes > 0:
+        raise ConfigError(
+            f"The name of {path} leaves no room for those of earlier checkpoints. Choose one of "
+            f"at most {most_bytes} bytes."
+        )
+    return target
 
 
 def _room_for(header: bytes) -> int:

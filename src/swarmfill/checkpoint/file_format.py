@@ -9,8 +9,10 @@ from __future__ import annotations
 import base64
 import itertools
 import mmap
+import os
 import struct
-from collections.abc import Sequence
+import weakref
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -27,6 +29,7 @@ MAX_INLINE_BYTES = 16 << 20
 LENGTH = struct.Struct("<Q")
 MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens no more.
 
+_CHUNK_BYTES = 1 << 20
 _METADATA = "__metadata__"
 _OPENING = b'{"__metadata__":{"swarmfill.checksum":"'
 _CHECKSUM = slice(LENGTH.size + len(_OPENING), LENGTH.size + len(_OPENING) + 32)
@@ -60,6 +63,12 @@ class Contents:
     revocations: tuple[Revocation, ...] = ()
     unit: str = ""
     """What `step` counts. Empty if no donor said, and in files of earlier releases."""
+    time_ms: int = 0
+    """When the run took this step, by the writer's clock. 0 if that is unknown."""
+    keep: int | None = None
+    """How many earlier files a writer of this name was last told to keep."""
+    linked_as: str = ""
+    """The file's name, if it was saved through a link that has another."""
 
 
 class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -78,10 +87,41 @@ class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     unit: str = ""
     tail: str = "[]"
     """The lengths of the `tail`'s two pieces."""
+    time_ms: str = "0"
+    keep: str = ""
+    linked_as: str = ""
 
 
 class _Header(msgspec.Struct):
     metadata: _Metadata = msgspec.field(name=_METADATA)
+
+
+class Stored:
+    """A file that is read in slices. A bad sector in a mapping would kill the process."""
+
+    def __init__(self, path: Path | str) -> None:
+        with open(path, "rb") as stream:
+            self._descriptor = os.dup(stream.fileno())
+        weakref.finalize(self, os.close, self._descriptor)
+        self.stat = os.fstat(self._descriptor)
+
+    def __len__(self) -> int:
+        return self.stat.st_size
+
+    def __getitem__(self, where: slice) -> bytes:
+        start, stop, _ = where.indices(len(self))
+        spans = chunks(start, stop)
+        return b"".join(os.pread(self._descriptor, at.stop - at.start, at.start) for at in spans)
+
+    def map(self) -> memoryview:
+        return memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
+
+
+File = memoryview | Stored
+
+
+def chunks(start: int, stop: int) -> Iterator[slice]:
+    return (slice(at, min(at + _CHUNK_BYTES, stop)) for at in range(start, stop, _CHUNK_BYTES))
 
 
 def tail(description: Description) -> dict[str, bytes]:
@@ -109,6 +149,9 @@ def header(contents: Contents) -> bytes:
         msgspec.json.encode(contents.revocations).decode(),
         contents.unit,
         msgspec.json.encode([each.nbytes for each in last]).decode(),
+        str(contents.time_ms),
+        "" if contents.keep is None else str(contents.keep),
+        os.fsencode(contents.linked_as).hex(),
     )
     entries: dict[str, object] = {_METADATA: metadata}
     for tensor, start in zip(stored := [*tensors, *last], _offsets(stored), strict=True):
@@ -126,8 +169,12 @@ def header(contents: Contents) -> bytes:
 
 def views(file: memoryview, tensors: Sequence[Tensor]) -> list[memoryview]:
     """Each tensor's bytes in the file."""
-    data = file[LENGTH.size + LENGTH.unpack_from(file)[0] :]
-    return [data[at : at + t.nbytes] for t, at in zip(tensors, _offsets(tensors), strict=True)]
+    return [file[where] for where in places(file, tensors)]
+
+
+def places(file: File, tensors: Sequence[Tensor]) -> list[slice]:
+    data, offsets = _data_start(file), _offsets(tensors)
+    return [slice(data + at, data + at + t.nbytes) for t, at in zip(tensors, offsets, strict=True)]
 
 
 def seal(file: memoryview, text: bytes) -> None:
@@ -139,11 +186,10 @@ def seal(file: memoryview, text: bytes) -> None:
 
 def open_file(path: Path | str) -> memoryview:
     """Raises `OSError`, or `ValueError` for an empty file."""
-    with open(path, "rb") as stream:
-        return memoryview(mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ))
+    return Stored(path).map()
 
 
-def check(file: memoryview) -> Contents:
+def check(file: File) -> Contents:
     """Raises `ValueError`, with the reason, unless every byte is as it was sealed."""
     contents = read(file)
     if not intact(file):
@@ -151,15 +197,15 @@ def check(file: memoryview) -> Contents:
     return contents
 
 
-def intact(file: memoryview) -> bool:
+def intact(file: File) -> bool:
     return file[_CHECKSUM] == _checksum(file)
 
 
-def read(file: memoryview) -> Contents:
+def read(file: File) -> Contents:
     """What the header claims, without a look at the data. Raises `ValueError`, with the reason."""
     if file[LENGTH.size : _CHECKSUM.start] != _OPENING:
         raise ValueError("it is not a checkpoint from `swarmfill pull`, or it was rewritten")
-    start = LENGTH.size + LENGTH.unpack_from(file)[0]
+    start = _data_start(file)
     if start > min(len(file), LENGTH.size + MAX_HEADER_BYTES):
         raise ValueError("it is truncated within its header, or altered")
     try:
@@ -193,12 +239,20 @@ def _contents(metadata: _Metadata) -> Contents:
         msgspec.json.decode(metadata.witnesses, type=tuple[str, ...]),
         msgspec.json.decode(metadata.revocations, type=tuple[Revocation, ...]),
         metadata.unit,
+        int(metadata.time_ms),
+        int(metadata.keep) if metadata.keep else None,
+        os.fsdecode(bytes.fromhex(metadata.linked_as)),
     )
 
 
-def _checksum(file: memoryview) -> bytes:
+def _data_start(file: File) -> int:
+    return int(LENGTH.size + LENGTH.unpack(file[: LENGTH.size])[0])
+
+
+def _checksum(file: File) -> bytes:
     digest = xxhash.xxh3_128(file[: _CHECKSUM.start])
-    digest.update(file[_CHECKSUM.stop :])
+    for where in chunks(_CHECKSUM.stop, len(file)):
+        digest.update(file[where])
     return digest.hexdigest().encode()
 
 

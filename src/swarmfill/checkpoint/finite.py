@@ -39,11 +39,11 @@ class Worst(enum.IntEnum):
     NAN = 2
 
 
-def worst(dtype: str, data: memoryview) -> Worst:
-    """Types that are not floating point are finite."""
+def worst(dtype: str, data: memoryview, masks: bool = False) -> Worst:
+    """Types that are not floating point are finite. With `masks`, so is minus infinity."""
     found = Worst.FINITE
     for start in range(0, len(data), _CHUNK_BYTES):
-        found = max(found, _scan(dtype, data[start : start + _CHUNK_BYTES]))
+        found = max(found, _scan(dtype, data[start : start + _CHUNK_BYTES], masks))
         if found is Worst.NAN:
             break
     return found
@@ -55,6 +55,15 @@ def worst_values(values: bytes) -> dict[str, Worst]:
         return dict(_numbers(codec.decode(values, _number_or_itself), ""))
     except ProtocolError:
         return {}
+
+
+def seeded_state(seeded: bytes) -> tuple[bytes, dict[str, tuple[str, bytes]]]:
+    """Its plain values, and each tensor's type and bytes, from a tree or the PyTorch adapter."""
+    with contextlib.suppress(ProtocolError, TypeError, ValueError):
+        match codec.decode(seeded):
+            case {"seeded": (bytes(values), tensors, *_)} | (bytes(values), tensors):
+                return values, {name: (str(kind), bytes(data)) for name, kind, _, data in tensors}
+    return b"", {}
 
 
 def _number_or_itself(plain: Any) -> Any:
@@ -82,17 +91,21 @@ def _numbers(value: Any, path: str) -> Iterator[tuple[str, Worst]]:
         yield path, max(found, default=Worst.FINITE)
 
 
-def _scan(dtype: str, data: memoryview) -> Worst:
+def _scan(dtype: str, data: memoryview, masks: bool) -> Worst:
     if dtype in _IEEE:
         word, magnitude, infinity = _IEEE[dtype]
-        largest = int((_values(data, word) & magnitude).max(initial=0))
+        words = _values(data, word)
+        words = words[words != magnitude + 1 + infinity] if masks else words
+        largest = int((words & magnitude).max(initial=0))
         return Worst((largest >= infinity) + (largest > infinity))
     if dtype in _NO_INFINITY:
         mask, nan = _NO_INFINITY[dtype]
         return Worst.NAN if (_values(data, np.uint8) & mask == nan).any() else Worst.FINITE
     if not _NUMPY_FLOAT.fullmatch(dtype) or np.isfinite(values := _values(data, dtype)).all():
         return Worst.FINITE
-    return Worst.NAN if np.isnan(values).any() else Worst.INFINITE
+    if np.isnan(values).any():
+        return Worst.NAN
+    return Worst(not masks or bool(np.isinf(values[values != -np.inf]).any()))
 
 
 def _values(data: memoryview, dtype: Any) -> NDArray[Any]:

@@ -6,14 +6,16 @@ earlier files are spread over time: close together among the recent, and far apa
 
 from __future__ import annotations
 
+import contextlib
 import errno
-import functools
 import logging
 import math
+import os
 import shutil
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +26,13 @@ _RECENT_S = 900.0
 """Added to every age, so that a burst of pulls does not crowd out the older files."""
 _SPARE = 0.1
 """The share of a checkpoint's size that is left free for whatever else writes to the disk."""
+FULL = (errno.ENOSPC, errno.EDQUOT)
+
+
+class Expendable(NamedTuple):
+    earlier: Collection[Path]
+    former: Collection[Path]
+    """The last files of runs that have been passed. They go only after all of the `earlier`."""
 
 
 def by_worth(ages_s: Sequence[float]) -> list[int]:
@@ -43,31 +52,38 @@ def by_worth(ages_s: Sequence[float]) -> list[int]:
 
 
 def thin(earlier: Iterable[Path], keep: int) -> None:
-    for path in _least_first(earlier)[: -keep or None]:
+    for path in list(_least_first(earlier))[: -keep or None]:
         delete(path)
 
 
 def has_room(folder: Path, size: int) -> bool:
-    return shutil.disk_usage(folder).free >= size * (1 + _SPARE)
+    return _free_bytes(folder) >= size * (1 + _SPARE)
 
 
-def make_room(
-    earlier: Callable[[], Iterable[Path]], folder: Path, size: int, reserve: Callable[[], None]
-) -> None:
-    """Calls `reserve`, which takes `size` bytes, and deletes earlier files until it succeeds.
+def make_room(found: Expendable, folder: Path, size: int, reserve: Callable[[], object]) -> None:
+    """Calls `reserve`, which takes `size` bytes, and deletes files until it succeeds.
 
-    Only a refusal shows a quota, and only a refusal costs the last of them.
+    Only a refusal shows a quota, and only a refusal costs the last earlier file or a former run's.
     """
-    expendable = functools.cache(lambda: _expendable(earlier(), folder, size))
-    while not has_room(folder, size) and len(expendable()) > 1:
-        _give_up(expendable())
+    sizes = _freeing(found.earlier)
+    spare = len(sizes) - 1
+    sizes |= _freeing(found.former)
+    # All of them may not be enough, as when another program has filled the disk.
+    paths = list(sizes) if _free_bytes(folder) + sum(sizes.values()) >= size else []
+    freed_bytes = 0
+    while paths and len(sizes) - len(paths) < spare and freed_bytes < size:
+        if has_room(folder, size):
+            break
+        freed_bytes += sizes[paths[0]] * _give_up(paths)
     while True:
         try:
-            return reserve()
+            reserve()
         except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not expendable():
+            if error.errno not in FULL or not paths or freed_bytes >= size:
                 raise
-            _give_up(expendable())
+            freed_bytes += sizes[paths[0]] * _give_up(paths)
+        else:
+            return
 
 
 def delete(path: Path) -> bool:
@@ -80,19 +96,25 @@ def delete(path: Path) -> bool:
     return True
 
 
-def _least_first(earlier: Iterable[Path]) -> list[Path]:
-    paths, now = sorted(earlier), time.time()
-    return [paths[index] for index in by_worth([now - path.stat().st_mtime for path in paths])]
+def _free_bytes(folder: Path) -> float:
+    """A file system that reports no size tells that it is full only by refusing."""
+    return shutil.disk_usage(folder).free if os.statvfs(folder).f_blocks else math.inf
 
 
-def _expendable(earlier: Iterable[Path], folder: Path, size: int) -> list[Path]:
-    """None if all of them would not be enough, as when another program has filled the disk."""
-    paths = [path for path in _least_first(earlier) if path.stat().st_nlink == 1]
-    freed_bytes = sum(path.stat().st_size for path in paths)
-    return paths if shutil.disk_usage(folder).free + freed_bytes >= size else []
+def _least_first(paths: Iterable[Path]) -> dict[Path, os.stat_result]:
+    found, now = [], time.time()
+    for path in sorted(paths):
+        with contextlib.suppress(FileNotFoundError):
+            found.append((path, path.stat()))
+    return dict(found[index] for index in by_worth([now - stat.st_mtime for _, stat in found]))
 
 
-def _give_up(paths: list[Path]) -> None:
-    if delete(path := paths.pop(0)):
+def _freeing(paths: Iterable[Path]) -> dict[Path, int]:
+    return {path: stat.st_size for path, stat in _least_first(paths).items() if stat.st_nlink == 1}
+
+
+def _give_up(paths: list[Path]) -> bool:
+    if deleted := delete(path := paths.pop(0)):
         danger = "" if paths else " A ruined state can now replace the only good one."
         log.warning("The disk is full, so %s was deleted.%s", path, danger)
+    return deleted

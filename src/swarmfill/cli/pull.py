@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import dataclasses
+import json
 import sys
 import time
 from pathlib import Path
@@ -14,7 +15,7 @@ from rich.filesize import decimal
 
 from swarmfill import checkpoint
 from swarmfill.checkpoint.history import KEEP
-from swarmfill.cli.options import echo_json, json_option, talks_to_group
+from swarmfill.cli.options import json_option, talks_to_group
 from swarmfill.config import Config
 from swarmfill.transfer import Progress
 
@@ -38,10 +39,9 @@ SAVED_BESIDE = 4
 @click.option(
     "--keep",
     type=click.IntRange(min=0),
-    default=KEEP,
-    show_default=True,
     metavar="N",
-    help="Keep this many earlier checkpoints beside FILE, spread over the last days.",
+    help="Keep this many earlier checkpoints beside FILE, spread over the last days.  "
+    f"[default: as last given for FILE, or {KEEP}]",
 )
 @click.option(
     "--from", "wanted", metavar="NAME", help="From a stopped group, save this survivor's state."
@@ -52,7 +52,7 @@ def pull(
     file: Path,
     resume: bool,
     also: tuple[str, ...],
-    keep: int,
+    keep: int | None,
     wanted: str | None,
     as_json: bool,
 ) -> None:
@@ -91,15 +91,16 @@ def pull(
             "unit": placed.unit,
         }
         paths = {"path": str(placed.path), "kept": placed.kept and str(placed.kept)}
-        echo_json({name: getattr(pulled, name) for name in fields} | rest | paths)
+        # Unlike msgspec, it can escape the bytes of a name that is not UTF-8.
+        click.echo(json.dumps({name: getattr(pulled, name) for name in fields} | rest | paths))
     else:
         click.echo(
             f"Wrote {placed.unit or 'step'} {pulled.step} ({decimal(pulled.state_bytes)}) to "
-            f"{placed.path if placed.reason else file} in {took_s:.2f} s. "
+            f"{click.format_filename(placed.path if placed.reason else file)} in {took_s:.2f} s. "
             f"Fetched {decimal(pulled.wire_bytes)}. {_vouching(pulled.witnesses)}"
         )
         if placed.kept:
-            click.echo(f"The earlier file is kept as {placed.kept}.")
+            click.echo(f"The earlier file is kept as {click.format_filename(placed.kept)}.")
     if placed.reason:
         click.echo(
             f"{file} is unchanged: {placed.reason}. To prefer the new one, rename it.", err=True

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import threading
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -32,10 +33,13 @@ class Saver:
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
+        self._step, self._stepped_at_s = -1, 0.0
 
     def publish(self, step: int, capture: Capture) -> None:
         with self._changed:
             self._whole = step, capture
+            if step != self._step:
+                self._step, self._stepped_at_s = step, time.time()
             self._changed.notify_all()
 
     def withdraw(self) -> None:
@@ -44,7 +48,7 @@ class Saver:
             self._whole, self._changer = None, threading.current_thread()
 
     def save(self, path: Path) -> Path:
-        with contextlib.closing(Draft(path, resume=False)) as draft:
+        with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:
                 contents = self._copy(*self._await_whole(), draft)
             placed = draft.publish(contents)
@@ -67,4 +71,5 @@ class Saver:
         scan = store_of(capture).scan(ranges, [each for _, each in pairs])
         scan.run(thread_count(description.nbytes))
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
-        return Contents(description, step, self._run() or b"", root_of(capture), *own, self._unit)
+        held = step, self._run() or b"", root_of(capture)
+        return Contents(description, *held, *own, self._unit, int(self._stepped_at_s * 1000))

@@ -1,0 +1,117 @@
+"""How several writers of one checkpoint's name keep out of each other's way."""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import glob
+import logging
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO, Any
+
+from swarmfill.checkpoint import history, retention
+from swarmfill.checkpoint.copies import Copy
+
+log = logging.getLogger(__name__)
+
+TURN_S = 10.0
+"""How long one writer waits for another, whose machine may be gone."""
+_LOOK_EVERY_S = 0.02
+_ABANDONED_S = 3600.0
+"""A file system may hide other machines' locks, so a draft that has none may still be in use."""
+
+
+def claim(target: Path, shared: bool) -> tuple[Path, IO[Any]]:
+    """Opens and locks a draft. Raises `BlockingIOError` if another pull has the `shared` one."""
+    path = target.with_name(f"{target.name}.partial")
+    while not shared:
+        own = path.with_name(f"{path.name}.{os.urandom(6).hex()}")
+        with contextlib.suppress(BlockingIOError):
+            return own, _lock(own, os.O_RDWR | os.O_CREAT)
+    try:
+        return path, _lock(path, os.O_RDWR | os.O_CREAT)
+    except PermissionError:  # Another user's pull has left it.
+        pass
+    try:
+        with _lock(path, os.O_RDONLY):
+            path.unlink()
+    except (PermissionError, FileNotFoundError):  # It may be in use, or is not ours to delete.
+        path = target.with_name(f"{target.name}.partial-{os.geteuid()}")
+    return path, _lock(path, os.O_RDWR | os.O_CREAT)
+
+
+@contextlib.contextmanager
+def turn(target: Path) -> Iterator[bool]:
+    """False if another writer kept its turn too long. Where nothing can be locked, all go on."""
+    path, give_up_at = target.with_name(f".{target.name}.turn"), time.monotonic() + TURN_S
+    with contextlib.ExitStack() as stack:
+        while ours := time.monotonic() < give_up_at:
+            try:
+                stack.enter_context(file := _lock(path, os.O_RDWR | os.O_CREAT))
+            except BlockingIOError:
+                time.sleep(_LOOK_EVERY_S)
+                continue
+            except OSError:
+                break
+            stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A fork would keep it alive.
+            stack.callback(history.delete, path)
+            with contextlib.suppress(OSError):
+                os.fchmod(file.fileno(), 0o666)  # For other users' writers.
+            break
+        yield ours
+
+
+def await_others(target: Path, own: Path | None) -> Iterator[None]:
+    """Yields now and then while others' drafts take room, most of which they will give back."""
+    busy: list[Path] = []
+    give_up_at = 0.0
+    while now := [path for path in _drafts(target) if path != own and _is_filling(path)]:
+        if now != busy:
+            busy, give_up_at = now, time.monotonic() + TURN_S
+        if time.monotonic() > give_up_at:
+            return
+        time.sleep(_LOOK_EVERY_S)
+        yield
+
+
+def tidy(target: Path, short_of_room: bool = False) -> None:
+    """Deletes the drafts of writers that have died. One that was finished gets a name."""
+    for path in _drafts(target):
+        with contextlib.suppress(OSError):
+            if short_of_room or time.time() - path.stat().st_mtime > _ABANDONED_S:
+                with _lock(path, os.O_RDONLY):
+                    if (copy := Copy.at(path)) and copy.whole and path.suffix != ".partial":
+                        kept = retention.set_beside(path, target)
+                        log.warning("A save that was cut short had finished %s.", kept)
+                    else:
+                        path.unlink()
+
+
+def _drafts(target: Path) -> list[Path]:
+    name = f"{glob.escape(target.name)}.partial"
+    return sorted([*target.parent.glob(name), *target.parent.glob(f"{name}.{'[0-9a-f]' * 12}")])
+
+
+def _is_filling(path: Path) -> bool:
+    try:
+        if path.stat().st_size:
+            _lock(path, os.O_RDONLY).close()
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
+def _lock(path: Path, flags: int) -> IO[Any]:
+    writing = flags & os.O_RDWR  # NFS gives an exclusive lock only to a writer.
+    with contextlib.ExitStack() as stack:
+        descriptor = os.open(path, flags, 0o666)
+        file = stack.enter_context(open(descriptor, "r+b" if writing else "rb"))
+        fcntl.flock(file, (fcntl.LOCK_EX if writing else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+        # The lock's last holder may have just renamed this very file.
+        if not path.exists() or not os.path.samestat(os.fstat(descriptor), path.stat()):
+            raise BlockingIOError
+        stack.pop_all()
+    return file

@@ -1,0 +1,247 @@
+"""A save ends in a checkpoint whoever else writes there, and deletes only what it may."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+import swarmfill
+from swarmfill import checkpoint
+from swarmfill.checkpoint import writers
+from swarmfill.checkpoint.draft import Draft
+from swarmfill.cli import main
+from swarmfill.net.credentials import Credentials
+from swarmfill.state.tree import Tree
+from swarmfill.worker.saver import Saver
+from tests.worker.test_checkpoint import donor, noise  # noqa: F401
+from tests.worker.test_checkpoint_history import limit, steps_in
+
+
+@pytest.fixture
+def site(donor):  # noqa: F811
+    def save(step, run=b"x", state=None):
+        saver = Saver(Credentials.load(donor.config.credentials), "step", lambda: run * 16)
+        saver.publish(step, Tree(state or noise(1)).capture())
+        return saver.save(donor.path)
+
+    donor.save, donor.folder = save, donor.path.parent
+    return donor
+
+
+def test_many_save_at_once_and_beside_a_pull(site):
+    with contextlib.closing(Draft(site.path, resume=False)), ThreadPoolExecutor(4) as pool:
+        assert set(pool.map(site.save, [7] * 4)) == {site.path}
+    site.assert_holds(7, noise(1))
+
+
+def test_a_lock_on_the_folder_holds_nobody_up(site):
+    with contextlib.ExitStack() as stack:
+        stack.callback(os.close, descriptor := os.open(site.folder, os.O_RDONLY))
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        site.pull(1, noise(1))
+        assert site.save(2) == site.path
+
+
+def test_a_writer_that_hangs_in_its_turn_costs_only_the_name(site, monkeypatch):
+    with writers.turn(site.path):
+        monkeypatch.setattr(writers, "TURN_S", 0.1)
+        saved = site.save(3)
+    assert (swarmfill.restore(noise(1), saved), site.path.exists()) == (3, False)
+
+
+def test_a_save_waits_for_the_room_that_another_draft_gives_back(site, monkeypatch):
+    for step in (1, 2):
+        site.save(step)
+    limit(monkeypatch, site.folder, 3.5)
+    other = Draft(site.path, resume=False, own=True).load(Tree(noise(1)).capture().describe())
+    monkeypatch.setattr(writers.time, "sleep", lambda _: other.close())
+    site.save(3)
+    assert steps_in(site.folder) == [1, 2, 3]
+
+
+def test_a_dead_writers_draft_goes_first_unless_it_is_whole(site, monkeypatch):
+    for step in (1, 2):
+        site.save(step)
+    shutil.copy(site.save(0, b"y"), f"{site.path}.partial.{'a' * 12}")
+    next(site.folder.glob("*7979*")).rename(junk := Path(f"{site.path}.partial.{'b' * 12}"))
+    junk.write_bytes(junk.read_bytes()[:-1] + b"!")
+    limit(monkeypatch, site.folder, 5.0)
+    site.save(3)
+    assert steps_in(site.folder) == [0, 1, 2, 3]
+
+
+def test_restarts_do_not_fill_the_disk(site, monkeypatch):
+    limit(monkeypatch, site.folder, 3.5)
+    for step in range(1, 7):
+        assert site.save(step, bytes([step])) == site.path
+    assert steps_in(site.folder)[-2:] == [5, 6]
+
+
+def test_a_run_that_has_yet_to_catch_up_keeps_its_only_file(site, monkeypatch):
+    site.save(9, b"x")
+    os.utime(site.path, (1, 1))
+    site.save(2, b"y")
+    limit(monkeypatch, site.folder, 2.5)
+    with pytest.raises(swarmfill.SwarmfillError, match="Cannot set aside"):
+        site.save(3, b"y")
+    assert steps_in(site.folder) == [2, 9]
+
+
+def test_the_last_file_that_several_vouched_for_is_not_given_up(site, monkeypatch):
+    shutil.copy(Path(__file__).parent / "data/version-1.safetensors", site.path)
+    site.save(50, state=(small := {"w": np.ones(4)}))
+    limit(monkeypatch, site.folder, 0.0195)
+    with pytest.raises(swarmfill.SwarmfillError, match="Cannot set aside"):
+        site.save(51, state=small)
+    assert steps_in(site.folder) == [41, 50]
+
+
+@pytest.mark.parametrize("keep", [1, 9])
+def test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told(site, keep):
+    for step in range(4):
+        site.pull(step, noise(1), keep=keep)
+    for step in range(4, 14):
+        site.pull(step, noise(1))
+    site.save(20)
+    assert len(list(site.folder.glob("*-earlier.*"))) == keep
+
+
+def test_a_quota_that_is_far_exceeded_costs_a_pull_nothing_and_a_save_one_file(site, monkeypatch):
+    for step in range(5):
+        site.pull(step, noise(1))
+    limit(monkeypatch, site.folder, 0, quota=True)
+    with pytest.raises(swarmfill.SwarmfillError, match="Cannot set aside"):
+        site.pull(5, noise(1))
+    assert len(steps_in(site.folder)) == 5
+    with pytest.raises(swarmfill.SwarmfillError, match="Cannot set aside"):
+        site.save(5)
+    assert len(steps_in(site.folder)) == 4
+
+
+def test_a_pull_that_reaches_nobody_deletes_nothing(site, monkeypatch):
+    for step in (1, 2):
+        site.pull(step, noise(1))
+    for megabytes in (2.5, 9):
+        limit(monkeypatch, site.folder, megabytes)
+        Draft(site.path, resume=True).close()
+        assert steps_in(site.folder) == [1, 2]
+
+
+def test_a_file_system_that_reports_no_size_is_not_taken_for_full(site, monkeypatch):
+    sizes = SimpleNamespace(f_blocks=0, f_bfree=0, f_bavail=0, f_frsize=4096)
+    monkeypatch.setattr(os, "statvfs", lambda _: sizes)
+    for step in range(6):
+        site.save(step)
+    assert steps_in(site.folder) == [*range(6)]
+
+
+def test_a_limit_on_the_number_of_files_costs_history_and_not_the_save(site, monkeypatch):
+    real = os.open
+
+    def limited(name, flags, *rest, **options):
+        if (
+            flags & os.O_CREAT
+            and Path(name).parent == site.folder
+            and len(os.listdir(site.folder)) > 2
+        ):
+            raise OSError(errno.ENOSPC, "No space")
+        return real(name, flags, *rest, **options)
+
+    monkeypatch.setattr(os, "open", limited)
+    for step in range(6):
+        site.pull(step, noise(1))
+    assert steps_in(site.folder)[-2:] == [4, 5]
+
+
+def test_a_link_never_costs_a_file_with_a_name_of_the_users_own(site):
+    site.save(1)
+    site.path.symlink_to(release := site.path.rename(site.folder / "release.safetensors"))
+    site.save(2)
+    kept = site.pull(3, noise(1))[1].kept
+    (site.folder / "good").symlink_to(earlier := site.pull(4, noise(1))[1].kept)
+    site.pull(5, noise(1), keep=0)
+    assert [swarmfill.restore(noise(1), each) for each in (release, kept, earlier)] == [1, 2, 3]
+
+
+@pytest.mark.parametrize("name", ["step.safetensors", "other.safetensors"])
+def test_a_link_to_a_volume_is_followed(site, tmp_path, name):
+    (volume := tmp_path / "volume").mkdir()
+    site.path.symlink_to(volume / name)
+    for step in (1, 2, 3):
+        site.save(step)
+    assert (steps_in(volume), site.path.is_symlink()) == ([1, 2, 3], True)
+
+
+@pytest.mark.parametrize("code", [errno.EIO, errno.ENOMEM])
+def test_a_file_that_cannot_be_read_just_now_keeps_its_name(site, monkeypatch, code):
+    site.save(1)
+    real, inode = os.pread, site.path.stat().st_ino
+
+    def failing(descriptor, *rest):
+        if os.fstat(descriptor).st_ino == inode:
+            raise OSError(code, os.strerror(code))
+        return real(descriptor, *rest)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "pread", failing)
+        with pytest.raises(swarmfill.SwarmfillError, match="step 2 was saved as"):
+            site.save(2)
+        with pytest.raises(swarmfill.ConfigError, match="Nothing was loaded"):
+            swarmfill.restore(noise(1), site.path)
+    assert (swarmfill.restore(noise(1), site.path), steps_in(site.folder)) == (1, [1, 2])
+
+
+def test_a_damaged_file_does_not_become_an_earlier_one(site):
+    site.pull(1, noise(1))
+    site.path.write_bytes(site.path.read_bytes()[:-1] + b"!")
+    assert "unknown" in site.pull(2, noise(1))[1].kept.name
+    assert not list(site.folder.glob("*-earlier.*"))
+
+
+def test_a_former_runs_later_step_does_not_take_the_name(site):
+    leftover = Saver(Credentials.load(site.config.credentials), "step", lambda: b"x" * 16)
+    leftover.publish(900, Tree(noise(1)).capture())
+    leftover._stepped_at_s -= 60
+    site.save(20, b"y")
+    assert leftover.save(site.path) != site.path
+    assert swarmfill.restore(noise(1), site.path) == 20
+
+
+@pytest.mark.parametrize("seeded", [{"mean": np.array([np.nan])}, {"mean": np.inf}])
+def test_seeded_state_that_has_gone_bad_does_not_take_the_name(site, seeded):
+    site.pull(1, noise(1), {"mean": np.ones_like(seeded["mean"])[()]})
+    assert "seeded:mean" in site.pull(2, noise(1), seeded)[1].reason
+
+
+def test_odd_names_get_a_plain_answer(site):
+    def pull(name):
+        words = [str(site.folder / name), site.server.address, "--json"]
+        given = ["pull", *words, f"--credentials={site.config.credentials}"]
+        return CliRunner().invoke(main, given, catch_exceptions=False).exit_code
+
+    site.pull(1, noise(1))
+    (site.folder / "loop").symlink_to("loop")
+    assert [*map(pull, ["loop", "n" * 230, os.fsdecode(b"caf\xe9")])] == [2, 2, 0]
+
+
+def test_a_folder_of_028297a_opens_whole_and_is_saved_on(site):
+    shutil.copytree(Path(__file__).parent / "data/028297a/folder", site.folder, dirs_exist_ok=True)
+    site.path = site.folder / "checkpoint.safetensors"
+    for path in site.folder.iterdir():
+        sampler = swarmfill.Sampler(40, 4, epochs=2, seed=5)
+        step = swarmfill.restore(
+            state := {"w": np.zeros(40, np.float32), "data": sampler.state}, path
+        )
+        assert state["w"].sum() == sampler.state["next"] == 4 * step
+        assert not state["w"][list(sampler.batch(0, 1))].any()
+        assert [each.name for each in checkpoint.read(path, "read")[0].revocations] == ["thief"]
+    assert site.save(5) == site.path
+    assert steps_in(site.folder) == [1, 2, 3, 4, 5]
