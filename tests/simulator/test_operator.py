@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmfill.checkpoint import copies
 from swarmfill.checkpoint import retention as production
 from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
@@ -64,8 +65,8 @@ RULES = {
     "older": (stale_member_is_saved, production, "_objection", lambda *_: ""),
     "foreign": (lambda: stale_member_is_saved(True), production, "_objection", lambda *_: ""),
     "a former run is kept": (recovered_run_overtakes, production, "_supersedes", lambda *_: True),
-    "NaN tensor": (lambda: run_diverges(True), production, "worst", lambda *_: 0),
-    "NaN value": (lambda: run_diverges(False), production, "worst_values", lambda _: {}),
+    "NaN tensor": (lambda: run_diverges(True), copies, "worst", lambda *_: 0),
+    "NaN value": (lambda: run_diverges(False), copies, "worst_values", lambda _: {}),
     "promotion": (standby_is_promoted_as_it_is_outvoted, Life, "_forget_news", drop_all_news),
 }
 

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import threading
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
+from swarmfill.worker import notice
 from tests.worker.test_rolling import Trainer, group  # noqa: F401
 
 
@@ -44,6 +46,43 @@ def test_it_saves_when_all_others_are_dead_and_its_sidecar_got_the_notice_too(gr
             assert isinstance(group.jobs.pop().exception(), swarmfill.WorkerClosed)
         os.kill(worker._engine.sidecar._process.result().pid, signal.SIGTERM)
         assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+
+
+@pytest.mark.timeout(60)
+def test_a_notice_ends_a_commit_that_waits_and_the_worker_can_go_on(group, tmp_path, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(notice, "WAIT_S", 0.0)
+    group.start("abc")
+    noticed = threading.Event()
+    former = signal.signal(signal.SIGTERM, lambda *_: noticed.set())
+    others = [each._engine.sidecar._process.result() for each in group.workers.values()]
+    try:
+        with group.enter("x", trainer := Trainer(seed=9)) as worker:
+            for _ in range(3):
+                worker.commit(np.ones(4))
+            for each in others:
+                each.send_signal(signal.SIGSTOP)
+            threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGTERM)).start()
+            while not noticed.is_set():
+                worker.commit(np.ones(4))
+            assert not worker.commit(np.ones(4)).used
+            assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+            worker.poll()
+            monkeypatch.setattr(notice, "WAIT_S", 60.0)
+            for each in others:
+                each.send_signal(signal.SIGCONT)
+            group.assert_trains_alike(worker, trainer)
+    finally:
+        signal.signal(signal.SIGTERM, former)
+        for each in others:
+            each.send_signal(signal.SIGCONT)
+
+
+def test_the_programs_handler_is_put_back(group, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(notice, "_open", [])
+    former = signal.signal(signal.SIGTERM, print)
+    with group.enter("x", Trainer()) as worker:
+        worker.commit(np.ones(4))
+    assert signal.signal(signal.SIGTERM, former) is print
 
 
 def test_a_founder_saves_at_once_but_not_from_inside_apply(group, tmp_path):  # noqa: F811

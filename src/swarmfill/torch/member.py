@@ -39,6 +39,13 @@ NO_WEIGHT = 1e-20
 _NEVER = (1 << 31) - 1
 
 
+class GaveUp(WorkerClosed):
+    """The trainer has left a wait for its delegate in the middle of a step. It can only save."""
+
+    def __str__(self) -> str:
+        return "This worker gave up on a group that had stopped, after a SIGTERM. Join again."
+
+
 class Training(ABC):
     """A model and the rule by which the group changes it."""
 
@@ -165,7 +172,7 @@ class Worker:
 
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
-        self._closed = False
+        self._closed = self._gave_up = False
         self._commits = 0
         self._dealt_for: object = None
         self._exit = _entered(training, core)
@@ -182,7 +189,11 @@ class Worker:
         with self._committing():
             if self._dealt_for and self._dealt_for != self._training.seat(self.core):
                 return dataclasses.replace(self._training.discard(self.core), used=False)
-            return self._training.commit(self.core, number, weight)
+            try:
+                return self._training.commit(self.core, number, weight)
+            except GaveUp:
+                self._gave_up = True
+                return Commit(self.step, None, (), False)
 
     def ready(self) -> None:
         """Waits until this worker's next gradient will count. The group then waits for that one.
@@ -233,6 +244,8 @@ class Worker:
         if self._closed:
             raise WorkerClosed("This worker has left the group. Join again.")
         try:
+            if self._gave_up:
+                raise GaveUp
             self._training.repair_seeded(self.core)
             yield
         except SwarmfillError:

@@ -16,7 +16,7 @@ from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
 from swarmfill.worker import effects, gradients
-from swarmfill.worker.engine import Engine
+from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.promotion import PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
@@ -99,8 +99,13 @@ class Worker(_Peer):
         worker that was dropped, or whose state was outvoted, comes back inside this call. A
         `ValueError` or `TypeError` about the gradient changes nothing, nor does a `MemoryError`
         while it is copied. Any other error closes the worker.
+
+        After a SIGTERM that the program handles, it waits 5 s at most, so that the program can
+        save. `used` is then None. A further call waits on for that gradient, and drops its own.
         """
-        life = self._engine.life
+        life, pulls = self._engine.life, self._engine.life.pulls
+        if self._engine.paused:
+            return self._resume(wait=True)
         reduction, take = (
             life.standing.reduction if life.standing else "mean",
             self._engine.sidecar.take,
@@ -110,7 +115,10 @@ class Worker(_Peer):
             gradient, weight, life.step, reduction, note, peak, take
         )
         with self._engine.means.after(contribution if reduction == "mean" else None):
-            result = self._engine.run(life.commit(contribution))
+            try:
+                result = self._engine.run(life.commit(contribution), pauses=True)
+            except Paused:
+                return Commit(life.step, None, (), life.pulls > pulls)
         if isinstance(result, events.Rejected):
             raise ValueError(f"The group cannot use this gradient: {result.reason}.")
         return result
@@ -121,10 +129,28 @@ class Worker(_Peer):
         For steps of minutes: it tells a worker that the step it is working on has passed. None if
         neither the state nor this worker's rank changed.
         """
+        if self._engine.paused:
+            before, result = (self.step, self.rank, self.size), self._resume(wait=False)
+            return (
+                result if result.reloaded or (self.step, self.rank, self.size) != before else None
+            )
         return self._engine.run(self._engine.life.poll())
 
     def statistics(self) -> Statistics:
         return self._engine.statistics()
+
+    def _resume(self, wait: bool) -> Commit:
+        life, pulls = self._engine.life, self._engine.life.pulls
+        with contextlib.suppress(Paused):
+            self._engine.resume(wait)
+        return Commit(life.step, False, (), life.pulls > pulls)
+
+    def _gives_up(self, waiting_since: float) -> bool:
+        """For a trainer that waits while another thread commits: it has a notice, and no group."""
+        notice = self._engine.notice
+        return (
+            notice.listen() and bool(self._engine.life.stalled) and notice.is_overdue(waiting_since)
+        )
 
 
 class Standby(_Peer):

@@ -6,6 +6,7 @@ import contextlib
 import dataclasses
 import gc
 import logging
+import math
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -28,7 +29,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
-from swarmfill.worker import effects, preparation
+from swarmfill.worker import effects, notice, preparation
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.backup import Backup
 from swarmfill.worker.cadence import Cadence
@@ -51,6 +52,10 @@ _ONE_PART = "The state is one part, so serving a join takes up to two more copie
 
 class _FellBehind(Exception):
     pass
+
+
+class Paused(Exception):
+    """A notice of preemption has come, and the flow has waited long enough. It can be resumed."""
 
 
 class Engine:
@@ -82,6 +87,7 @@ class Engine:
         self._kept_outvoted = False
         self._repairing = False
         """From the start of a pull until its state is verified, and so published."""
+        self.paused: tuple[Flow[Any], effects.Effect] | None = None
         with contextlib.ExitStack() as stack:
             self.credentials = Credentials.read(config.credentials)
             self.sidecar, self._dialer = preparation.take(config, self.credentials)
@@ -101,16 +107,34 @@ class Engine:
             )
             stack.callback(self._keeper.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
+            self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
             self._exit = stack.pop_all()
 
-    def run(self, flow: Flow[T]) -> T:
-        """Any exception may leave the state between two steps, so it ends the worker."""
+    def run(self, flow: Flow[T], pauses: bool = False) -> T:
+        """Any exception but `Paused` may leave the state between steps, so it ends the worker."""
+        return self._drive(flow, None, time.monotonic() if pauses else None)
+
+    def resume(self, wait: bool) -> object:
+        assert self.paused
+        return self._drive(*self.paused, time.monotonic() if wait else None, at_once=not wait)
+
+    def _drive(
+        self,
+        flow: Flow[T],
+        effect: effects.Effect | None,
+        since: float | None,
+        at_once: bool = False,
+    ) -> T:
         self._require_open()
+        self.paused, since = None, since if self.notice.listen() else None
         try:
-            effect = next(flow)
+            effect = effect or next(flow)
             while True:
                 try:
-                    result = self._perform(effect)
+                    if isinstance(effect, effects.Receive) and (at_once or since is not None):
+                        result = self._receive_or_pause(effect.timeout_s, since)
+                    else:
+                        result = self._perform(effect)
                 except JoinRefused as refusal:
                     refusal.state_changed |= self._torn
                     effect = flow.throw(refusal)
@@ -123,6 +147,10 @@ class Engine:
             self._release_dialer()
             value: T = end.value
             return value
+        except Paused:
+            assert effect
+            self.paused = flow, effect
+            raise
         except BaseException as error:
             with contextlib.suppress(Exception):  # The first error is the one to raise.
                 if isinstance(error, NotReproducible):
@@ -137,7 +165,7 @@ class Engine:
 
     def close(self) -> None:
         if not self.closed and self._owner.is_here:  # A fork shares the parent's sockets.
-            self.closed = True
+            self.closed, self.paused = True, None
             self._release_puller()
             self._backup.discard()
             self._exit.close()
@@ -218,6 +246,18 @@ class Engine:
             case effects.Clock(phase=phase):
                 return self._account.mark(phase)
         return None
+
+    def _receive_or_pause(self, timeout_s: float | None, since: float | None) -> Any:
+        """It pauses only where the state can be saved. With no `since`, it does so at once."""
+        end = math.inf if timeout_s is None else time.monotonic() + timeout_s
+        while True:
+            due = self._saver.ready and (since is None or self.notice.is_overdue(since))
+            left_s = max(end - time.monotonic(), 0.0)
+            wait_s = 0.0 if due else min(left_s, notice.LOOK_EVERY_S)
+            if (news := self._perform(effects.Receive(wait_s))) or not left_s:
+                return news
+            if due:
+                raise Paused
 
     def _show_differences(self) -> None:
         whole = self._published_step == self.life.step and not (self._repairing or self._torn)

@@ -147,7 +147,8 @@ class Commit:
     step: int
     """The worker's step now."""
     used: bool | None
-    """None if it was sent, and the worker then reloaded past the step that would have told."""
+    """None if it was sent, and the worker then reloaded past the step that would have told, or
+    stopped waiting on a notice of preemption."""
     contributors: tuple[str, ...]
     """Of the update that the gradient was meant for. Empty if the worker never saw that one."""
     reloaded: bool

@@ -47,6 +47,10 @@ class Saver:
         with self._changed:
             self._whole, self._changer = None, threading.current_thread()
 
+    @property
+    def ready(self) -> bool:
+        return self._whole is not None
+
     def save(self, path: Path) -> Path:
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:

@@ -17,7 +17,8 @@ import msgspec
 
 from swarmfill.errors import ProtocolError, WorkerClosed
 from swarmfill.net import forks
-from swarmfill.worker import api
+from swarmfill.torch.member import GaveUp
+from swarmfill.worker import api, notice
 from swarmfill.worker.results import Update
 
 log = logging.getLogger(__name__)
@@ -71,8 +72,13 @@ class Delegate(ABC):
         """Called with the lock. Only a trainer that is in here lets a reload begin."""
         self._waiting = True
         self._changed.notify_all()
+        since = time.monotonic()
         try:
-            self._changed.wait_for(lambda: self._failure or (not self._reloading and free()))
+            while not self._changed.wait_for(
+                lambda: self._failure or (not self._reloading and free()), notice.LOOK_EVERY_S
+            ):
+                if not self._reloading and self._core._gives_up(since):
+                    raise GaveUp
         finally:
             self._waiting = False
         self.require_running()

@@ -14,6 +14,7 @@ import torch
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
 from swarmfill.worker import api
+from swarmfill.worker.notice import Notice
 from swarmfill.worker.promotion import PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics
 
@@ -33,6 +34,8 @@ class _View(NamedTuple):
     rank: int
     size: int
     statistics: Statistics
+    noticed: bool
+    """Some rank has had a notice of preemption, which each now gives to its program."""
 
 
 class Life:
@@ -44,13 +47,18 @@ class Life:
         team.node.begin_life()
 
     def call(self, name: str, lead: Callable[[list[Any]], T], given: Any = None) -> T:
-        """As in one process, a `ValueError` or `TypeError` leaves the worker in the group."""
+        """As in one process, a `ValueError`, a `TypeError` or a failed save closes nothing."""
         if self.closed:
             raise WorkerClosed("This worker has left the group. Join again.")
         try:
             return self.team.call(name, lead, given)
         except BaseException as error:
-            if self.team.node.links.cause or not isinstance(error, ValueError | TypeError):
+            harmless = isinstance(error, ValueError | TypeError) or (
+                name == "save"
+                and isinstance(error, SwarmfillError)
+                and not isinstance(error, WorkerClosed)
+            )
+            if self.team.node.links.cause or not harmless:
                 self.close(orderly=isinstance(error, SwarmfillError))
             raise
 
@@ -80,8 +88,10 @@ class RankWorker(Worker):
             self._real = life.stack.enter_context(enter())
             return self._real.address, self._real.report
 
+        self._notice = life.stack.enter_context(contextlib.closing(Notice()))
         with life.beginning():
             self._address, self._report = self._call(name, lead, tuple[str, JoinReport | None])
+        self._notice.holds = True
 
     def commit(
         self, loss: torch.Tensor | float | None = None, weight: float | None = None
@@ -174,11 +184,17 @@ class RankWorker(Worker):
         self, name: str, lead: Callable[[list[Any]], Any], kind: Any, given: Any = None
     ) -> Any:
         def leading(gathered: list[Any]) -> tuple[Any, _View]:
-            result, real = lead(gathered), self._real
-            return result, _View(real.step, real.loss, real.rank, real.size, real.statistics())
+            result, real = lead([each for each, _ in gathered]), self._real
+            noticed = self._notice.held or any(held for _, held in gathered)
+            place = real.step, real.loss, real.rank, real.size
+            return result, _View(*place, real.statistics(), noticed)
 
-        result, view = self._life.call(name, leading, given)
+        if not self._life.closed:
+            self._notice.listen()
+        result, view = self._life.call(name, leading, (given, self._notice.held))
         self._view = view if self._team.node.leads else msgspec.convert(view, _View)
+        if self._view.noticed:
+            self._notice.deliver()
         return result if self._team.node.leads else msgspec.convert(result, kind)
 
 

@@ -1,0 +1,92 @@
+"""A notice of preemption, which is a SIGTERM for which the program has a handler of its own.
+
+That handler only notes the signal, and the program saves once its call to the worker returns. So
+the worker has to know of the signal too, and puts itself in front of the handler while it lives.
+"""
+
+from __future__ import annotations
+
+import math
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable
+from types import FrameType
+
+WAIT_S = 5.0
+"""How long a call waits for the group once a notice has come."""
+LOOK_EVERY_S = 0.25
+HOLD_S = 10.0
+"""How long a notice is held back at most, for ranks that do not come back to the worker."""
+
+_open: list[Notice] = []
+
+
+class Notice:
+    """Only the main thread hears signals, so on any other there is never a notice.
+
+    If it `holds`, the program's handler runs in `deliver`, where all ranks are at the same place.
+    """
+
+    def __init__(self) -> None:
+        self.came_at = self._held_at = math.inf
+        self.holds = self.held = False
+        self._timer: threading.Timer | None = None
+        self.listen()
+
+    def listen(self) -> bool:
+        """Before each wait, since the program may set its handler at any time."""
+        if threading.current_thread() is not threading.main_thread():
+            return False
+        if self not in _open:
+            _open.append(self)
+        if callable(own := signal.getsignal(signal.SIGTERM)) and not isinstance(own, _Handler):
+            signal.signal(signal.SIGTERM, _Handler(own))
+        return callable(own)
+
+    def is_overdue(self, waiting_since: float) -> bool:
+        return time.monotonic() > max(self.came_at, waiting_since) + WAIT_S
+
+    def deliver(self) -> None:
+        """Runs the program's handler, also on a rank that the signal has yet to reach."""
+        self.held = False
+        if self._timer:
+            self._timer.cancel()
+        if self.listen() and isinstance(handler := signal.getsignal(signal.SIGTERM), _Handler):
+            handler.own(signal.SIGTERM, None)
+
+    def close(self) -> None:
+        try:
+            if self.held:
+                self.deliver()
+        finally:
+            if self in _open:
+                _open.remove(self)
+            handler, main = signal.getsignal(signal.SIGTERM), threading.main_thread()
+            if isinstance(handler, _Handler) and not _open and threading.current_thread() is main:
+                signal.signal(signal.SIGTERM, handler.own)
+
+    def _hold(self) -> bool:
+        """False once it has been held for too long, which the timer's signal finds."""
+        if not self.held:
+            self.held, self._held_at = True, time.monotonic()
+            self._timer = threading.Timer(HOLD_S, os.kill, (os.getpid(), signal.SIGTERM))
+            self._timer.daemon = True
+            self._timer.start()
+        self.held = time.monotonic() < self._held_at + HOLD_S
+        return self.held
+
+
+class _Handler:
+    def __init__(self, own: Callable[[int, FrameType | None], object]) -> None:
+        self.own, self._pid = own, os.getpid()
+
+    def __call__(self, number: int, frame: FrameType | None) -> None:
+        """A fork inherits it, and a later handler of the program's may call it."""
+        notices = list(_open) if os.getpid() == self._pid else []
+        for each in notices:
+            each.came_at = min(each.came_at, time.monotonic())
+        in_front = signal.getsignal(number) is self
+        if not any(in_front and each.holds and each._hold() for each in notices):
+            self.own(number, frame)

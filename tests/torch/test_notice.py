@@ -1,0 +1,99 @@
+"""A notice of preemption ends in a checkpoint, under every scheme and on several ranks."""
+
+import os
+import signal
+import threading
+from pathlib import Path
+
+import pytest
+import torch.distributed as dist
+
+import swarmfill
+from swarmfill import checkpoint
+from swarmfill.worker import notice
+from tests.torch.nodes import SCHEMES, Job, die, hear, tell
+
+
+def listen():
+    noticed = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: noticed.set())
+    return noticed
+
+
+def notice_between_the_ranks_checks(config, path):
+    job, noticed = Job("replica", "fsdp"), listen()
+    with job.replica.found(config) as worker:
+        while worker.step < 20 and not noticed.is_set():
+            if worker.step == 3 and dist.get_rank():  # It is past the check, and rank 0 is not.
+                signal.raise_signal(signal.SIGTERM)
+            job.step(worker)
+            if worker.step == 3 and not dist.get_rank():
+                signal.raise_signal(signal.SIGTERM)
+        return worker.step, worker.save(path)
+
+
+def test_ranks_take_a_notice_at_the_same_step(lab):
+    path = lab.folder / "saved"
+    assert lab.run(2, notice_between_the_ranks_checks, lab.config("a"), path) == [(4, path)] * 2
+
+
+def notice_outside_the_worker(config):
+    job, noticed, notice.HOLD_S = Job("replica", "ddp"), listen(), 0.2
+    with job.replica.found(config):
+        signal.raise_signal(signal.SIGTERM)
+        return noticed.wait(60)
+
+
+def test_ranks_that_do_not_come_back_to_the_worker_get_the_notice_all_the_same(lab):
+    assert lab.run(2, notice_outside_the_worker, lab.config("a")) == [True] * 2
+
+
+def save_twice(config, path):
+    job = Job("replica", "ddp")
+    with job.replica.found(config) as worker:
+        with pytest.raises(swarmfill.SwarmfillError, match="Cannot write beside"):
+            worker.save(path / "missing" / "saved")
+        job.step(worker)
+        return worker.save(path)
+
+
+def test_a_save_that_fails_leaves_the_ranks_in_the_group(lab):
+    path = lab.folder / "saved"
+    assert lab.run(2, save_twice, lab.config("a"), path) == [path] * 2
+
+
+def sole_voter(config, scheme, folder):
+    job = Job(scheme, "plain")
+    with job.replica.found(config, size=2) as worker:
+        while not Path(folder / "trained").exists():
+            job.step(worker)
+        worker.core._engine.sidecar._process.result().kill()
+        die()
+
+
+def survivor(config, scheme, folder):
+    job, noticed, notice.WAIT_S = Job(scheme, "plain"), listen(), 0.1
+
+    def give_notice():
+        hear(folder / "dead")
+        while not worker.core._engine.life.stalled:
+            noticed.wait(0.05)
+        noticed.wait(1.0)  # Until the trainer waits for the group.
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    with job.replica.join(config) as worker:
+        threading.Thread(target=give_notice, daemon=True).start()
+        while not noticed.is_set():
+            job.step(worker)
+            if worker.step > 8:
+                tell(folder / "trained")
+        return worker.save(folder / "saved")
+
+
+@pytest.mark.parametrize("scheme", SCHEMES)
+def test_a_survivor_with_no_majority_saves_on_its_notice(lab, scheme):
+    first = lab.start(1, sole_voter, lab.config("a"), scheme, lab.folder)
+    second = lab.start(1, survivor, lab.config("b", "a"), scheme, lab.folder)
+    lab.ends(first)
+    tell(lab.folder / "dead")
+    assert checkpoint.read(*lab.results(second), "read")[0].step
