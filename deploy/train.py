@@ -17,7 +17,19 @@ import swarmfill
 
 FEATURES = 256
 FOUND, CHECKPOINT = Path("found"), Path("checkpoint.safetensors")
+TRAINED = Path("trained")
 log = logging.getLogger("train")
+
+
+def is_new_volume() -> bool:
+    """Once this machine has trained, an empty folder is more likely to be a bare mount point."""
+    return CHECKPOINT.resolve().parent.is_dir() and not TRAINED.exists()
+
+
+def other_checkpoints() -> list[Path]:
+    """They lie beside the file that a link leads to."""
+    real = CHECKPOINT.resolve() if CHECKPOINT.is_symlink() else CHECKPOINT
+    return list(real.parent.glob(f"{real.stem}.*{real.suffix}"))
 
 
 def train(state_bytes: int, step_s: float, standby: bool) -> None:
@@ -32,9 +44,14 @@ def train(state_bytes: int, step_s: float, standby: bool) -> None:
     config = swarmfill.Config.load()
     swarmfill.prepare(config)  # A busy port must not use up the file `found`.
     if FOUND.exists():
-        if os.path.lexists(CHECKPOINT):  # A link to a missing volume must fail here.
+        if CHECKPOINT.exists():
             step = swarmfill.restore(state, CHECKPOINT)
-        elif others := sorted(map(str, Path().glob("checkpoint.*.safetensors"))):
+        elif CHECKPOINT.is_symlink() and not is_new_volume():
+            raise swarmfill.ConfigError(
+                f"{CHECKPOINT} leads to {CHECKPOINT.readlink()}, which is missing. Mount its "
+                "volume, or remove the link to begin at step 0."
+            )
+        elif others := sorted(map(str, other_checkpoints())):
             raise swarmfill.ConfigError(
                 f"There is no {CHECKPOINT}. Rename one of {', '.join(others)} to that, or move "
                 "them away to begin at step 0."
@@ -51,6 +68,7 @@ def train(state_bytes: int, step_s: float, standby: bool) -> None:
     else:
         worker = swarmfill.join(state, apply, config)
 
+    TRAINED.touch()
     truth = np.linspace(-1, 1, FEATURES, dtype=np.float32)
     with worker:
         log.info("%s is a member at step %d, on %s", worker.name, worker.step, worker.address)

@@ -250,9 +250,14 @@ def test_the_shipped_job_does_not_begin_again_beside_an_earlier_checkpoint(site)
     site.logged("a", "Rename one of checkpoint.0123abcd-7")
 
 
-def test_the_shipped_job_does_not_begin_again_beside_a_link_to_a_missing_volume(site):
+@pytest.mark.parametrize("mount_point", [False, True])
+def test_the_shipped_job_does_not_begin_again_beside_a_link_to_a_missing_volume(site, mount_point):
     site.issue("a")
     Path("a/checkpoint.safetensors").symlink_to("volume/checkpoint.safetensors")
+    if mount_point:
+        Path("a/volume").mkdir()
+        site.start("a")
+        site.kill("a")
     site.launch("a")
     assert site.jobs["a"].wait(60) == 2
     assert Path("a/found").exists()
