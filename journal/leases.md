@@ -18,8 +18,9 @@ It reaches the group over a whole round, one part at a time, so a death always l
 
 | used when | after a death |
 | --- | --- |
-| Every part has carried it | A round's batches are trained on again, and count 1.5 times on average. Each lease is a round longer. |
-| **Its worker has reported it** | They count half on average, and nothing counts twice. |
+| Its worker has reported it | A round's batches count half on average. This was the first choice, and it [broke the promise](bugs/streaming-loses-used-samples.md). |
+| Every part has carried it | They are trained on again, and count 1.5 times on average. |
+| **The same, and a batch that is dealt again counts only in the parts that lack it** | They are trained on again, and count once. |
 
 The report goes with or before any offer that holds the batch. A worker that is dropped may have trained on batches that are
 now another's, so its thread sends no offer under the old lease, and its trainer starts again from the synced weights.

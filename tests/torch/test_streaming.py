@@ -535,3 +535,42 @@ def test_an_update_does_not_grow_with_the_group(configs):
     trainers[0].replica.apply = spy
     together(configs, [trainer.replica for trainer in trainers], loop)
     assert sizes[3] == trainers[0].replica.update_bytes() == 34
+
+
+def test_one_workers_wild_offers_are_held_back(configs, caplog):
+    rates = [1e-3, 1e-3, 1.0]
+    models = [nn.Linear(64, 1, bias=False) for _ in rates]
+    options = {"inner_steps": 4, "parts": 1, "outer_momentum": 0, "precision": torch.float32}
+    replicas = [
+        StreamingDiLoCo(model, torch.optim.SGD(model.parameters(), rate), **options)
+        for model, rate in zip(models, rates, strict=True)
+    ]
+    synced, moves = replicas[0]._synced, []
+    apply = synced.apply
+
+    def spy(*arguments):
+        before, judged = synced.weights(0).clone(), 0 < synced.usual[0] < 0.01
+        outcome = apply(*arguments)
+        if judged and len(outcome.contributors) == 3:
+            moves.append((synced.weights(0) - before).abs().max())
+        return outcome
+
+    def loop(index, worker):
+        while len(moves) < 3:
+            models[index].weight.grad = torch.ones(1, 64)
+            worker.commit()
+
+    synced.apply = spy
+    together(configs, replicas, loop)
+    assert max(moves) < 0.1 and "The offers of w2 are held back" in caplog.text
+
+
+def test_a_joiner_with_another_overlap_computes_the_groups_leases(configs):
+    options = [{"overlap": overlap, "sampler": swarmfill.Sampler(10**6)} for overlap in (1, 5)]
+    trainers = [Trainer(**each) for each in options]
+
+    def loop(index, worker):
+        trainers[index].run(worker, 30)
+        return worker.statistics().reloads
+
+    assert together(configs, [trainer.replica for trainer in trainers], loop) == [0, 0]

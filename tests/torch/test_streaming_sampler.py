@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
+from torch.distributed.fsdp import fully_shard
 
 import swarmfill
 from swarmfill import Sampler, checkpoint
@@ -17,14 +18,31 @@ from tests.torch.test_streaming import PATIENCE_S, wait_for
 
 
 class Trainer:
-    """A sample's gradient touches only its own weight, and `seen` has those that it trained on."""
+    """A sample's gradient touches only its own weight in each of four rows, which are the parts.
+
+    `seen` has those that it trained on. `total` is the sum of all offers that the group applied,
+    without the noise of their 4 bits.
+    """
 
     def __init__(self, length=LENGTH, **options):
-        self.model, self.seen = torch.nn.ParameterList([torch.zeros(length)]), []
+        self.model, self.seen = torch.nn.ParameterList([torch.zeros(4, length)]), []
         self.sampler, self.length = Sampler(length, 2), length
-        optimizer = torch.optim.SGD(self.model.parameters(), lr=1.0)
+        self.optimizer = optimizer = torch.optim.SGD(self.model.parameters(), lr=1.0)
         options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32, **options}
         self.replica = StreamingDiLoCo(self.model, optimizer, sampler=self.sampler, **options)
+        self.total, synced = torch.zeros(4, length), self.replica._synced
+        apply = synced.apply
+
+        def adding_up(*arguments):
+            before = self.weights()
+            outcome = apply(*arguments)
+            self.total += ((self.weights() - before) * len(outcome.contributors)).round()
+            return outcome
+
+        synced.apply = adding_up
+
+    def weights(self):
+        return self.replica.synced()["0"]
 
     def run(self, worker, dataset=None, each=lambda count: 1, **options):
         """`each` gives the factor of a batch's loss, or None to leave."""
@@ -32,8 +50,12 @@ class Trainer:
             for count, batch in enumerate(worker.batches(dataset or range(self.length), **options)):
                 if (factor := each(count)) is None:
                     return
-                (self.model[0][batch].sum() * factor).backward()
+                (self.model[0][:, batch].sum() * factor).backward()
                 self.seen += batch.tolist() if worker.commit().used else []
+
+
+def assert_each_counts_once(*lives):
+    assert sum(each.total for each in lives).unique().tolist() == [-1]
 
 
 def seen_by(*trainers):
@@ -45,7 +67,7 @@ def test_a_lone_workers_last_batches_reach_every_part(configs, options):
     trainer = Trainer(**options)
     trainer.run(trainer.replica.found(configs[0]))
     assert seen_by(trainer) == list(range(LENGTH)) and trainer.sampler.done
-    assert trainer.replica.synced()["0"].tolist() == pytest.approx([-1] * LENGTH, abs=0.1)
+    assert trainer.weights().flatten().tolist() == pytest.approx([-1] * 4 * LENGTH, abs=0.1)
 
 
 def test_three_workers_make_one_pass_and_end_with_the_same_weights(configs):
@@ -74,18 +96,13 @@ def test_one_pass_through_a_leave_a_join_and_a_nan(configs):
         return math.nan if count in (5, 6) else 1
 
     def loop(index, worker):
-        def leaver(count):
-            """What it has yet to report would be handed out again, and so be seen twice."""
-            if count < 9:
-                return 1
-            return wait_for(lambda: trainers[1].replica._lender.lease("w1").first == 9)
-
-        trainers[index].run(worker, each=leaver if index else founder)
+        trainers[index].run(worker, each=(lambda n: 1 if n < 9 else None) if index else founder)
 
     with ThreadPoolExecutor(1) as pool:
         together(configs, [trainer.replica for trainer in trainers[:2]], loop)
         joined[0].result()
-    assert seen_by(*trainers) == list(range(403)) and trainers[2].seen
+    assert_each_counts_once(trainers[0])
+    assert trainers[2].seen
 
 
 def test_a_trainer_that_pauses_keeps_its_batches_when_another_joins(configs):
@@ -107,7 +124,8 @@ def test_the_others_finish_a_hung_trainers_batches(configs):
         done.set()
 
     together(configs, [trainer.replica for trainer in trainers], loop)
-    assert seen_by(*trainers) == list(range(LENGTH)) and len(trainers[1].seen) == 4
+    assert_each_counts_once(trainers[0])
+    assert len(trainers[1].seen) == 4
 
 
 def test_an_unreadable_sample_costs_no_other(configs):
@@ -127,4 +145,63 @@ def test_a_restored_run_goes_on_with_the_batches_that_were_left(configs, tmp_pat
     step = swarmfill.restore(second.replica.state, path)
     assert replicated(second.replica.state)[2] == replicated(first.replica.state)[2]
     second.run(second.replica.found(configs[0], step=step))
-    assert seen_by(first, second) == list(range(LENGTH)) and len(first.seen) == 20
+    assert_each_counts_once(first, second)
+    assert len(first.seen) == 20 and second.seen[:6] == first.seen[-6:]
+
+
+@pytest.mark.parametrize("pause_steps", [3, 20])
+def test_a_trainer_that_pauses_keeps_the_steps_whose_syncs_it_misses(configs, pause_steps):
+    trainers = [Trainer(203) for _ in range(2)]
+    synced = trainers[0].replica._synced
+
+    def pause(count):
+        if count == 6:
+            end = synced.syncs + pause_steps
+            wait_for(lambda: synced.syncs >= end or trainers[0].sampler.done)
+        return 1
+
+    def loop(index, worker):
+        trainers[index].run(worker, each=pause if index else lambda _: 1)
+
+    together(configs, [trainer.replica for trainer in trainers], loop)
+    assert_each_counts_once(trainers[0])
+
+
+@pytest.mark.parametrize("fault", ["weights", "optimizer"])
+def test_the_batches_of_work_that_was_not_finite_are_dealt_again(configs, fault):
+    trainer = Trainer()
+
+    def spoil(count):
+        if count == 9 and fault == "weights":
+            trainer.model[0].data[-1, -1] = 1e30
+        elif count == 9:
+            trainer.optimizer.state[trainer.model[0]]["moment"] = torch.tensor(math.inf)
+        return 1
+
+    trainer.run(trainer.replica.found(configs[0]), each=spoil)
+    assert_each_counts_once(trainer)
+
+
+def sharded(config, path, leaves_at):
+    """Its rows and its parts end in different places."""
+    model = torch.nn.Linear(LENGTH, 5, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (2,)))
+    optimizer, sampler = torch.optim.SGD(model.parameters(), lr=2.0), Sampler(LENGTH, 2)
+    options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32}
+    replica = StreamingDiLoCo(model, optimizer, sampler=sampler, **options)
+    step = 0 if leaves_at else swarmfill.restore(replica.state, path)
+    with replica.found(config, step=step) as worker:
+        for count, batch in enumerate(worker.batches(torch.eye(LENGTH)), 1):
+            model(batch).sum().backward()
+            worker.commit()
+            if count == leaves_at:
+                return worker.save(path)
+    return replica.synced()["weight"].full_tensor()
+
+
+def test_ranks_train_on_a_restored_batch_only_in_the_parts_that_lack_it(lab):
+    lab.run(2, sharded, lab.config("a"), "saved", 10)
+    weights, _ = lab.run(2, sharded, lab.config("a"), "saved", None)
+    assert weights[:, weights.amin(0) > -1.5].sub(-1).abs().max() < 0.2
+    assert (weights.amin(0) <= -1.5).sum() == LENGTH % 2  # Both ranks train on a last, odd one.

@@ -59,7 +59,7 @@ def play(sampler, seed, fails=lambda batch: False, kills=lambda batch: False, ch
         workers |= {name: Worker(sampler) for name in departed}
         for name, worker in workers.items():
             if not worker.borrower.holds(lease := lender.lease(name)):
-                assert worker.borrower.is_past(heard.get(name, Report())) or not worker.unsettled
+                assert worker.borrower.has_begun or not worker.unsettled
                 worker.unsettled = {}
             worker.borrower.take(lease)
         if sampler.done:

@@ -17,6 +17,7 @@ from swarmfill.torch.finite import all_finite
 from swarmfill.torch.gradients import GradientWatch
 from swarmfill.torch.member import named, require_clip_norm
 from swarmfill.torch.scaling import expects_overflow, unscale, update_scale
+from swarmfill.torch.streaming.live import mute_gradients
 from swarmfill.torch.weights import Weights
 from swarmfill.torch.wrappers import bare
 
@@ -56,8 +57,13 @@ class Inner:
         """Whether a verdict holds on all of the worker's ranks."""
         self.keep_scale()
 
-    def step(self, step: int, name: str, group_is_idle: bool) -> bool:
-        """False if the gradient is not finite. The weights and the optimizer never see that one."""
+    def step(
+        self, step: int, name: str, group_is_idle: bool, muted: Sequence[Sequence[int]] = ()
+    ) -> bool:
+        """False if the gradient is not finite. The weights and the optimizer never see that one.
+
+        It does not count in the `muted` ranges of the parameters' values, laid end to end.
+        """
         self._watch.check(self.params, group_is_idle)
         self.wind_schedulers(step)
         scaler = self.scaler
@@ -68,6 +74,8 @@ class Inner:
         if finite := self.agree(all_finite(gradients)):
             if self._clip_norm:
                 torch.nn.utils.clip_grad_norm_(self.params.values(), self._clip_norm)
+            if muted:
+                mute_gradients(self.params.values(), muted)
             for optimizer in self._optimizers:
                 optimizer.step()
         else:

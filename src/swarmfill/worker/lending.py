@@ -13,6 +13,7 @@ from typing import NamedTuple
 from swarmfill.group.events import MAX_NOTE_BYTES
 from swarmfill.worker import blame
 from swarmfill.worker.blame import Case
+from swarmfill.worker.carrying import Ledger
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.results import Update
 from swarmfill.worker.sampler import Sampler
@@ -46,6 +47,12 @@ class Lender:
         present = {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
         return set(self.holders) - present
 
+    def trained(self, lease: Lease, report: Report) -> dict[int, Case]:
+        """By their places in the lease, the batches whose gradients a report newly tells of."""
+        notes, count = blame.decode_notes(report.notes), max(report.reached - lease.first, 0)
+        cases = enumerate(lease.cases[:count], lease.first)
+        return {at: c for at, c in cases if at not in notes and not self._sampler.is_empty(c)}
+
     def settle(
         self,
         update: Update,
@@ -54,17 +61,20 @@ class Lender:
         ending: Collection[str] = (),
         hung: Collection[str] = (),
         failed: Collection[str] = (),
+        unsent: Sequence[Case] = (),
+        ruined: Mapping[str, Sequence[Case]] | None = None,
     ) -> None:
         """Marks what was reported as used, unless its worker has `failed`.
 
         The leases of `ending` are taken back, and so are those that have lapsed. What a worker
-        held when it died or `hung` may be to blame.
+        held when it died or `hung` may be to blame. Of the batches that were reported earlier,
+        those that are `unsent` come back, and so do those on which a worker `ruined` its weights.
         """
         ending, silent = {*ending, *self.lapsed(update)}, {*hung, *update.absent, *update.departed}
         shares: list[dict[int, Case]] = []
         reported: dict[str, int] = {}
         absent = {n: -1 for n in self._sampler.state["record"]["absent"] if n in silent}
-        notes, rest = {}, list[Case]()
+        notes, rest = {}, list(unsent)
         with self._changing() as leases:
             for name, lease in list(leases.items()):
                 report = reports.get(name, Report())
@@ -80,15 +90,18 @@ class Lender:
                     else:
                         rest += lease.cases
             used = {name: at for name, at in reported.items() if name not in failed}
-            spoiled = {name: at for name, at in reported.items() if name in failed}
+            spoiled = {at: name for name, at in reported.items() if name in failed}
+            for name, cases in (ruined or {}).items():
+                spoiled[len(shares)] = name
+                shares.append(dict(enumerate(cases)))
             # Each share stands in for a rank, so that it is judged like one of a step.
             outcome = Update(
                 *(update.step, tuple(used), update.weight, b""),
                 ranks=tuple(used.values()),
                 size=update.size,
-                nonfinite=tuple(spoiled),
-                nonfinite_ranks=tuple(spoiled.values()),
-                declared=tuple(spoiled),
+                nonfinite=tuple(spoiled.values()),
+                nonfinite_ranks=tuple(spoiled),
+                declared=tuple(spoiled.values()),
                 notes=notes,
                 absent=absent,
                 departed=update.departed,
@@ -119,7 +132,8 @@ class Lender:
         yield leases
         state["leases"] = {name: lease.entry() for name, lease in leases.items()}
         out = itertools.chain(state["returned"], *(lease.cases for lease in leases.values()))
-        state["open"] = min((case["start"] for case in out), default=state["next"])
+        starts = itertools.chain((case["start"] for case in out), Ledger(state).starts())
+        state["open"] = min(starts, default=state["next"])
 
 
 def _divided(cases: Sequence[Case], wants: Mapping[str, int]) -> dict[str, list[Case]]:
@@ -158,10 +172,14 @@ class Borrower:
     def holds(self, lease: Lease) -> bool:
         return lease.number == self._lease.number
 
-    def is_past(self, report: Report) -> bool:
-        """Whether it has been through batches that are neither settled nor in that report."""
-        reported = report.reached if report.lease == self._lease.number else 0
-        return self.reached > max(self._lease.first, reported)
+    @property
+    def in_hand(self) -> Case | None:
+        return self._lease.case(self.reached)
+
+    @property
+    def has_begun(self) -> bool:
+        """Whether it has been through any batch of its lease."""
+        return self.reached > 0
 
     def take(self, lease: Lease, anew: bool = False) -> None:
         if anew or not self.holds(lease):
@@ -172,14 +190,14 @@ class Borrower:
             self._sampler.lease = lease
 
     def put_back(self, faulty: bool, samples: Sequence[int] = ()) -> None:
-        if self._lease.case(self.reached):
+        if self.in_hand:
             self._notes[self.reached] = Sampler.put_back(
                 self.reached, faulty=faulty, samples=samples
             )
 
     def step(self) -> bool:
         """Moves past the batch in hand. False if there was none."""
-        had_one = self._lease.case(self.reached) is not None
+        had_one = self.in_hand is not None
         self.reached += had_one
         return had_one
 

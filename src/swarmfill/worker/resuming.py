@@ -10,6 +10,7 @@ from typing import Any
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 from swarmfill.worker import blame
+from swarmfill.worker.carrying import Ledger
 from swarmfill.worker.leases import Lease
 
 log = logging.getLogger(__name__)
@@ -26,6 +27,8 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "next": 0,  # The first position that was never handed out.
         "returned": [],
         "leases": {},  # By worker.
+        "owed": {},  # This and the next are the `Ledger`'s.
+        "partial": [],
         "open": None,  # With leases, the first position that has yet to be used.
         "record": blame.new_record(),
         "fatal": [],  # Samples that no later epoch gets.
@@ -36,7 +39,7 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form. The first form counted shares, and had no seed unless it shuffled."""
     if "made_with" in saved:
-        return copy.deepcopy({"leases": {}, "open": None, **saved})
+        return copy.deepcopy({"leases": {}, "owed": {}, "partial": [], "open": None, **saved})
     if "next_share" not in saved:
         raise ConfigError("What was saved in this sampler's place is not a Sampler's state.")
     shuffle = saved["seed"] is not None
@@ -64,7 +67,8 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
     """Those of `settings` that differ from what the saved run began with replace the run's."""
     state = migrated(saved, settings["seed"])
     leased = (case for entry in state["leases"].values() for case in Lease.of(entry).cases)
-    returned = sorted([*state["returned"], *leased], key=lambda case: case["start"])
+    owed = [case for name in list(state["owed"]) for case in Ledger(state).recall(name)]
+    returned = sorted([*state["returned"], *leased, *owed], key=lambda case: case["start"])
     state.update(returned=returned, leases={}, open=None)
     changed = {name: new for name, new in settings.items() if new != state["made_with"][name]}
     for name, new in changed.items():

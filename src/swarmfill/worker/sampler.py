@@ -141,7 +141,7 @@ class Sampler:
         """For a restore: the state that goes on from `saved` under this sampler's settings."""
         return resuming.resumed(saved, self._settings)
 
-    # Dealing. A `Lender` uses the first three.
+    # Dealing. A `Lender` uses the first four.
 
     def draw(self, count: int, size: int) -> list[Case]:
         """Takes out up to so many of the next batches, which `account` must be given later."""
@@ -174,6 +174,10 @@ class Sampler:
         if state["open"] is not None:
             return int(state["open"])
         return int(state["returned"][0]["start"] if state["returned"] else state["next"])
+
+    def is_empty(self, case: Case) -> bool:
+        """Whether all of its samples have been given up."""
+        return bool(case["without"] or self.state["fatal"]) and not self._indices(case)
 
     def _withdraw(self, dealt: Sequence[Case]) -> list[Case]:
         """Those that are barred stay behind."""

@@ -41,7 +41,9 @@ class Feed:
     def hand_out(self) -> None:
         if sampler := self._sampler:
             # One call copies it all, so no other thread runs in between.
-            state = msgspec.msgpack.encode({**sampler.state, "leases": {}})
+            state = msgspec.msgpack.encode(
+                {**sampler.state, "leases": {}, "owed": {}, "partial": []}
+            )
             lease = sampler.lease and sampler.lease.entry()
             if (packed := msgspec.msgpack.encode([msgspec.Raw(state), lease])) != self._sent:
                 self._take(packed)

@@ -8,7 +8,6 @@ import math
 import time
 from collections.abc import Callable, Sequence
 
-import numpy as np
 import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
@@ -25,12 +24,13 @@ from swarmfill.torch.names import accept_plain_names
 from swarmfill.torch.ranks.spread import SpreadLive
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.scaling import may_be_overflow
+from swarmfill.torch.streaming.dealer import Dealer
 from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.live import Live
 from swarmfill.torch.streaming.rule import Rule
 from swarmfill.torch.streaming.schedule import Schedule
-from swarmfill.torch.streaming.synced import Outcome, Synced
-from swarmfill.torch.streaming.syncer import News, Syncer
+from swarmfill.torch.streaming.synced import Synced
+from swarmfill.torch.streaming.syncer import News, Syncer, Work
 from swarmfill.worker import api
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
@@ -92,6 +92,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         cut = params.values(), schedule.parts
         self._live = SpreadLive(team, *cut) if team else Live(*cut)
         self._synced = Synced(self._live.lengths, precision, rule, outer_device)
+        lender = self._lender
+        self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self.reduction = rule.quantizer.reduction
         frozen = copy.copy(weights)
         frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in params}
@@ -122,8 +124,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._group_is_idle = False
         self._syncs = self._commits = 0
         self._waited_s = self._round_began = 0.0
-        self._work = np.zeros(schedule.parts)
-        """The weight of the steps that each part has been through and has yet to offer."""
+        self._work = [Work()] * schedule.parts
         self._spares: list[torch.Tensor] = []
         accept_plain_names(model)
         if team:
@@ -168,8 +169,13 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
         idle = all(param.grad is None for param in inner.params.values())
         faulty = not may_be_overflow(inner.scaler, loss)
-        if used := inner.step(self._step, core.name, self._group_is_idle):
-            self._work += weight
+        case = self._borrower.in_hand
+        carried = syncer.carried.get(case["start"], 0) if case else 0
+        if used := inner.step(
+            self._step, core.name, self._group_is_idle, self._live.spans(carried)
+        ):
+            for part, work in enumerate(self._work):
+                self._work[part] = work if carried >> part & 1 else work.plus(Work(1, weight))
         else:
             self.put_back(core, faulty)
         self._borrower.step()
@@ -183,34 +189,23 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()
-        outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
-        finished = self._lend(update, outcome)
+        outcome = self._synced.apply(
+            update,
+            lambda name: bool(self.division.names(update, [name])),
+            self._core.name if self._dealer and self._delegate else None,
+        )
+        finished = self._dealer is not None and self._dealer.deal(update, outcome)
         if self._delegate:
             self._delegate.applied(outcome, finished)
         elif outcome.sync is not None and not (update.partial or self._joining):
             self._reset(self._schedule.part(outcome.sync))  # A standby is ready at any moment.
 
-    def _lend(self, update: Update, outcome: Outcome) -> bool:
-        """Whether every batch has been trained on, and every part has carried that."""
-        lender, headers = self._lender, outcome.headers
-        if not (lender and self.sampler):
-            return False
-        working = {name: header for name, header in headers.items() if not header.hung}
-        hung = headers.keys() - working.keys()
-        # A trainer that only pauses keeps its batches, unless another has none.
-        served = working.keys() & lender.holders
-        starved = hung and any(not lender.lease(name).cases for name in served)
-        reports = {name: header.report for name, header in headers.items()}
-        lender.settle(update, reports, ending=hung if starved else (), hung=hung)
-        lender.lend(update, working, least := self._schedule.lead, least + least // 2)
-        return self.sampler.done and {header.pending for header in working.values()} == {False}
-
     def _new_delegate(self, core: api.Worker) -> Syncer:
-        lender = self._lender
+        dealer = self._dealer
         self._synced.meet()
         return Syncer(
             *(core, self.state.complete, self._synced, self._schedule),
-            lambda: lender.lease(core.name) if lender else None,
+            lambda: dealer.hand(core.name) if dealer else None,
         )
 
     def _begin(self, delegate: Syncer) -> None:
@@ -231,9 +226,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._mend(syncer, not header.spoiled)
         self.state.keep_seeded()
         before = self._merge(syncer)
-        pending, report = bool(self._work.any()), self._borrower.report()
+        pending, report = any(work.steps for work in self._work), self._borrower.report()
         syncer.tell(header._replace(pending=pending, report=report), resting)
-        self._stage(syncer)
+        if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
+            self._stage(syncer)
         waited_s = syncer.reach(self._step)
         syncer.await_lease()
         self._waited_s += 0.0 if resting else waited_s
@@ -245,6 +241,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     def _mend(self, syncer: Syncer, finite: bool) -> None:
         if self._inner.reset_if_spoiled():
+            syncer.give_up_lease(ruined=True)
             syncer.cancel()
             self._restart()
         elif finite:
@@ -263,12 +260,12 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _stage(self, syncer: Syncer) -> None:
         for sync in syncer.wanted(self._step, self._syncs):
             part = self._schedule.part(sync)
-            if weight := float(self._work[part]):
+            if (work := self._work[part]).steps:
                 base = self._spares.pop() if self._spares else self._new_copy()
                 self._live.read(part, base.resize_(self._live.lengths[part]))
                 self._synced.meet()
-                syncer.stage(sync, base, weight)
-                self._work[part] = 0
+                if syncer.stage(sync, base, work):
+                    self._work[part] = Work()
 
     def _new_copy(self) -> torch.Tensor:
         with torch.inference_mode(False):  # Another thread will write it.
@@ -285,18 +282,23 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if self._outdated:
             self._take_load()
         else:
+            for part, work in news.unsent.items():
+                self._work[part] = self._work[part].plus(work)
             for part, shift in news.shifts.items():
                 if shift is None:
                     self._reset(part)
                 else:
                     self._live.add(part, shift)
                     self._spares = [*self._spares, shift][-_SPARE_COPIES:]
+            for part in list(self._synced.missed):
+                self._live.add(part, self._synced.take_missed(part))
         if news.last:
             self.loss = news.last.loss
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if lease := syncer.lease:
-            if not self._borrower.holds(lease) and self._borrower.is_past(syncer.reported):
-                syncer.cancel()  # It has trained on batches that others will now get.
+            if not self._borrower.holds(lease) and self._borrower.has_begun:
+                self._inner.reset_if_spoiled()
+                syncer.cancel()  # What it has yet to send is of batches that are dealt again.
                 self._restart()
             self._borrower.take(lease, anew=news.reloaded)
         self._syncs, self._share = news.syncs, syncer.share
@@ -317,6 +319,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._reset(part)
 
     def _reset(self, part: int) -> None:
-        """It takes no lock: a sync that changes the part meanwhile has it reset again."""
-        self._live.write(part, self._synced.weights(part))
-        self._work[part] = 0
+        """Without a sampler, a sync that changes the part meanwhile has it reset again."""
+        synced = self._synced
+        keeps = self._dealer and self._delegate
+        self._live.write(part, synced.take_weights(part) if keeps else synced.weights(part))
+        self._work[part] = Work()

@@ -24,3 +24,11 @@ class Header(NamedTuple):
     pending: bool = False
     """It has steps that some part has yet to send."""
     report: Report = Report()
+    size: float = 0.0
+    """Of the offer: the root of the mean square of its scales."""
+    offered: int = 0
+    """How many batches of the report's lease the offer holds, with those of earlier ones."""
+    void: int | None = None
+    """The number of a lease that it gives up, since it has lost what it had yet to send."""
+    lead: int = 0
+    """How many batches it needs to hold. See `Schedule.lead`."""

@@ -4,11 +4,31 @@ from __future__ import annotations
 
 import bisect
 import itertools
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
 
 from swarmfill.torch.ranks.sharding import first_value, local, speaks_for
+
+
+def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]]) -> None:
+    """Takes the gradient away from these ranges of the values. Each rank does its own rows."""
+    begins = 0
+    for param in params:
+        for start, end in spans:
+            if (grad := param.grad) is None or end <= begins or begins + param.numel() <= start:
+                continue
+            if start <= begins and begins + param.numel() <= end:
+                param.grad = None
+                continue
+            rows, first = local(grad.to_dense() if grad.is_sparse else grad), first_value(param)
+            in_order = rows.contiguous()
+            in_order.view(-1)[max(start - begins - first, 0) : max(end - begins - first, 0)] = 0
+            if grad.is_sparse:
+                param.grad = in_order.to_sparse(grad.sparse_dim())
+            elif in_order is not rows:
+                rows.copy_(in_order)
+        begins += param.numel()
 
 
 class Live:
@@ -40,6 +60,12 @@ class Live:
 
     def add(self, part: int, values: torch.Tensor) -> None:
         self._change(part, values, lambda piece, more: piece.add_(more.to(piece.device)))
+
+    def spans(self, mask: int) -> list[tuple[int, int]]:
+        """The ranges of values that the parts in a mask cover, with neighbors joined."""
+        runs = itertools.groupby(range(mask.bit_length()), lambda part: mask >> part & 1)
+        covered = (list(parts) for is_set, parts in runs if is_set)
+        return [(self._edges[parts[0]], self._edges[parts[-1] + 1]) for parts in covered]
 
     def _change(
         self, part: int, values: torch.Tensor, how: Callable[[torch.Tensor, torch.Tensor], object]

@@ -13,6 +13,7 @@ import torch
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.local.delegate import notes_of
+from swarmfill.torch.local.outliers import Outliers, usual
 from swarmfill.torch.quantizer import blocks_in
 from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.rule import Rule
@@ -61,8 +62,13 @@ class Synced:
         """Of every offer, since the group's gradients have one length."""
         self.syncs = 0
         """How many have been applied."""
+        self.usual = [0.0] * len(lengths)
+        """For each part, the usual size of an offer in its last whole round."""
+        self._outliers = Outliers()
         self.lock = threading.Lock()
         """Held while a part changes."""
+        self.missed: dict[int, torch.Tensor] = {}
+        """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
         self._spoiled: set[str] = set()
 
     def weights(self, part: int) -> torch.Tensor:
@@ -73,7 +79,10 @@ class Synced:
         for device in self._devices:
             device.meet()
 
-    def apply(self, update: Update, in_scope: Callable[[str], bool]) -> Outcome:
+    def apply(
+        self, update: Update, in_scope: Callable[[str], bool], keeper: str | None = None
+    ) -> Outcome:
+        """`keeper` is this worker's name, if it keeps its own work through a sync it misses."""
         turn, part = divmod(self.syncs, len(self._names))
         headers = {
             name: header if name in update.contributors else header._replace(weight=0.0)
@@ -83,19 +92,40 @@ class Synced:
             return Outcome(None, headers)
         self._name_spoiled({name for name, header in headers.items() if header.spoiled})
         outcome = Outcome(self.syncs, headers)
+        if sizes := {name: headers[name].size for name in outcome.contributors}:
+            self._outliers.name(sizes, self.usual[part])
+            self.usual[part] = usual(sizes) if turn else 0.0
         if outcome.contributors and in_scope(self._names[part]):
             total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)
             synced, momentum = self.tensors[self._names[part]]
             with self.lock:
+                if keeper and keeper not in outcome.contributors and part not in self.missed:
+                    self.missed[part] = synced.to("cpu", copy=True)
                 self.rule.apply(synced, momentum, total, update.weight, turn)
         self.syncs += 1
         return outcome
 
+    def take_missed(self, part: int) -> torch.Tensor:
+        """How far the syncs that this worker missed have moved a part."""
+        with self.lock:
+            self.meet()
+            return (
+                self.weights(part).to("cpu", torch.float32, copy=True).sub_(self.missed.pop(part))
+            )
+
+    def take_weights(self, part: int) -> torch.Tensor:
+        """A copy for the live weights to start again from. It holds every sync that was missed."""
+        with self.lock:
+            self.meet()
+            self.missed.pop(part, None)
+            return self.weights(part).clone()
+
     def state_dict(self) -> dict[str, Any]:
-        return {"syncs": self.syncs}
+        return {"syncs": self.syncs, "usual": list(self.usual)}
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self.syncs = state_dict["syncs"]
+        self.usual = list(state_dict.get("usual", [0.0] * len(self._names)))
 
     def _name_spoiled(self, names: set[str]) -> None:
         """Once for a spell of such syncs."""

@@ -10,20 +10,23 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 import torch
 
+from swarmfill.torch.local import outliers
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
+from swarmfill.torch.quantizer import scales
 from swarmfill.torch.streaming import rule
+from swarmfill.torch.streaming.dealer import Hand
 from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.pace import Pace
 from swarmfill.torch.streaming.schedule import Schedule
 from swarmfill.torch.streaming.synced import Outcome, Synced
 from swarmfill.worker import api
 from swarmfill.worker.leases import Lease
-from swarmfill.worker.lending import Report
 
 FLUSH_S = 30.0
 """How long a worker that leaves waits for each sync that is due."""
@@ -31,10 +34,22 @@ _MAX_AHEAD = 16
 """Each copy that is made ahead of its sync takes a part's memory, in float32."""
 
 
+class Work(NamedTuple):
+    """The steps that a part has been through and has yet to offer."""
+
+    steps: int = 0
+    weight: float = 0.0
+
+    def plus(self, other: Work) -> Work:
+        return Work(self.steps + other.steps, self.weight + other.weight)
+
+
 @dataclass
 class _Staged:
     base: torch.Tensor
-    weight: float
+    work: Work
+    reached: int
+    """How many batches of the lease the trainer had been through."""
     offer: torch.Tensor | None = None
     encoded: bool = False
 
@@ -45,7 +60,9 @@ class News:
 
     syncs: int
     shifts: dict[int, torch.Tensor | None] = field(default_factory=dict)
-    """By part. None if this worker was not in its sync, and so starts again from the group's."""
+    """By part. None if the live weights must start again from the group's."""
+    unsent: dict[int, Work] = field(default_factory=dict)
+    """By part, that of a copy which missed its sync. The model still has those steps."""
     last: Outcome | None = None
     reloaded: bool = False
     finished: bool = False
@@ -53,7 +70,10 @@ class News:
 
 
 class Syncer(Delegate):
-    """`lease` reads this worker's from the state, and gives None without a sampler."""
+    """`hand` reads this worker's from the state, and gives None without a sampler.
+
+    With one, no step is dropped unless its lease ends too, so that the batch is dealt again.
+    """
 
     def __init__(
         self,
@@ -61,13 +81,17 @@ class Syncer(Delegate):
         settle: Callable[[], None],
         synced: Synced,
         schedule: Schedule,
-        lease: Callable[[], Lease | None],
+        hand: Callable[[], Hand | None],
     ) -> None:
         super().__init__(core, settle)
-        self._synced, self._schedule, self._read_lease = synced, schedule, lease
-        self.lease = lease()
-        self.reported = Report()
-        """The last of this worker's that the group has settled."""
+        self._synced, self._schedule, self._read_hand = synced, schedule, hand
+        self.lease: Lease | None = None
+        self.carried: dict[int, int] = {}
+        """See `Hand`."""
+        self._void: int | None = None
+        self._ruined = False
+        self._take_hand()
+        self.give_up_lease(ruined=False)  # One that it has already is from an earlier life.
         self._pace = Pace(schedule.stride, time.monotonic(), founding=core.ranked)
         self._news = News(synced.syncs)
         self._staged: dict[int, _Staged] = {}
@@ -108,17 +132,24 @@ class Syncer(Delegate):
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
             return [sync for sync in range(coming, end) if sync not in self._staged]
 
-    def stage(self, sync: int, base: torch.Tensor, weight: float) -> None:
-        """`base` is a float32 copy of the part, and comes back as its shift."""
+    def stage(self, sync: int, base: torch.Tensor, work: Work) -> bool:
+        """`base` is a float32 copy of the part, and comes back as its shift. False if too late."""
         with self._changed:
-            if sync >= self._news.syncs:
-                self._staged[sync] = _Staged(base, weight)
+            if in_time := sync >= self._news.syncs:
+                self._staged[sync] = _Staged(base, work, self._header.report.reached)
+            return in_time
+
+    def give_up_lease(self, ruined: bool) -> None:
+        """From either thread. The trainer then waits for a new one, and starts again."""
+        with self._changed:
+            if self.lease and self.lease != Lease():
+                self._void, self._ruined, self.lease = self.lease.number, ruined, Lease()
 
     def cancel(self) -> None:
         """The live weights are about to be replaced, so no copy or shift fits them any more."""
         with self._changed:
             self._staged.clear()
-            self._news.shifts = dict.fromkeys(self._news.shifts)
+            self._news.shifts, self._news.unsent = dict.fromkeys(self._news.shifts), {}
 
     def reach(self, step: int) -> float:
         """Tells the group of this step, waits until the trainer may go on, and says how long."""
@@ -159,15 +190,21 @@ class Syncer(Delegate):
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=sync is not None)
             if sync is not None:
-                cancelled = self._staged.pop(sync, None) is not staged
-                self._news.shifts[self._schedule.part(sync)] = None if cancelled else shift
+                part, waiting = self._schedule.part(sync), self._staged.pop(sync, None)
+                if self.lease is None or self._core.name in outcome.contributors:
+                    self._news.shifts[part] = shift if waiting is staged else None
+                elif waiting:
+                    self._news.unsent[part] = waiting.work
                 self._news.syncs, self._news.last = sync + 1, outcome
-            own = outcome.headers.get(self._core.name)
-            if own and self.lease and own.report.lease == self.lease.number:
-                self.reported = own.report
-            self.lease = self._read_lease()
+            self._take_hand()
             self._news.finished |= finished
             self._changed.notify_all()
+
+    def _take_hand(self) -> None:
+        if hand := self._read_hand():
+            if hand.lease.number != self._void:
+                self._void, self._ruined = None, False
+            self.carried, self.lease = hand.carried, hand.lease if self._void is None else Lease()
 
     def _forget(self) -> None:
         self._staged.clear()
@@ -175,7 +212,9 @@ class Syncer(Delegate):
 
     def _reloaded(self) -> None:
         self._news = dataclasses.replace(self._news, syncs=self._synced.syncs, reloaded=True)
-        self._step, self.lease = self._schedule.step_after(self._news.syncs), self._read_lease()
+        self._step = self._schedule.step_after(self._news.syncs)
+        self._take_hand()
+        self.give_up_lease(ruined=False)
 
     def _send_at(self, now: float) -> float:
         if (left := self._steps_left()) > 0 and self._leaving:
@@ -188,7 +227,7 @@ class Syncer(Delegate):
         with self._changed:
             sync, left, near = self._news.syncs, self._steps_left(), self._pace.near
             # Once its lease has gone, its copies may hold batches that are now another's.
-            leased = not self.lease or self.lease.number == self._header.report.lease
+            leased = not self.lease or self.lease.number == self._header.report.lease >= 0
             staged = self._staged.get(sync) if near and leased else None
             now = time.monotonic()
             step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
@@ -198,18 +237,34 @@ class Syncer(Delegate):
                 due=near and left <= 0,
                 hung=self._pace.hangs(now),
                 pending=self._header.pending or bool(self._staged),
+                offered=staged.reached if staged else 0,
+                lead=self._schedule.lead,
             )
         offer = None
         if staged and self._core.ranked:
             offer = self._offer(sync, staged)
-            header = header._replace(weight=0.0 if offer is None else staged.weight)
             header = header._replace(spoiled=offer is None)
+            if offer is None:
+                self.give_up_lease(ruined=True)
+            else:
+                size = float(scales(offer).double().square().mean().sqrt())
+                header = header._replace(weight=self._weight(sync, staged.work, size), size=size)
+        with self._changed:
+            if self._void is not None:
+                header = header._replace(void=self._void, spoiled=self._ruined)
         if offer is None and self._sets_length:
             shape = self._synced.rows, self._synced.rule.quantizer.row_bytes
             offer = torch.zeros(shape, dtype=torch.uint8, device="cpu")
         rows, note = None if offer is None else offer.numpy(), msgspec.msgpack.encode(header)
         if self._core.commit(rows, header.weight or NO_WEIGHT, note=note).used:
             self._sets_length = False
+
+    def _weight(self, sync: int, work: Work, size: float) -> float:
+        """An offer grows with its steps already, so by their sum a slow worker's samples would
+        count for less than a fast one's. With a sampler, each counts the same."""
+        schedule = self._schedule
+        weight = work.weight * (schedule.inner_steps / work.steps if self.lease else 1)
+        return weight * outliers.share(size, self._synced.usual[schedule.part(sync)])
 
     def _offer(self, sync: int, staged: _Staged) -> torch.Tensor | None:
         """Made once, since it changes the copy, and sent until the sync has happened."""

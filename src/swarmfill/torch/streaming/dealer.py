@@ -1,0 +1,74 @@
+"""The sampler's part in each step of the group, under streaming DiLoCo. It runs in `apply`."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+from swarmfill.torch.streaming.schedule import Schedule
+from swarmfill.torch.streaming.synced import Outcome
+from swarmfill.worker.carrying import Ledger
+from swarmfill.worker.leases import Lease
+from swarmfill.worker.lending import Lender
+from swarmfill.worker.results import Update
+from swarmfill.worker.sampler import Sampler
+
+_MOST_ROUNDS_OWED = 8
+"""A worker that has missed one part's syncs for so many of its rounds starts again."""
+
+
+class Hand(NamedTuple):
+    """What one worker has been dealt."""
+
+    lease: Lease
+    carried: dict[int, int]
+    """By their starts, the batches that some parts have carried already, with those as a mask."""
+
+
+class Dealer:
+    def __init__(self, sampler: Sampler, lender: Lender, schedule: Schedule) -> None:
+        self._sampler, self._lender, self._schedule = sampler, lender, schedule
+        self._ledger = Ledger(sampler.state)
+
+    def hand(self, name: str) -> Hand:
+        lease = self._lender.lease(name)
+        masks = {case["start"]: self._ledger.carried(case) for case in lease.cases}
+        return Hand(lease, {start: mask for start, mask in masks.items() if mask})
+
+    def deal(self, update: Update, outcome: Outcome) -> bool:
+        """Whether every batch has been trained on, and every part has carried that."""
+        lender, ledger, headers = self._lender, self._ledger, outcome.headers
+        leases = {name: lender.lease(name) for name in lender.holders}
+        self._enter(outcome, leases)
+        working = {name: header for name, header in headers.items() if not header.hung}
+        hung = headers.keys() - working.keys()
+        # A trainer that only pauses keeps its batches, unless another has none.
+        starved = any(not leases[name].cases for name in working.keys() & leases.keys())
+        given_up = {n for n, h in headers.items() if n in leases and h.void == leases[n].number}
+        most = _MOST_ROUNDS_OWED * self._schedule.inner_steps
+        ending = {*given_up, *(hung if starved else ()), *lender.lapsed(update)}
+        ending |= {name for name in leases if ledger.owed_by(name) > most}
+        unsent = {name: ledger.recall(name) for name in leases if name in ending}
+        ruined = {name: unsent.pop(name) for name in sorted(given_up) if headers[name].spoiled}
+        lender.settle(
+            update,
+            {name: header.report for name, header in headers.items()},
+            ending=ending,
+            hung=hung,
+            unsent=[case for cases in unsent.values() for case in cases],
+            ruined=ruined,
+        )
+        # Each asks for its own `overlap`, but they are served alike.
+        least = max((header.lead for header in working.values()), default=0)
+        lender.lend(update, working, least, least + least // 2)
+        ledger.forget_before(self._sampler.first_open())
+        return self._sampler.done and {header.pending for header in working.values()} == {False}
+
+    def _enter(self, outcome: Outcome, leases: dict[str, Lease]) -> None:
+        """A report comes with or before any offer that holds its batches."""
+        schedule = self._schedule
+        for name, header in outcome.headers.items():
+            if name in leases and header.report.lease == leases[name].number:
+                trained = self._lender.trained(leases[name], header.report)
+                self._ledger.record(name, trained, schedule.parts)
+                if header.weight and outcome.sync is not None:
+                    self._ledger.carry(name, schedule.part(outcome.sync), header.offered)
