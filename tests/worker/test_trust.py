@@ -2,22 +2,28 @@
 
 import asyncio
 import contextlib
+import shutil
+import threading
 import time
+from pathlib import Path
 
 import msgspec
 import numpy as np
 import pytest
 import uvloop
+from click.testing import CliRunner
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.cli import main as command
 from swarmfill.group.status import GroupStatus, Traffic
 from swarmfill.net import authority, revocation
 from swarmfill.net.authority import Authority, throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service
 from swarmfill.net.listener import Listener
-from swarmfill.ops import trust, wire
+from swarmfill.ops import revoking, trust, wire
+from swarmfill.transfer import Server, pull
 from tests.transfer.streams import wait_until
 
 pytestmark = pytest.mark.timeout(120)
@@ -45,6 +51,11 @@ class Run:
 
     def revoke(self, name, worker):
         self.ask(worker, wire.Share(b"", (self.authority.revoke(name),), spread=True), wire.Shared)
+
+    def revoke_as_operator(self, name, *workers):
+        words = ["revoke", name, *(each.address for each in workers)]
+        words += [f"--authority={self.file.parent}/authority"]
+        return CliRunner().invoke(command, [*words, f"--credentials={self.keys['operator']}"])
 
     def revoked_at(self, worker):
         return self.ask(worker, wire.AskStatus(), wire.Status).revoked
@@ -195,6 +206,124 @@ def test_a_revocation_outlives_a_restore_on_a_machine_that_never_knew(run):
         run.assert_thief_is_refused(b)
     with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
         run.found("thief", restore=True)
+
+
+@pytest.mark.parametrize("writable", [True, False])
+def test_a_workers_own_save_carries_the_revocations(run, writable):
+    with run.found("a") as a:
+        if not writable:
+            (run.keys["a"] / "revoked.json").mkdir()
+        run.revoke("thief", a)
+        a.commit(np.ones(4))
+        saved = checkpoint.read(a.save(run.file), "read")[0]
+    assert [each.name for each in saved.revocations] == ["thief"]
+
+
+def test_another_runs_list_revokes_nobody_and_spoils_no_other_entry(run, tmp_path):
+    other = Authority.create(tmp_path / "other")
+    foreign = other.revoke("b"), other.revoke("thief")
+    (run.keys["a"] / "revoked.json").write_bytes(msgspec.json.encode(foreign))
+    with run.found("a") as a:
+        assert run.revoked_at(a) == ()
+        run.ask(a, wire.Share(b"", (*foreign, run.authority.revoke("thief"))), wire.Shared)
+        assert run.revoked_at(a) == ("thief",)
+
+
+def test_a_list_of_028297a_opens_whole():
+    kept = revocation.Revocations(Path(__file__).parent / "data/028297a/trust/run.pem")
+    assert [each.name for each in kept.entries] == ["thief"]
+
+
+def test_revoke_succeeds_only_with_the_live_run_and_not_with_a_leftover(run):
+    with run.found("a") as a, swarmfill.standby({}, id, run.config("b", a)) as leftover:
+        a._engine.sidecar._process.result().kill()
+        wait_until(lambda: run.ask(leftover, wire.AskStatus(), wire.Status).group.stall_cause)
+        alone = run.revoke_as_operator("x", leftover)
+        assert (alone.exit_code, f"a, at {a.address}, has not" in alone.stdout) == (1, True)
+        with run.found("c") as live:
+            assert run.revoke_as_operator("thief", leftover, live).exit_code == 0
+            run.assert_thief_is_refused(live)
+
+
+def test_revoke_waits_for_a_member_that_cannot_be_dialled(run, monkeypatch):
+    with run.found("a") as a:
+        status = run.ask(a, wire.AskStatus(), wire.Status)
+        replace, real, waits = msgspec.structs.replace, revoking.ask, []
+        hidden = replace(status.group.members[0], name="b", address="127.0.0.1:1", hidden=True)
+        status = replace(
+            status, group=replace(status.group, members=(*status.group.members, hidden))
+        )
+        signed = revocation.Revocations(run.file.parent / "authority/run.pem")
+        signed.add([run.authority.revoke("thief")])
+        own, operator = (Credentials.load(run.keys[name]) for name in ("b", "operator"))
+
+        async def ask(address, credentials, request, kind, *rest):
+            if kind is wire.Shared:
+                return await real(address, credentials, request, kind, *rest)
+            waits.append(revoking.CONFIRM_S and await trust.Revoker(own, tuple).compare(address))
+            return status
+
+        monkeypatch.setattr(revoking, "ask", ask)
+        with monkeypatch.context() as patch:
+            patch.setattr(revoking, "CONFIRM_S", 0)
+            outcome = asyncio.run(revoking.spread(signed, {a.address: status}, operator))
+        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": hidden.address})
+        assert asyncio.run(revoking.spread(signed, {a.address: status}, operator)).enforced
+        assert own.revocations.covers("thief")
+
+
+def test_a_renewal_whose_key_comes_later_is_taken_up(run, tmp_path):
+    credentials = Credentials.load(run.keys["a"])
+    run.authority.issue(new := tmp_path / "new", "a")
+    for name in ("worker.pem", "worker.key"):
+        shutil.copy(new / name, run.keys["a"])
+        credentials.renew()
+    assert credentials.identity == Credentials.load(new).identity
+
+
+def test_a_server_takes_up_a_renewal(run, tmp_path):
+    credentials = Credentials.load(run.keys["a"])
+    with Server(credentials, "127.0.0.1:0") as server:
+        run.authority.issue(new := tmp_path / "new", "a")
+        shutil.copytree(new, run.keys["a"], dirs_exist_ok=True)
+        wait_until(lambda: credentials.identity == Credentials.load(new).identity)
+        server.publish(3, {})
+        assert pull({}, run.keys["b"], [server.address]).step == 3
+
+
+def test_the_event_loop_never_reads_the_credentials_folder(run, monkeypatch):
+    credentials, threads = Credentials.load(run.keys["a"]), []
+
+    def look(*_):
+        threads.append(threading.current_thread())
+
+    monkeypatch.setattr(credentials, "renew", look)
+    monkeypatch.setattr(credentials.revocations, "reread", look)
+
+    async def main():
+        watching = asyncio.create_task(trust.end_with_certificate(credentials, tuple))
+        while len(threads) < 2:
+            await asyncio.sleep(0.05)
+        credentials.check("b")
+        watching.cancel()
+
+    asyncio.run(main())
+    assert threading.current_thread() not in threads
+
+
+def test_an_expired_standby_is_not_cut_off_while_it_follows():
+    following = GroupStatus("a", Traffic(links=1), run="ab")
+    assert not trust._cut_off(following)
+    assert trust._cut_off(msgspec.structs.replace(following, stall_cause="majority"))
+    assert trust._cut_off(msgspec.structs.replace(following, traffic=Traffic()))
+
+
+@pytest.mark.parametrize("mode", [0o604, 0o660])
+def test_a_key_that_others_can_use_is_refused(run, mode):
+    for key in run.keys["a"] / "worker.key", run.file.parent / "authority/run.key":
+        key.chmod(mode)
+        with pytest.raises(swarmfill.CredentialsError, match="open to other users"):
+            (Credentials if key.stem == "worker" else Authority).load(key.parent)
 
 
 def test_a_pull_carries_revocations_from_the_last_file_into_a_run_that_lacks_them(run):

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import shutil
 import time
 from pathlib import Path
 
@@ -63,7 +62,7 @@ def issue(name: str, folder: Path, signer: Path, days: int) -> None:
     _require_unrevoked(issuer, revoked, name)
     subject = issuer.issue(folder, name, days)
     if revoked.entries:
-        shutil.copyfile(revoked.path, folder / revoked.path.name)
+        Revocations(folder / RUN_FILE).adopt(revoked.entries)
     click.echo(f"Issued the credentials of {subject} in {folder}.")
 
 

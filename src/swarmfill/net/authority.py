@@ -16,7 +16,14 @@ from cryptography.x509.oid import NameOID
 
 from swarmfill.errors import CredentialsError
 from swarmfill.net import files
-from swarmfill.net.credentials import CERTIFICATE_FILE, KEY_FILE, LAB_NAME, RUN_FILE, WORKER_NAME
+from swarmfill.net.credentials import (
+    CERTIFICATE_FILE,
+    KEY_FILE,
+    LAB_NAME,
+    RUN_FILE,
+    WORKER_NAME,
+    require_private,
+)
 from swarmfill.net.revocation import Revocation
 
 RUN_KEY_FILE = "run.key"
@@ -288,6 +295,7 @@ def _new_key(path: Path) -> ec.EllipticCurvePrivateKey:
 
 
 def _read_key(path: Path) -> ec.EllipticCurvePrivateKey:
+    require_private(path)
     try:
         key = serialization.load_pem_private_key(path.read_bytes(), password=None)
     except (ValueError, TypeError):

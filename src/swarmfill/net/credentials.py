@@ -5,6 +5,7 @@ This is on the critical path of a join, so it uses only the standard library's `
 
 from __future__ import annotations
 
+import asyncio
 import contextlib
 import functools
 import logging
@@ -29,6 +30,7 @@ LAB_NAME = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
 """Lower case only, because X.509 name constraints ignore case."""
 
 _NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
+_LOOK_EVERY_S = 0.5
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,8 @@ class Credentials:
         self.certificate_path = folder / CERTIFICATE_FILE
         self.key_path = folder / KEY_FILE
         self._check_files()
-        self._installed = self.certificate_path.read_bytes()
+        self._installed = self._refused = self.certificate_path.read_bytes()
+        self._watched = False
         self.revocations = Revocations(self.run_path)
 
     @functools.cached_property
@@ -108,17 +111,30 @@ class Credentials:
             return
         if installed == self._installed:
             return
-        self._installed = installed
         try:
             new = Credentials.load(self.folder)
             if new.name != self.name:
                 raise CredentialsError(f"It names {new.name}, and not {self.name}.")
         except CredentialsError as error:
-            log.warning("The new certificate in %s is not used. %s", self.folder, error)
+            if installed != self._refused:  # It is tried again, since its key may be on its way.
+                log.warning("The new certificate in %s is not used. %s", self.folder, error)
+            self._refused = installed
             return
+        self._installed = installed
         self.client_context, self.server_context = new.client_context, new.server_context
         self.identity = new.identity
         log.info("%s has a new certificate, until %s.", self.name, new.identity.not_after)
+
+    async def keep_current(self) -> None:
+        """Takes up renewals and saved revocations, off the event loop: a file system may stall."""
+        self._watched = True
+        try:
+            while True:
+                await asyncio.sleep(_LOOK_EVERY_S)
+                await asyncio.to_thread(self._reread)
+                await asyncio.to_thread(self.renew)
+        finally:
+            self._watched = False
 
     def identify(self, connection: ssl.SSLObject | ssl.SSLSocket) -> Identity:
         """Who is at the other end of a finished handshake. Refuses the revoked."""
@@ -127,10 +143,14 @@ class Credentials:
         return identity
 
     def check(self, name: str) -> None:
-        with contextlib.suppress(OSError, CredentialsError):  # A damaged list must not stop a run.
-            self.revocations.reread()
+        if not self._watched:
+            self._reread()
         if entry := self.revocations.find(name):
             raise Revoked(name, entry)
+
+    def _reread(self) -> None:
+        with contextlib.suppress(OSError, CredentialsError):  # A damaged list must not stop a run.
+            self.revocations.reread()
 
     def _check_files(self) -> None:
         for path in (self.run_path, self.certificate_path, self.key_path):
@@ -140,10 +160,7 @@ class Credentials:
                     f"with {RUN_FILE}, {CERTIFICATE_FILE} and {KEY_FILE}: "
                     "see `swarmfill cert issue --help`."
                 )
-        if self.key_path.stat().st_mode & 0o007:
-            raise CredentialsError(
-                f"The key {self.key_path} is open to other users. Make it private with `chmod 600`."
-            )
+        require_private(self.key_path)
 
     def _context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
@@ -188,6 +205,14 @@ class Credentials:
             )
             raise CredentialsError(f"{self.certificate_path} {problem}.") from None
         return client
+
+
+def require_private(key_path: Path) -> None:
+    """Its group may read it, which is how a service is given a key that it does not own."""
+    if key_path.stat().st_mode & 0o027:
+        raise CredentialsError(
+            f"The key {key_path} is open to other users. Make it private with `chmod 600`."
+        )
 
 
 @contextlib.contextmanager

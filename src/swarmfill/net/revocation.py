@@ -10,7 +10,7 @@ import contextlib
 import hashlib
 import logging
 from collections import deque
-from collections.abc import Container, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -68,13 +68,15 @@ def read(path: Path) -> list[Revocation]:
 
 
 class Revocations:
-    """The list beside a run's certificate, which is trusted as far as that certificate is."""
+    """The list beside a run's certificate, less what an earlier run has left in it."""
 
     def __init__(self, run_path: Path) -> None:
         self._run_path, self.path = run_path, run_path.with_name(REVOKED_FILE)
         self._entries: dict[str, Revocation] = {}
         self.alleged: deque[Revocation] = deque(maxlen=16)
         """Unverified: what peers have shown as their reason for refusing this worker."""
+        self.on_added: Callable[[Revocation], object] = bool
+        """From any thread."""
         self._read_at_ns = 0
         self.reread()
 
@@ -83,7 +85,10 @@ class Revocations:
         with contextlib.suppress(FileNotFoundError):
             if (changed_at_ns := self.path.stat().st_mtime_ns) != self._read_at_ns:
                 self._read_at_ns = changed_at_ns
-                self.add(read(self.path))
+                listed = self.unknown(read(self.path))
+                self.add(signed := self.signed(listed))
+                if foreign := len(listed) - len(signed):
+                    log.warning("Ignored %d entries of another run in %s.", foreign, self.path)
 
     @property
     def entries(self) -> list[Revocation]:
@@ -104,29 +109,31 @@ class Revocations:
         return [entry for entry in entries if entry.name not in self._entries]
 
     def add(self, verified: Iterable[Revocation]) -> None:
-        merged = {entry.name: entry for entry in verified} | self._entries
-        if len(merged) > MAX_ENTRIES:
+        news = {entry.name: entry for entry in self.unknown(verified)}
+        if len(news) + len(self._entries) > MAX_ENTRIES:
             raise CredentialsError(f"A run holds at most {MAX_ENTRIES:,} revocations.")
-        self._entries = merged
+        self._entries.update(news)
+        for entry in news.values():
+            self.on_added(entry)
 
-    def verify(self, entries: Iterable[Revocation]) -> None:
-        """Raises `CredentialsError` unless this run has signed them all."""
+    def signed(self, entries: Sequence[Revocation]) -> list[Revocation]:
+        """Those that this run has signed. Each stands alone, so a foreign one spoils no other."""
+        if not entries:
+            return []
         from swarmfill.net import authority  # Slow to import, and most workers never need it.
 
-        run = authority.read_chain(self._run_path)[0]
+        run, found = authority.read_chain(self._run_path)[0], []
         for entry in entries:
-            authority.verify(run, entry)
+            try:
+                authority.verify(run, entry)
+                found.append(entry)
+            except CredentialsError as error:
+                log.info("%s", error)
+        return found
 
     def adopt(self, entries: Iterable[Revocation]) -> None:
         """Takes and saves the entries that this run has signed. The rest may be another run's."""
-        signed = []
-        for entry in self.unknown(entries):
-            try:
-                self.verify([entry])
-                signed.append(entry)
-            except CredentialsError as error:
-                log.info("%s", error)
-        if signed:
+        if signed := self.signed(self.unknown(entries)):
             self.add(signed)
             self.try_to_save()
 

@@ -63,7 +63,7 @@ class Admin:
         self._credentials, self._config, self._port = credentials, config, listener.port
         self._group, self._donor, self._trainer = group, donor, trainer
         self._unit = unit
-        self._revoker = Revoker(credentials, group.addresses)
+        self._revoker = Revoker(credentials, group.addresses, self._learners)
         listener.handle(Service.STATUS, self._serve)
 
     async def run(self) -> None:
@@ -89,6 +89,9 @@ class Admin:
             self._unit,
         )
 
+    def _learners(self) -> list[tuple[str, str]]:
+        return [(each.name, each.address) for each in self._group.status().learners]
+
     async def _serve_metrics(self, address: str) -> None:
         await asyncio.sleep(1.0)  # The join comes first: the import is slow.
         from swarmfill.ops import metrics
@@ -108,7 +111,7 @@ class Admin:
 
     async def _answer(self, request: wire.Request, asker: str) -> wire.Message:
         if isinstance(request, wire.Share):
-            return await self._revoker.answer(request)
+            return await self._revoker.answer(request, asker)
         if isinstance(request, wire.AskStatus) and request.examine:
             held = await self._donor.examine()
             return msgspec.structs.replace(self.status(), held=held)

@@ -54,17 +54,30 @@ async def end_with_certificate(credentials: Credentials, status: Callable[[], Gr
     Until then it trains on over its open ones: certificates that were signed together expire
     together, and ending them all at that moment would end the run. A renewed one is taken up.
     """
-    looks = 0
-    while looks < _CUT_OFF_LOOKS:
-        await asyncio.sleep(_LOOK_EVERY_S)
-        credentials.renew()
-        expires_at_s = credentials.identity.expires_at_s
-        looks = looks + 1 if time.time() > expires_at_s and _cut_off(status()) else 0
+    looks, renewing = 0, asyncio.create_task(credentials.keep_current())
+    try:
+        while looks < _CUT_OFF_LOOKS:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            expires_at_s = credentials.identity.expires_at_s
+            looks = looks + 1 if time.time() > expires_at_s and _cut_off(status()) else 0
+    finally:
+        renewing.cancel()
     raise CredentialsError(expiry_warning(credentials.name, expires_at_s, time.time()))
 
 
 def _cut_off(group: GroupStatus) -> bool:
-    return not group.member or group.stall_cause == "majority"
+    """A standby is no member, and is not cut off while it follows or keeps an ended run's copy."""
+    if group.stall_cause in ("majority", "stranded"):
+        return True
+    return not (group.member or group.stall_cause == "ended" or (group.run and group.traffic.links))
+
+
+def _some(addresses: Sequence[str]) -> list[str]:
+    return random.sample(addresses, min(len(addresses), _MOST_ASKED))
+
+
+def _has_all(answer: Shared, entries: Iterable[Revocation]) -> bool:
+    return {each.name for each in entries} <= {each.name for each in answer.entries}
 
 
 async def exchange(addresses: Iterable[str], credentials: Credentials) -> int:
@@ -81,8 +94,15 @@ async def exchange(addresses: Iterable[str], credentials: Credentials) -> int:
 class Revoker:
     """The member that an operator tells pushes to all. Whoever missed that finds it by asking."""
 
-    def __init__(self, credentials: Credentials, members: Callable[[], Sequence[str]]) -> None:
-        self._credentials, self._members = credentials, members
+    def __init__(
+        self,
+        credentials: Credentials,
+        members: Callable[[], Sequence[str]],
+        learners: Callable[[], Iterable[tuple[str, str]]] = tuple,
+    ) -> None:
+        self._credentials, self._members, self._learners = credentials, members, learners
+        self._holders: tuple[bytes, set[str]] = b"", set()
+        """Who has shown this digest. It is all that tells of a worker that cannot be dialled."""
         self._list = credentials.revocations
         self._taking = asyncio.Lock()
         self._spreading = 0
@@ -92,8 +112,8 @@ class Revoker:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch_own_name())
             while True:
-                others = list(self._members() or neighbors)
-                for address in random.sample(others, min(len(others), _MOST_ASKED)):
+                others = list(self._members())
+                for address in (*_some(others), *_some([a for a in neighbors if a not in others])):
                     if await self.compare(address):
                         break
                 await asyncio.sleep(COMPARE_EVERY_S * random.uniform(0.5, 1.5))
@@ -104,30 +124,44 @@ class Revoker:
             request = Share(self._list.digest)
             shared = await ask(address, self._credentials, request, Shared, _PATIENCE_S)
             await self._take(shared.entries)
-            if not shared.told and len(shared.entries) < len(entries := self._list.entries):
-                request = Share(self._list.digest, tuple(entries))
+            if not shared.told:  # It learns what it lacks, and that we now have what it has.
+                known = {entry.name for entry in shared.entries}
+                lacking = tuple(entry for entry in self._list.entries if entry.name not in known)
+                request = Share(self._list.digest, lacking)
                 await ask(address, self._credentials, request, Shared, _PATIENCE_S)
         except (SwarmfillError, OSError) as error:
             log.debug("Could not compare revocations with %s: %s", address, error)
             return False
         return True
 
-    async def answer(self, request: Share) -> Shared:
+    async def answer(self, request: Share, asker: str = "") -> Shared:
         """`told` counts the workers that are known to hold the asker's list, this one included."""
         members = self._members()
         self._spreading += request.spread
         try:
             await self._take(request.entries)
-            entries, same = tuple(self._list.entries), request.digest == self._list.digest
-            news = () if same else entries
+            if self._list.unknown(request.entries) and request.spread:
+                raise CredentialsError("its run has not signed all of these revocations.")
+            entries, digest = tuple(self._list.entries), self._list.digest
+            if self._holders[0] != digest:
+                self._holders = digest, {self._credentials.name}
+            if same := request.digest == digest:
+                self._holders[1].add(asker)
+            news, holders = () if same else entries, {*self._holders[1]}
+            learners = dict(self._learners())
             if not request.spread:
-                return Shared(news, int(same))
-            push = Share(self._list.digest, entries)
-            told, errors = await ask_all(members, self._credentials, push, Shared)
+                return Shared(news, int(same), (), (*holders,), (*learners.items(),))
+            push = Share(digest, entries)
+            told, errors = await ask_all(members, self._credentials, push, Shared, _PATIENCE_S)
+            learners.update(pair for each in told.values() for pair in each.learners)
+            spares = [at for name, at in learners.items() if not self._list.covers(name)]
+            told |= (await ask_all(spares, self._credentials, push, Shared, _PATIENCE_S))[0]
         finally:
             self._spreading -= request.spread
+        took = [each for each in told.values() if each.told or _has_all(each, entries)]
+        holders.update(*(each.holders for each in took))
         unreached = [at for at, error in errors.items() if not isinstance(error, CredentialsError)]
-        return Shared(news, len(told) + 1, tuple(unreached))
+        return Shared(news, len(took) + 1, (*unreached,), (*holders,), (*learners.items(),))
 
     async def _watch_own_name(self) -> None:
         """Only a signature ends a worker. A peer's bare word would let any peer end them all."""
@@ -146,8 +180,8 @@ class Revoker:
         if len(entries) > MAX_ENTRIES:
             raise CredentialsError(f"A run holds at most {MAX_ENTRIES:,} revocations.")
         async with self._taking:
-            if news := self._list.unknown(entries):
-                await asyncio.to_thread(self._list.verify, news)
+            news = self._list.unknown(entries)
+            if news := news and await asyncio.to_thread(self._list.signed, news):
                 self._list.add(news)
                 log.warning("Revoked: %s", ", ".join(entry.name for entry in news))
             for link in list(Link.live):

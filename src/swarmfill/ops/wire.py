@@ -92,6 +92,10 @@ class Shared(Message, frozen=True):
     entries: tuple[Revocation, ...]
     told: int = 0
     unreached: tuple[str, ...] = ()
+    holders: tuple[str, ...] = ()
+    """The workers that are known to enforce every entry of the one that answers."""
+    learners: tuple[tuple[str, str], ...] = ()
+    """The names and addresses of the standbys and joiners that these know of."""
 
 
 class Refused(Message, frozen=True):

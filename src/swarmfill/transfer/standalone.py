@@ -10,6 +10,7 @@ from typing import Self
 
 from swarmfill.net import forks
 from swarmfill.net.advertising import advertised
+from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.transfer.background import Background
 from swarmfill.transfer.fetch.join import PATIENCE_S
@@ -44,7 +45,7 @@ class Server:
         self.keeper = Keeper(ours, budget_bytes)
         self._donor = Donor(self._channel, self._listener, group)
         self._background = Background("swarmfill-server")
-        self._task = self._background.run(self._start())
+        self._task = self._background.run(self._start(credentials))
 
     def __enter__(self) -> Self:
         return self
@@ -80,10 +81,11 @@ class Server:
             self._channel.close()
             self.keeper.close()
 
-    async def _start(self) -> asyncio.Task[None]:
+    async def _start(self, credentials: Credentials) -> asyncio.Task[None]:
         self._listener.start()
         task = asyncio.create_task(self._donor.run())
         task.add_done_callback(lambda _: self._listener.close())
+        self._renewing = asyncio.create_task(credentials.keep_current())
         return task
 
 

@@ -94,6 +94,7 @@ class Engine:
             stack.callback(self.sidecar.close)
             stack.callback(self._release_dialer)
             self.life = Life(config.wanted_size, self.credentials.name, config.stable)
+            self.sidecar.on_revoked = self.credentials.revocations.add
             self.sidecar.start(config, self.credentials.name, unit)
             self._saver = Saver(self.credentials, unit, lambda: self.life.run)
             stack.callback(self._saver.withdraw)

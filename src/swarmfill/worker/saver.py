@@ -12,7 +12,7 @@ from pathlib import Path
 from swarmfill.bulk.blocks import thread_count
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.checkpoint.file_format import Contents
-from swarmfill.errors import SwarmfillError
+from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Capture, is_swapped
 from swarmfill.state.store import Range
@@ -74,6 +74,8 @@ class Saver:
         ranges = [Range((at,), 0, each.nbytes) for at, each in pairs]
         scan = store_of(capture).scan(ranges, [each for _, each in pairs])
         scan.run(thread_count(description.nbytes))
+        with contextlib.suppress(OSError, CredentialsError):
+            self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
         held = step, self._run() or b"", root_of(capture)
         return Contents(description, *held, *own, self._unit, int(self._stepped_at_s * 1000))

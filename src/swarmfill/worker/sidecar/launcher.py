@@ -45,6 +45,7 @@ class Launcher:
         self._news: queue.SimpleQueue[tuple[int, object]] = queue.SimpleQueue()
         self._addresses: queue.SimpleQueue[tuple[str, ...]] = queue.SimpleQueue()
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
+        self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
         self._follows = 0
         self._failures: list[SwarmfillError] = []  # The first is the cause.
         self._sending, self._steering = threading.Lock(), threading.Lock()
@@ -206,6 +207,8 @@ class Launcher:
                         self._addresses.put(members)
                     case pipe.Fingerprints():
                         self.on_fingerprints(news)
+                    case pipe.Revoked(entry=entry):
+                        self.on_revoked([entry])
                     case pipe.Logged(logger=logger, level=level, text=text):
                         logging.getLogger(logger).log(level, "%s", text)
                     case _:

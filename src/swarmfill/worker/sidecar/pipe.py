@@ -60,6 +60,12 @@ class Fingerprints(events.Event, frozen=True):
     """Whom it is for, or none for any. On the way back, whom it is from."""
 
 
+class Revoked(events.Event, frozen=True):
+    """The sidecar has verified it. The trainer's checkpoints must carry it."""
+
+    entry: Revocation
+
+
 class Following(events.Event, frozen=True):
     """Every notice after this one answers the latest `Follow`."""
 
@@ -83,7 +89,7 @@ class Long(events.Event, frozen=True):
 
 
 ToSidecar = events.Command | Figures | Fingerprints | AskAddresses | Lent | Long
-ToTrainer = events.Notice | Addresses | Fingerprints | Following | Logged | Lent | Long
+ToTrainer = events.Notice | Addresses | Fingerprints | Following | Revoked | Logged | Lent | Long
 
 _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30
 

@@ -78,6 +78,10 @@ async def _serve(
     logging.basicConfig(level=start.log_level, handlers=handlers, format="%(message)s")
     credentials = Credentials.read(start.config["credentials"])
     credentials.name = start.name
+    loop = asyncio.get_running_loop()
+    credentials.revocations.on_added = lambda entry: loop.call_soon_threadsafe(
+        trainer.send, pipe.Revoked(entry)
+    )
     credentials.revocations.adopt(start.revocations)
     credentials.check(start.name)
     neighbors = start.config["neighbors"]
