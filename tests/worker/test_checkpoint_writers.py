@@ -199,6 +199,28 @@ def test_a_file_that_cannot_be_read_just_now_keeps_its_name(site, monkeypatch, c
     assert (swarmfill.restore(noise(1), site.path), steps_in(site.folder)) == (1, [1, 2])
 
 
+def test_a_draft_that_could_not_be_written_is_never_resumed(site, monkeypatch):
+    def refuse(_):
+        raise OSError(errno.EIO, "Input/output error")
+
+    site.pull(1, noise(1))
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", refuse)
+        with pytest.raises(swarmfill.SwarmfillError, match=r"Cannot write .* is unchanged"):
+            site.pull(2, noise(1))
+        site.assert_holds(1, noise(1))
+        (left := Path(f"{site.path}.partial")).write_bytes(b"only in the cache")
+        with contextlib.closing(Draft(site.path, resume=True)):
+            assert left.read_bytes() == site.path.read_bytes()
+
+
+def test_a_lasting_infinity_has_a_history_of_its_own(site):
+    for step in range(12):
+        site.pull(step, {"mask": np.array([0, -np.inf if step > 3 else 1])}, keep=3)
+    assert steps_in(site.folder)[:4] == [0, 1, 2, 3]
+    assert len(list(site.folder.glob("*-suspect.*"))) == 3
+
+
 def test_a_damaged_file_does_not_become_an_earlier_one(site):
     site.pull(1, noise(1))
     site.path.write_bytes(site.path.read_bytes()[:-1] + b"!")

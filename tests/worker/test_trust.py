@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import threading
 import time
@@ -279,6 +280,19 @@ def test_a_renewal_whose_key_comes_later_is_taken_up(run, tmp_path):
         shutil.copy(new / name, run.keys["a"])
         credentials.renew()
     assert credentials.identity == Credentials.load(new).identity
+
+
+def test_public_files_can_be_read_by_the_service_under_a_strict_umask(run):
+    former = os.umask(0o077)
+    try:
+        run.authority.issue(folder := run.file.parent / "new", "a")
+        Credentials.load(folder).revocations.adopt([run.authority.revoke("thief")])
+    finally:
+        os.umask(former)
+    modes = {each.name: each.stat().st_mode & 0o777 for each in folder.iterdir()}
+    assert modes == dict.fromkeys(["run.pem", "worker.pem", "revoked.json"], 0o644) | {
+        "worker.key": 0o600
+    }
 
 
 def test_a_server_takes_up_a_renewal(run, tmp_path):

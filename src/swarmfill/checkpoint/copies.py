@@ -15,6 +15,8 @@ from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
 CONFIRMED = 2
 """This many witnesses rule out a fault in one of them."""
 EARLIER = "-earlier"
+SUSPECT = "-suspect"
+"""An earlier file that holds infinity which the checkpoint lacks, perhaps on purpose."""
 LONGEST_LABEL_BYTES = 50
 """What `beside` adds to a name, for a step of up to ten digits."""
 
@@ -52,6 +54,10 @@ class Copy:
             if found > other._scan(name) or self._scan(name, True) > other._scan(name, True):
                 return name
         return None
+
+    def ruined(self, other: Copy) -> bool:
+        """A tensor has gained NaN, which no program does on purpose."""
+        return self.spoiled(other, Worst.NAN) in self._tensors
 
     @functools.cached_property
     def _seeded(self) -> tuple[bytes, dict[str, tuple[str, bytes]]]:

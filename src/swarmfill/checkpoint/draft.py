@@ -45,6 +45,8 @@ class Draft:
         except OSError as error:
             if error.errno not in history.FULL:  # Otherwise `load` makes room for one more file.
                 raise ConfigError(f"Cannot write beside {path}: {error.strerror}.") from None
+        if self._path:
+            self._forget_cache()
         if resume and self._path and not self._size():
             self._seed()
 
@@ -96,9 +98,13 @@ class Draft:
         for piece in tail:
             self._map.write(piece)
         form.seal(memoryview(self._map), text)
-        self._worthless = False
         try:
             self._map.flush()
+            os.fsync(self._file.fileno())
+        except OSError as error:
+            self._give_up(f"Cannot write {self._path}", error)
+        self._worthless = False
+        try:
             writers.tidy(self._target)
             with writers.turn(self._target) as ours:
                 if ours:
@@ -120,6 +126,15 @@ class Draft:
             self._path, self._file = writers.claim(self._target, shared=not self._own)
         except BlockingIOError:
             raise ConfigError(f"Another pull is writing {self._target}.") from None
+
+    def _forget_cache(self) -> None:
+        """After a failed write, Linux keeps the right bytes in its cache, and never writes them."""
+        if self._size():
+            try:
+                os.fsync(self._file.fileno())
+                os.posix_fadvise(self._file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            except OSError:
+                self._file.truncate(0)
 
     def _seed(self) -> None:
         """It only saves fetching, so it takes no room that is not free, and may fail."""
@@ -180,7 +195,7 @@ class Draft:
             with writers.turn(target):
                 if not fits():
                     found = retention.expendable(target)
-                    found = history.Expendable((), ()) if self._is_over_quota() else found
+                    found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, folder, size, take)
         except OSError as error:
             self._give_up(f"{what} in {folder}", error)

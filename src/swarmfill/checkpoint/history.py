@@ -30,9 +30,12 @@ FULL = (errno.ENOSPC, errno.EDQUOT)
 
 
 class Expendable(NamedTuple):
-    earlier: Collection[Path]
-    former: Collection[Path]
-    """The last files of runs that have been passed. They go only after all of the `earlier`."""
+    """In the order in which they go."""
+
+    suspect: Collection[Path] = ()
+    earlier: Collection[Path] = ()
+    former: Collection[Path] = ()
+    """The last files of runs that have been passed."""
 
 
 def by_worth(ages_s: Sequence[float]) -> list[int]:
@@ -65,7 +68,7 @@ def make_room(found: Expendable, folder: Path, size: int, reserve: Callable[[], 
 
     Only a refusal shows a quota, and only a refusal costs the last earlier file or a former run's.
     """
-    sizes = _freeing(found.earlier)
+    sizes = _freeing(found.suspect) | _freeing(found.earlier)
     spare = len(sizes) - 1
     sizes |= _freeing(found.former)
     # All of them may not be enough, as when another program has filled the disk.

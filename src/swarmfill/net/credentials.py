@@ -108,7 +108,7 @@ class Credentials:
         try:
             installed = self.certificate_path.read_bytes()
         except OSError:
-            return
+            installed = b""  # `load` says why.
         if installed == self._installed:
             return
         try:

@@ -10,9 +10,11 @@ from pathlib import Path
 
 
 def write(path: Path, data: bytes, mode: int = 0o644) -> None:
-    """The file has `mode` from its first byte on."""
+    """The file has `mode` from its first byte on, whatever the umask: root writes for services."""
     flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
     with replacing(path) as draft, open(os.open(draft, flags, mode), "wb") as file:
+        with contextlib.suppress(PermissionError):  # Some file systems have no modes.
+            os.fchmod(file.fileno(), mode)
         file.write(data)
 
 
