@@ -2,8 +2,12 @@
 
 from __future__ import annotations
 
+import dataclasses
+import functools
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any
 
 import accelerate
@@ -12,9 +16,17 @@ from accelerate.optimizer import AcceleratedOptimizer
 from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.integrations.group import Group, Idle, require_one_process
+from swarmfill.torch.integrations import folders
+from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_values
+from swarmfill.torch.integrations.saved import Saved
+from swarmfill.torch.integrations.versions import require_names
+from swarmfill.torch.stepping import params_of
 
 __all__ = ["Accelerator", "Group"]
+
+require_names(accelerate, {accelerate.Accelerator: "_do_sync"})
+
+_NUMBERED = "checkpoint_"
 
 
 class Accelerator(accelerate.Accelerator):
@@ -26,8 +38,9 @@ class Accelerator(accelerate.Accelerator):
         self.group, self._progress = group, _Progress(group)
         self.register_for_checkpointing(self._progress)
         self._loader: _Loader | None = None
-        self._at, self._stepped = 0, False
-        self._loss: Any = 0.0
+        self._turn: _Turn | None = None
+        self._in_epoch = False
+        self._loss: Any = None
 
     def epochs(self, count: float | None = None, *, steps: int | None = None) -> Iterator[int]:
         """Founds or joins, and gives the number of each epoch that is left. Then it leaves."""
@@ -39,6 +52,7 @@ class Accelerator(accelerate.Accelerator):
                 "started. Leave step_scheduler_with_optimizer on."
             )
         group, models, accumulate = self.group, self._models, self.gradient_accumulation_steps
+        saved, self._progress.saved = self._progress.saved, None
         group.start(
             models[0] if len(models) == 1 else torch.nn.ModuleList(models),
             self._optimizers,
@@ -49,18 +63,31 @@ class Accelerator(accelerate.Accelerator):
             epochs=count,
             # Accelerate steps a scheduler once for each process, so it is made as if for one.
             epoch_steps=math.ceil(len(self._loader) / accumulate),
-            saved=self._progress.saved,
+            seed=saved.seed if saved else self._loader.seed,
+            saved=saved,
         )
         try:
             while group.replica.steps_left():
-                epoch, step = group.replica.sampler.epoch, group.step
-                yield epoch
-                if group.share:  # The loop has broken off.
-                    return
+                self._in_epoch, step = False, group.step
+                yield group.replica.sampler.epoch
+                if self._in_epoch and not group.replica.finished():
+                    raise ConfigError(
+                        f"The loop broke off an epoch at step {group.step}, and the group cannot "
+                        "skip the rest of one. This worker has left, and save_state() still works. "
+                        "For a shorter run, use epochs(steps=...), or break out of both loops."
+                    )
                 if group.step == step:
                     raise ValueError("Loop over the prepared training loader in each epoch.")
         finally:
+            self._turn = None
+            if not group.replica.steps_left():
+                group.end()
             group.close()
+
+    def prepare_model(self, model: Any, *args: Any, **kwargs: Any) -> Any:
+        if self.device_placement:
+            require_values(model)
+        return super().prepare_model(model, *args, **kwargs)
 
     def prepare_data_loader(self, data_loader: Any, *args: Any, **kwargs: Any) -> Any:
         if self._loader:
@@ -71,21 +98,29 @@ class Accelerator(accelerate.Accelerator):
     def prepare_optimizer(self, optimizer: Any, device_placement: Any = None) -> Any:
         placed = self.device_placement if device_placement is None else device_placement
         self._optimizers.append(prepared := _Optimizer(optimizer, placed, self.scaler))
-        prepared.on_step = self._on_step
+        prepared.on_step = functools.partial(self._on_step, prepared)
         return prepared
 
     def prepare_scheduler(self, scheduler: Any) -> Any:
-        return Idle(super().prepare_scheduler(scheduler))
+        prepared = super().prepare_scheduler(scheduler)
+        return Idle(prepared, functools.partial(self._on_scheduler_step, prepared))
+
+    def skip_first_batches(self, dataloader: Any, num_batches: int = 0) -> Any:
+        """The training loader goes on with the samples that are left by itself."""
+        if dataloader is self._loader:
+            return dataloader
+        return super().skip_first_batches(dataloader, num_batches)
 
     def backward(self, loss: torch.Tensor, **kwargs: Any) -> None:
         """Each batch counts by its samples, also where a step has fewer than usual."""
-        if self._stepped:
+        if self._turn and self._turn.stepped:
             raise ValueError(
                 "A step of the group moves every optimizer at once, so call each backward() of a "
                 "batch before the first optimizer.step()."
             )
-        loss = loss * self.group.fraction(self._at)
-        self._loss = self._loss + loss.detach()
+        turn = self._require_turn("backward()")
+        loss = loss * self.group.fraction(turn.at)
+        self._loss, turn.backward = loss.detach() + (0 if self._loss is None else self._loss), True
         super().backward(loss * self.gradient_accumulation_steps, **kwargs)
 
     def clip_grad_norm_(self, parameters: Any, max_norm: float, norm_type: float = 2) -> Any:
@@ -95,30 +130,165 @@ class Accelerator(accelerate.Accelerator):
                 f"The group clips the 2-norm of its mean gradient, also in the steps that a joiner "
                 f"replays, so it must know beforehand. Pass Group(..., clip_norm={max_norm})."
             )
-        return super().clip_grad_norm_(parameters, math.inf)
+        given = [parameters] if isinstance(parameters, torch.Tensor) else list(parameters)
+        if {id(p) for each in self._optimizers for p in _with_gradients(each)} - {*map(id, given)}:
+            raise ConfigError(
+                "The group clips all of its gradient at once, and clip_grad_norm_ was given only "
+                "some of the trained parameters. Nothing was committed. Give it all of them."
+            )
+        return super().clip_grad_norm_(given, math.inf)
+
+    def clip_grad_value_(self, parameters: Any, clip_value: float) -> None:
+        raise ConfigError(
+            "clip_grad_value_ would clip this worker's gradient, and not the group's mean. Nothing "
+            "was committed. Use clip_grad_norm_, with Group(..., clip_norm=...)."
+        )
+
+    def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
+        """Of the workers that ask for one checkpoint, one writes it."""
+        if not self.group.began:
+            return super().save_state(output_dir, *args, **kwargs)
+        project = self.project_configuration
+        automatic = project.automatic_checkpoint_naming
+
+        def write(draft: folders.Draft) -> None:
+            project.automatic_checkpoint_naming = False
+            try:
+                super(Accelerator, self).save_state(draft.folder, *args, **kwargs)
+            finally:
+                project.automatic_checkpoint_naming = automatic
+            draft.finish()
+
+        if automatic:
+            return self._save_numbered(write)
+        target, stamp = Path(output_dir), self.group.stamp
+        home = target if target.is_dir() else target.parent
+
+        def written() -> bool:
+            return folders.stamp_of(target).replaces(stamp)
+
+        with folders.claim(home, stamp, written, target.name) as draft:
+            if draft:
+                write(draft)
+                if not written() and (home == target or not draft.rename(target)):
+                    draft.merge(target)
+        return target
+
+    def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
+        """The newest is the one with the latest step, whichever was written last."""
+        if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
+            input_dir = next(reversed(self._numbered()), None)
+        return super().load_state(input_dir, *args, **kwargs)
 
     def batches(self) -> Iterator[Any]:
         """Those of one epoch. A step is committed by the time that its last batch's turn ends."""
         group = self.group
         if not group.running:
             raise ConfigError("Loop over the training loader inside accelerator.epochs(...).")
+        if group.share:
+            raise ConfigError(
+                "The loop began the training loader again while it held one of its batches. "
+                "Nothing was committed. Take samples for other uses from the data set."
+            )
         group.begin_epoch()
-        while share := group.share:
-            self._loss = 0.0
-            for self._at, micro in enumerate(share):
-                self.sync_gradients, self._stepped = self._at == len(share) - 1, False
+        self._in_epoch = True
+        while share := group.next_share():
+            self._loss = None
+            for at, micro in enumerate(share):
+                self.sync_gradients, self._turn = at == len(share) - 1, (turn := _Turn(at))
                 placed = self.device_placement
                 yield send_to_device(micro.batch, self.device) if placed else micro.batch
-            if group.share is share:
-                raise ValueError("Call optimizer.step() for each batch.")
+            self._turn = None
+            if group.share:
+                self._commit_skipped(turn)
+            else:
+                self._require_steps(turn)
+        self._in_epoch = False
 
-    def _on_step(self) -> None:
-        stepped, self._stepped = self._stepped, True
-        if self.sync_gradients and not stepped:
-            self.group.commit(self._loss)
+    def _numbered(self) -> dict[Path, int]:
+        return folders.numbered(Path(self.project_dir, "checkpoints"), _NUMBERED)
+
+    def _save_numbered(self, write: Callable[[folders.Draft], None]) -> Path | None:
+        """The numbers go on from those in the folder, which other workers may have written."""
+        project, stamp = self.project_configuration, self.group.stamp
+        number, home = project.iteration, Path(self.project_dir, "checkpoints")
+
+        def written() -> bool:
+            stamps = map(folders.stamp_of, self._numbered())
+            return any(each.replaces(stamp) and each.step == stamp.step for each in stamps)
+
+        with folders.claim(home.parent, stamp, written) as draft:
+            if draft:
+                write(draft)
+                home.mkdir(exist_ok=True)
+                number = max([number, *(each + 1 for each in self._numbered().values())])
+                while not draft.rename(home / f"{_NUMBERED}{number}"):
+                    number += 1
+                project.iteration = number + 1
+                folders.rotate(self._numbered(), project.total_limit, (), draft)
+        found = (
+            each for each in reversed(self._numbered()) if folders.stamp_of(each)[:2] == stamp[:2]
+        )
+        return next(found, None)
+
+    def _commit_skipped(self, turn: _Turn) -> None:
+        """The loop has passed over the share's last batch, or has thrown its gradient away."""
+        has_gradient = any(map(_with_gradients, self._optimizers))
+        evaluates = not (torch.is_grad_enabled() and any(each.training for each in self._models))
+        if (turn.backward and has_gradient) or evaluates:
+            raise ValueError("Call optimizer.step() for each batch.")
+        self._commit()
+
+    def _commit(self) -> None:
+        """A loop that calls a loss's own `backward` gives a gradient, but no loss."""
+        loss = math.nan if self._loss is None else self._loss
+        self.group.commit(loss if any(map(_with_gradients, self._optimizers)) else None)
+
+    def _require_steps(self, turn: _Turn) -> None:
+        """The group has stepped each of these once, so the loop must have meant that."""
+        if turn.due - turn.stepped:
+            raise ConfigError(
+                "The loop did not step an optimizer that had gradients, and a step of the group "
+                "moves every one. save_state() still works. Call its step() for each batch, or its "
+                "zero_grad() before the others step."
+            )
+        if any(turn.scheduled[id(each)] != 1 for each in self._schedulers):
+            raise _unscheduled()
+
+    def _require_turn(self, call: str) -> _Turn:
+        if not self._turn:
+            raise ConfigError(
+                f"{call} was called for a batch that did not come from the prepared training "
+                "loader. Nothing was committed. Loop over that loader itself. It goes on with the "
+                "samples that are left, and so needs no skip_first_batches."
+            )
+        return self._turn
+
+    def _on_step(self, optimizer: _Optimizer) -> None:
+        turn = self._require_turn("optimizer.step()")
+        if self.sync_gradients and not turn.stepped:
+            turn.due = {id(each) for each in self._optimizers if _with_gradients(each)}
+            self._commit()
+        turn.stepped.add(id(optimizer))
+
+    def _on_scheduler_step(self, scheduler: Any) -> None:
+        if not self._turn:
+            raise _unscheduled()
+        self._turn.scheduled[id(scheduler)] += 1
 
     def _do_sync(self) -> None:
         """`batches` has decided."""
+
+
+@dataclasses.dataclass
+class _Turn:
+    """What the loop has done with one batch. Optimizers and schedulers go by their `id`."""
+
+    at: int
+    backward: bool = False
+    due: set[int] = dataclasses.field(default_factory=set)
+    stepped: set[int] = dataclasses.field(default_factory=set)
+    scheduled: Counter[int] = dataclasses.field(default_factory=Counter)
 
 
 class _Optimizer(AcceleratedOptimizer):
@@ -129,14 +299,13 @@ class _Optimizer(AcceleratedOptimizer):
             raise ConfigError("A step of the group takes no closure. Call backward() before it.")
         self.on_step()
 
-    def zero_grad(self, set_to_none: Any = None) -> None:
-        """A commit takes every optimizer's gradients."""
-
 
 class _Loader(Idle):
     def __init__(self, loader: Any, accelerator: Accelerator) -> None:
         super().__init__(loader)
         self._accelerator = accelerator
+        generator = getattr(loader.sampler, "generator", None) or torch.default_generator
+        self.seed = generator.initial_seed() % (1 << 63)
 
     def __len__(self) -> int:
         return len(self.target)
@@ -150,10 +319,26 @@ class _Progress:
 
     def __init__(self, group: Group) -> None:
         self._group = group
-        self.saved: str | None = None
+        self.saved: Saved | None = None
 
-    def state_dict(self) -> dict[str, str | None]:
-        return {"saved": self._group.save() if hasattr(self._group, "worker") else self.saved}
+    def state_dict(self) -> dict[str, Any]:
+        saved = self.saved or (self._group.save() if self._group.began else None)
+        return {"saved": saved and saved.text, "objects": saved and saved.objects}
 
-    def load_state_dict(self, state_dict: dict[str, str | None]) -> None:
-        self.saved = state_dict["saved"]
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        text = state_dict["saved"]
+        if self._group.running:
+            return
+        self.saved = Saved(text, state_dict.get("objects")) if text else None
+
+
+def _with_gradients(optimizer: Any) -> list[torch.Tensor]:
+    return [param for param in params_of(optimizer) if param.grad is not None]
+
+
+def _unscheduled() -> ConfigError:
+    return ConfigError(
+        "The group steps each prepared scheduler once with every optimizer step, and this loop "
+        "does not. save_state() still works. Make the schedule one of steps, such as StepLR with "
+        "a step_size of len(loader), and call scheduler.step() after each optimizer.step()."
+    )

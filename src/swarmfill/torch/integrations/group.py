@@ -3,19 +3,26 @@
 from __future__ import annotations
 
 import math
+import random
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
+import xxhash
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.utils import data
 
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec
+from swarmfill.torch.integrations import stages
+from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica
-from swarmfill.torch.member import Worker
+from swarmfill.torch.integrations.saved import Saved
+from swarmfill.torch.member import NO_WEIGHT, Worker
 from swarmfill.torch.wrappers import bare
 from swarmfill.worker.sampler import Sampler
 
@@ -34,6 +41,13 @@ class Micro(NamedTuple):
 
     batch: Any
     samples: int
+
+
+class Tally(NamedTuple):
+    """What a tool keeps of its evaluations, such as the best metric, as a few plain values."""
+
+    read: Callable[[], Any]
+    write: Callable[[Any], None]
 
 
 class Group:
@@ -56,13 +70,15 @@ class Group:
         self.replica: PlannedReplica
         self.worker: Worker
         """Both are there once the training has begun."""
-        self.running = False
+        self.began = self.running = False
+        self._tallied = b""
         self.share: list[Micro] | None = None
-        """This worker's batches for the coming step. None at the end of an epoch."""
+        """This worker's batches for the coming step, from `next_share` until `commit`."""
 
     def steps_in(self, loader: Any, accumulate: int) -> int:
         """How many steps an epoch takes while the group has its planned size."""
-        return math.ceil(len(_dataset_of(loader)) / (_size_of(loader) * accumulate * self.size))
+        samples = len(_dataset_of(loader)) - _dropped_by(loader)
+        return math.ceil(samples / (_size_of(loader) * accumulate * self.size))
 
     def start(
         self,
@@ -79,12 +95,15 @@ class Group:
         clip_norm: float | None = None,
         seed: int = 0,
         epoch_schedules: Mapping[Any, int] | None = None,
-        saved: str | None = None,
+        saved: Saved | None = None,
+        tally: Tally | None = None,
+        further: Mapping[str, Any] | None = None,
     ) -> None:
         """Founds or joins. The run ends after `steps` or `epochs`, whichever comes first.
 
         Each schedule has how many steps, or epochs, lie between two of its own. The program made
         them for `epoch_steps` steps in an epoch. A founder goes on from what was `saved`.
+        `further` options of `Replica` take the place of the program's.
         """
         by_step = steps is not None and (epochs is None or steps < epochs * epoch_steps)
         rates = [Fraction(1 if by_step else epoch_steps, every) for every in schedules.values()]
@@ -100,7 +119,9 @@ class Group:
             )
         self._dataset, micro = _dataset_of(loader), _size_of(loader)
         self._loading = {name: getattr(loader, name) for name in _LOADER_OPTIONS}
-        self._loading["collate_fn"] = _Split(loader.collate_fn, micro)
+        self._loading["collate_fn"] = _Split(
+            loader.collate_fn, micro, loader.batch_sampler.drop_last
+        )
         sampler = Sampler(
             len(self._dataset),
             micro * accumulate,
@@ -108,41 +129,71 @@ class Group:
             shuffle=_shuffles(loader),
             seed=seed,
         )
-        step, epoch_step = 0, 0
-        if saved and self.founds:
-            step, epoch_step, state = codec.decode(bytes.fromhex(saved))
-            sampler.load_state_dict({**sampler.resumed(state), "steps": step})
-        plan = Plan(steps, epochs, micro * accumulate, tuple(paces))
-        options = {"clip_norm": clip_norm or None, **self.options}
+        saved = saved if self.founds else None
+        if saved:
+            saved.load(sampler, self._objects())
+        plan = Plan(steps, epochs, micro * accumulate, tuple(paces), _dropped_by(loader))
+        options = {"clip_norm": clip_norm or None, **self.options, **(further or {})}
         self.replica = PlannedReplica(plan, sampler, model, optimizer, schedulers, scaler, options)
         if self.founds:
-            self.replica.state.notes["epoch_step"] = epoch_step
-            self.worker = self.replica.found(self.config, size=self.size, step=step)
+            self._found(saved, tally)
         else:
+            stages.wait_out(self.config)
             self.worker = self.replica.join(self.config)
-        self.running = True
+            _draw_apart(f"{self.worker.core.name} {self.step}")
+        self.running = self.began = True
+        self._tally, self._tally_step, self._looked_at = tally, -1, self.step
+        self.follow_tally()
 
     def begin_epoch(self) -> None:
-        """Takes the first `share` of what is left of the group's epoch."""
+        """`next_share` then gives what is left of the group's epoch."""
         self.replica.begin_epoch()
+        self.share = None
         self._shares: Iterator[list[Micro]] = self.worker.batches(self._dataset, **self._loading)
-        self.share = next(self._shares, None)
+
+    def next_share(self) -> list[Micro] | None:
+        """Sits out the steps for which this worker has no batch. None at the end of an epoch."""
+        self._tell_tally()
+        while not self.share and (share := next(self._shares, None)) is not None:
+            self.share = share
+            if not share:
+                self.commit(None)
+        return self.share
 
     def commit(self, loss: torch.Tensor | float | None, weight: float | None = None) -> None:
-        """Takes the next `share` too, since a tool must know now whether its epoch has ended."""
-        assert self.share
-        self.worker.commit(loss, weight or sum(micro.samples for micro in self.share))
-        self.share = next(self._shares, None)
+        """Ends the `share`. It counts by its samples, and for nothing if there is no `loss`."""
+        assert self.share is not None
+        if weight is None:
+            weight = sum(micro.samples for micro in self.share)
+        self._tell_tally()
+        self.worker.commit(loss, weight if weight and loss is not None else NO_WEIGHT)
+        self.share = None
 
     def fraction(self, at: int) -> float:
         """How much of the `share` this one of its batches is. The last of an epoch may be short."""
         assert self.share
         return self.share[at].samples / sum(micro.samples for micro in self.share)
 
-    def save(self) -> str:
-        """The step and the samples that have been used, for a tool's checkpoint."""
-        replica = self.replica
-        return codec.encode((self.step, replica.epoch_step, replica.sampler.state_dict())).hex()
+    def follow_tally(self, due: float = math.inf) -> None:
+        """Gives the tool the group's tally. Call it once whenever the loop is at a new step.
+
+        A worker that has passed the step at which an evaluation was `due` makes that up, and it
+        must not count twice. So it takes a tally that has it only at the next call.
+        """
+        (step, content), before, self._looked_at = self.replica.tally, self._looked_at, self.step
+        if self._tally and step != self._tally_step and step <= max(before + 1, due):
+            self._tally.write(codec.decode(content))
+            self._tally_step, self._tallied = step, codec.encode(self._tally.read())
+
+    def save(self) -> Saved:
+        """What a tool's checkpoint lacks: the used samples, the average and `extra` objects."""
+        return Saved.of(self.step, self.replica, self._objects())
+
+    def end(self) -> None:
+        """Leaves a run that has ended, or that the program has asked to stop."""
+        if self.running:
+            stages.note_end(self.worker.core._engine.life.run or b"", self.step)
+            self.close()
 
     def close(self) -> None:
         if self.running:
@@ -157,6 +208,32 @@ class Group:
     def leads(self) -> bool:
         """True on one worker at each step, for writing what only one should."""
         return self.replica.leader == self.worker.core.name
+
+    @property
+    def stamp(self) -> Stamp:
+        return Stamp(self.replica.state.notes["founded_ns"], self.step, self.worker.core.name)
+
+    def _found(self, saved: Saved | None, tally: Tally | None) -> None:
+        notes = self.replica.state.notes
+        notes["founded_ns"] = time.time_ns()
+        if saved:
+            saved.resume(self.replica)
+        if tally:
+            notes["tally"] = 0, codec.encode(tally.read())
+        step = self.replica.sampler.state["steps"]
+        self.worker = self.replica.found(self.config, size=self.size, step=step)
+
+    def _objects(self) -> dict[str, Any]:
+        return {
+            f"{kind}.{name}": each
+            for kind in ("extra", "seeded")
+            for name, each in (self.options.get(kind) or {}).items()
+        }
+
+    def _tell_tally(self) -> None:
+        self.replica.telling = None
+        if self._tally and (now := codec.encode(self._tally.read())) != self._tallied:
+            self.replica.telling = self._tally_step, now
 
 
 class Idle:
@@ -180,24 +257,43 @@ def require_one_process(count: int) -> None:
         )
 
 
-def require_saved(saved: str | None, where: object) -> str:
-    if not saved:
+def require_values(model: torch.nn.Module) -> None:
+    if any(param.is_meta for param in model.parameters()):
         raise ConfigError(
-            f"{where} was not written under Swarmfill, so it does not say which samples were used. "
-            "Nothing was started. Load its weights into the model, and found a new run."
+            "The tool moves the model to its device, so it cannot take one that was built on the "
+            "meta device. Nothing was started. Build it on a real device, with any weights."
         )
-    return saved
+
+
+def _draw_apart(joiner: str) -> None:
+    """Each worker is its tool's process 0, so all would draw the same noise and dropout masks."""
+    seed = xxhash.xxh32_intdigest(f"{torch.initial_seed()} {joiner}".encode())
+    random.seed(seed)
+    np.random.seed(seed)
+    torch.manual_seed(seed)
 
 
 class _Split(NamedTuple):
-    """A `collate_fn` that makes several batches."""
+    """A `collate_fn` that makes several batches. One that the loader gives as None is skipped."""
 
     collate: Callable[[Any], Any]
     size: int
+    drop_last: bool
 
     def __call__(self, samples: Sequence[Any]) -> list[Micro]:
         pieces = (samples[at : at + self.size] for at in range(0, len(samples), self.size))
-        return [Micro(self.collate(piece), len(piece)) for piece in pieces]
+        kept = (piece for piece in pieces if len(piece) == self.size or not self.drop_last)
+        micros = (Micro(self.collate(piece), len(piece)) for piece in kept)
+        return [micro for micro in micros if micro.batch is not None]
+
+
+def _dropped_by(loader: Any) -> int:
+    length, size = len(_dataset_of(loader)), _size_of(loader)
+    if loader.batch_sampler.drop_last and length < size:
+        raise ConfigError(
+            f"drop_last leaves none of {length} samples for batches of {size}. Nothing was started."
+        )
+    return length % size if loader.batch_sampler.drop_last else 0
 
 
 def _dataset_of(loader: Any) -> Any:

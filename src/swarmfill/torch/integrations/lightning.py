@@ -2,22 +2,40 @@
 
 from __future__ import annotations
 
-import math
 import os
+import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import lightning
 import torch
+from lightning.pytorch import callbacks
+from lightning.pytorch.loops import _FitLoop
 from lightning.pytorch.strategies import SingleDeviceStrategy
 from lightning.pytorch.trainer import call
 from lightning.pytorch.utilities.model_helpers import is_overridden
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_saved
+from swarmfill.torch.integrations.averaging import Averaging
+from swarmfill.torch.integrations.group import (
+    Group,
+    Idle,
+    Tally,
+    require_one_process,
+    require_values,
+)
+from swarmfill.torch.integrations.saved import Saved, require_saved
+from swarmfill.torch.integrations.validation import Validation
+from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Group", "Strategy"]
 
-_KEY = "swarmfill"
+require_names(
+    lightning,
+    {_FitLoop: "on_iteration_done", call: "_call_callback_hooks _call_lightning_module_hook"},
+)
+
+_KEY, _OBJECTS = "swarmfill", "swarmfill_objects"
 """In a checkpoint."""
 
 
@@ -29,7 +47,10 @@ class Strategy(SingleDeviceStrategy):
         self.group = group
         self.parallel_devices: list[torch.device] = []
         """The `Trainer` puts its choice here."""
-        self._saved: str | None = None
+        if twin := sys.modules.get("pytorch_lightning.strategies"):
+            twin.Strategy.register(Strategy)  # Its `Trainer` gets as far as `connect`.
+        self._saved: Saved | None = None
+        self._averaging: Averaging | None = None
         self._at = 0
         self._loss: Any = None
 
@@ -42,6 +63,18 @@ class Strategy(SingleDeviceStrategy):
     def _trainer(self) -> Any:
         return self.lightning_module.trainer
 
+    def connect(self, model: Any) -> None:
+        if not isinstance(model, lightning.LightningModule):
+            raise ConfigError(
+                "This strategy is one of the package `lightning`. Nothing was started. Write "
+                "`import lightning.pytorch as pl` in the place of `import pytorch_lightning as pl`."
+            )
+        super().connect(model)
+
+    def model_to_device(self) -> None:
+        require_values(self.lightning_module)
+        super().model_to_device()
+
     def setup(self, trainer: Any) -> None:
         if trainer.state.fn == "fit":
             _require_replayable(trainer)
@@ -50,24 +83,29 @@ class Strategy(SingleDeviceStrategy):
     def process_dataloader(self, dataloader: Any) -> Any:
         if not self._trainer.training:
             return dataloader
-        self._loader, accumulate = dataloader, self._trainer.accumulate_grad_batches
-        self._epoch_steps = self.group.steps_in(dataloader, accumulate)
-        return _Loader(self._epoch_steps * accumulate, self._batches)
+        self._loader, self._accumulate = dataloader, self._trainer.accumulate_grad_batches
+        self._epoch_steps = self.group.steps_in(dataloader, self._accumulate)
+        return _Loader(dataloader, self._epoch_steps * self._accumulate, self._batches)
 
     def on_train_start(self) -> None:
-        trainer, configs = self._trainer, self.lr_scheduler_configs
+        trainer, configs, group = self._trainer, self.lr_scheduler_configs, self.group
         if not isinstance(trainer.train_dataloader, _Loader):
             raise ConfigError("The group hands out the samples of one loader. Nothing was started.")
         by_step, by_epoch = (
             {each.scheduler: each.frequency for each in configs if each.interval == interval}
             for interval in ("step", "epoch")
         )
-        self.group.start(
+        saved, self._saved = self._saved, None
+        if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
+            saved = group.save().with_new_schedules()
+        self._limits = trainer.max_steps, trainer.max_epochs
+        self._averaging = Averaging(trainer, group)
+        group.start(
             self.lightning_module,
             self.optimizers,
             by_step,
             self._loader,
-            accumulate=trainer.accumulate_grad_batches,
+            accumulate=self._accumulate,
             steps=None if trainer.max_steps < 0 else trainer.max_steps,
             epochs=None if trainer.max_epochs < 0 else trainer.max_epochs,
             epoch_steps=self._epoch_steps,
@@ -75,20 +113,25 @@ class Strategy(SingleDeviceStrategy):
             clip_norm=trainer.gradient_clip_val,
             seed=int(os.environ.get("PL_GLOBAL_SEED", 0)),
             epoch_schedules=by_epoch,
-            saved=self._saved,
+            saved=saved,
+            tally=_tally_of(trainer),
+            further=self._averaging.options(),
         )
+        self._averaging.take_over(self._require_end)
         for each in configs:
             each.scheduler = Idle(each.scheduler)
-        if trainer.val_check_interval == 1.0 and isinstance(trainer.val_check_interval, float):
-            trainer.val_check_batch = math.inf  # After an epoch's last batch, whichever that is.
-        self._follow_epochs()
-        self._follow_steps(self.group.step)
+        # The group knows where the run is, and what Lightning infers after a restart differs.
+        loop = trainer.fit_loop
+        for each in (loop, loop.epoch_loop, loop.epoch_loop.val_loop):
+            each.on_iteration_done()
+        loop.epoch_loop.batch_progress.is_last_batch = False
+        self._validation = Validation(trainer, group, self._epoch_steps, self._accumulate)
+        self._follow_epochs(started=False)
+        self._follow_steps(group.step)
 
     def backward(self, closure_loss: torch.Tensor, *args: Any, **kwargs: Any) -> Any:
         """Each batch counts by its samples, also where a step has fewer than usual."""
-        loss = closure_loss * (
-            self._trainer.accumulate_grad_batches * self.group.fraction(self._at)
-        )
+        loss = closure_loss * (self._accumulate * self.group.fraction(self._at))
         self._loss = loss.detach() + (0 if self._loss is None else self._loss)
         return super().backward(loss, *args, **kwargs)
 
@@ -99,54 +142,83 @@ class Strategy(SingleDeviceStrategy):
             scaler.unscale_(optimizer)
         call._call_callback_hooks(trainer, "on_before_optimizer_step", optimizer)
         call._call_lightning_module_hook(trainer, "on_before_optimizer_step", optimizer)
-        self.group.commit(self._loss)
+        self._commit()
         self._follow_steps(self.group.step - 1)  # The loop counts this one.
         trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = not self.group.share
+        self._validation.after_step()
         return result
 
     def on_train_end(self) -> None:
-        if self.group.running:
-            for each in self.lr_scheduler_configs:
-                each.scheduler = each.scheduler.target
-            self.group.close()
+        self._require_end()
 
     def teardown(self) -> None:
-        self.on_train_end()
-        super().teardown()
+        self.group.close()
+        for each in self.lr_scheduler_configs:
+            if isinstance(each.scheduler, Idle):
+                each.scheduler = each.scheduler.target
+        if self._averaging:
+            self._averaging.hand_back()
+        if not any(param.is_meta for param in self.lightning_module.parameters()):
+            super().teardown()  # It moves the model, and would hide the refusal of that one.
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *args: Any, **kwargs: Any) -> None:
-        saved = self.group.save() if hasattr(self.group, "worker") else self._saved
-        super().save_checkpoint({**checkpoint, _KEY: saved}, *args, **kwargs)
+        saved = self._saved or (self.group.save() if self.group.began else None)
+        ours: dict[str, Any] = {_KEY: saved and saved.text}
+        if saved and saved.objects and "optimizer_states" in checkpoint:
+            ours[_OBJECTS] = saved.objects
+        super().save_checkpoint({**checkpoint, **ours}, *args, **kwargs)
 
     def load_checkpoint(self, checkpoint_path: Any, *args: Any, **kwargs: Any) -> Any:
         checkpoint = super().load_checkpoint(checkpoint_path, *args, **kwargs)
         if self.group.founds and self._trainer.state.fn == "fit":
-            self._saved = require_saved(checkpoint.get(_KEY), checkpoint_path)
+            text = require_saved(checkpoint.get(_KEY), checkpoint_path)
+            self._saved = Saved(text, checkpoint.get(_OBJECTS))
         return checkpoint
+
+    def _commit(self) -> None:
+        """Takes the next share too, since the loop must know now whether its epoch has ended."""
+        self.group.commit(self._loss)
+        self.group.next_share()
+        self.group.follow_tally(due=self._validation.last_due_step)
+
+    def _require_end(self) -> None:
+        trainer, group = self._trainer, self.group
+        asked = trainer.should_stop or self._limits != (trainer.max_steps, trainer.max_epochs)
+        if group.running and group.replica.steps_left() and not asked:
+            raise _skipped_epoch(group.step)
+        group.end()
 
     def _batches(self) -> Iterator[Any]:
         """Those of one epoch. The loop goes by its counts, so they are set to the group's."""
-        group, loop = self.group, self._trainer.fit_loop
-        progress, accumulate = loop.epoch_loop.batch_progress, self._trainer.accumulate_grad_batches
-        self._follow_epochs()
+        group, loop, accumulate = self.group, self._trainer.fit_loop, self._accumulate
+        progress = loop.epoch_loop.batch_progress
+        if group.share:
+            raise _skipped_epoch(group.step)
+        self._follow_epochs(started=True)
         group.begin_epoch()
+        self._validation.begin_epoch()
         loop._data_fetcher.length = None  # It was only planned.
-        while share := group.share:
+        while share := group.next_share():
+            if self._trainer.accumulate_grad_batches != accumulate:
+                raise _cannot_follow("a change of accumulate_grad_batches", "committed")
             self._follow_steps(group.step)
             missing, self._loss = accumulate - len(share), None
             _set(progress.total, group.step * accumulate + missing)
             _set(progress.current, group.replica.epoch_step * accumulate + missing)
             loop.max_batches = max(loop.max_batches, progress.current.ready + accumulate + 1)
             for self._at, micro in enumerate(share):
+                self._validation.before_batch(missing + self._at, self._at == len(share) - 1)
                 yield micro.batch
+            if group.share is share:  # A hook has made None of the last batch, or took no step.
+                self._commit()
         self._follow_steps(group.step)
         self._trainer.should_stop |= not group.replica.steps_left()
 
-    def _follow_epochs(self) -> None:
-        progress = self._trainer.fit_loop.epoch_progress
-        ahead = self.group.replica.sampler.epoch - progress.current.processed
+    def _follow_epochs(self, started: bool) -> None:
+        progress, epoch = self._trainer.fit_loop.epoch_progress, self.group.replica.sampler.epoch
         for counts in (progress.total, progress.current):
-            vars(counts).update({name: count + ahead for name, count in vars(counts).items()})
+            _set(counts, epoch)
+            counts.ready = counts.started = epoch + started
 
     def _follow_steps(self, step: int) -> None:
         loop = self._trainer.fit_loop.epoch_loop
@@ -154,10 +226,11 @@ class Strategy(SingleDeviceStrategy):
         loop._batches_that_stepped = step
 
 
-class _Loader:
+class _Loader(Idle):
     """It has a length, or Lightning would fetch a batch before the step that decides on it."""
 
-    def __init__(self, length: int, batches: Callable[[], Iterator[Any]]) -> None:
+    def __init__(self, loader: Any, length: int, batches: Callable[[], Iterator[Any]]) -> None:
+        super().__init__(loader)
         self._length, self._batches = length, batches
 
     def __len__(self) -> int:
@@ -165,6 +238,19 @@ class _Loader:
 
     def __iter__(self) -> Iterator[Any]:
         return self._batches()
+
+
+def _tally_of(trainer: Any) -> Tally | None:
+    stoppers = trainer.early_stopping_callbacks
+
+    def write(tallies: list[tuple[int, float]]) -> None:
+        for each, (count, best) in zip(stoppers, tallies, strict=False):
+            each.wait_count, each.best_score = count, each.best_score.new_tensor(best)
+
+    def read() -> list[tuple[int, float]]:
+        return [(each.wait_count, float(each.best_score)) for each in stoppers]
+
+    return Tally(read, write) if stoppers else None
 
 
 def _set(counts: object, value: int) -> None:
@@ -181,9 +267,27 @@ def _require_replayable(trainer: Any) -> None:
         "clipping by value": trainer.gradient_clip_algorithm == "value",
         "limit_train_batches": repr(trainer.limit_train_batches) != "1.0",
         "reload_dataloaders_every_n_epochs": trainer.reload_dataloaders_every_n_epochs,
+        **{
+            kind.__name__: any(isinstance(each, kind) for each in trainer.callbacks)
+            for kind in (
+                callbacks.BatchSizeFinder,
+                callbacks.GradientAccumulationScheduler,
+                callbacks.LearningRateFinder,
+                callbacks.StochasticWeightAveraging,
+            )
+        },
     }
     for name in filter(found.__getitem__, found):
-        raise ConfigError(
-            f"The group chooses the batches and takes the steps, so it cannot follow {name}. "
-            "Nothing was started. Leave it out, or write the loop with swarmfill.torch.Replica."
-        )
+        raise _cannot_follow(name, "started")
+
+
+def _cannot_follow(what: str, done: str) -> ConfigError:
+    return ConfigError(
+        f"The group chooses the batches and takes the steps, so it cannot follow {what}. "
+        f"Nothing was {done}. Leave it out, or write the loop with swarmfill.torch.Replica."
+    )
+
+
+def _skipped_epoch(step: int) -> ConfigError:
+    what = f"a hook that skips the rest of an epoch, as one did after step {step}"
+    return _cannot_follow(f"{what} (such as on_train_batch_start, by giving -1)", "committed")

@@ -3,16 +3,27 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
+import struct
+from collections.abc import Callable, Mapping, Sequence
 from fractions import Fraction
 from typing import Any, NamedTuple
 
 import torch
+from torch.optim.lr_scheduler import LambdaLR
 
-from swarmfill.torch import stepping
+from swarmfill.errors import ConfigError
+from swarmfill.state import restoring
+from swarmfill.torch import stepping, tensors
+from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.replica import Replica
-from swarmfill.worker.results import Update
+from swarmfill.worker import api, blame
+from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
+
+_IDLE, _TOLD = b"\2i", b"\2t"
+"""How a note begins: its worker had no batch, or it tells what came of an evaluation."""
+_TOLD_HEAD = struct.Struct("<2sQH")
+"""Then the step of the tally that it builds on, and the size of the new one."""
 
 
 class Plan(NamedTuple):
@@ -24,6 +35,8 @@ class Plan(NamedTuple):
     """For each scheduler: whether it follows the steps or the data, and its steps in one step or
     in one epoch. An epoch's steps depend on who comes and goes, so a schedule that is to end with
     the last epoch follows the data."""
+    dropped: int = 0
+    """The samples at the end of each epoch that `drop_last` leaves out."""
 
 
 class PlannedReplica(Replica):
@@ -45,26 +58,53 @@ class PlannedReplica(Replica):
             "the run's epochs": plan.epochs,
             "a worker's samples in a step": plan.samples,
             "the schedules' pace, which follows from size": [str(rate) for _, rate in plan.paces],
+            "the samples that drop_last leaves out": plan.dropped,
         }
         super().__init__(model, optimizer, schedulers, scaler, sampler=sampler, **options)
-        self.leader = ""
-        """One of those that took part in the last step."""
+        self.state.notes["paces"] = [(by_step, str(rate)) for by_step, rate in plan.paces]
         self.rate = math.nan
         """The first group's, in the last step."""
-        self._loss_sum, self._losses = 0.0, 0
-        self._epoch, self._before = 0, Fraction(0)
+        self.on_update: Callable[[Update], object] = id
+        """For what this worker alone keeps of each step, also of one that its loop never sees."""
+        self.telling: tuple[int, bytes] | None = None
+        """A new `tally` for the next commit, with the step of the one that it builds on."""
+        self._since_log, self._since_start = _Mean(), _Mean()
+        self._epoch = self._epoch_before = 0
+        self._before, self._sits_out = Fraction(0), False
+
+    @property
+    def leader(self) -> str:
+        """One of those that took part in the last step, with a batch if any had one."""
+        return str(self.state.notes.get("leader", ""))
+
+    @property
+    def tally(self) -> tuple[int, bytes]:
+        """What the tool keeps of its evaluations, and the step that last changed it."""
+        step, content = self.state.notes.get("tally", (0, b""))
+        return step, content
 
     @property
     def progress(self) -> Fraction:
         """In epochs."""
-        state = self.sampler.state
+        state, used = self.sampler.state, self.sampler.length - self._plan.dropped
         out = sum(case["stop"] - case["start"] for case in state["returned"])
-        return Fraction(state["next"] - out, self.sampler.length)
+        epoch, rest = divmod(int(state["next"] - out), self.sampler.length)
+        return epoch + Fraction(min(rest, used), used)
 
     @property
     def epoch_step(self) -> int:
         """How many steps this epoch has had."""
         return int(self.state.notes.get("epoch_step", 0))
+
+    @property
+    def ended_epochs(self) -> range:
+        """Those that the last step has completed."""
+        return range(self._epoch_before, self.sampler.epoch)
+
+    @property
+    def mean_loss(self) -> float:
+        """The group's, over the steps that this worker has seen."""
+        return self._since_start.value
 
     def steps_left(self, size: int = 1) -> int:
         """If the group keeps this size. 0 only once the run has ended."""
@@ -72,15 +112,14 @@ class PlannedReplica(Replica):
         if plan.steps is not None:
             left.append(plan.steps - self.sampler.state["steps"])
         if plan.epochs is not None:
-            samples = (Fraction(plan.epochs) - self.progress) * self.sampler.length
+            samples = (Fraction(plan.epochs) - self.progress) * (self.sampler.length - plan.dropped)
             left.append(math.ceil(samples / (plan.samples * size)))
         return max(min(left, default=1), 0)
 
     def take_loss(self) -> float:
         """The group's mean over the steps since the last call."""
-        mean = self._loss_sum / self._losses if self._losses else math.nan
-        self._loss_sum, self._losses = 0.0, 0
-        return mean
+        mean, self._since_log = self._since_log, _Mean()
+        return mean.value
 
     def begin_epoch(self) -> None:
         self._epoch = self.sampler.epoch
@@ -89,22 +128,123 @@ class PlannedReplica(Replica):
         """Ends `batches` at the end of each epoch too."""
         return self.sampler.epoch != self._epoch or not self.steps_left()
 
+    def resume_paces(self, saved: Sequence[tuple[bool, str]] | None) -> None:
+        """For schedules that were loaded from a run with another number of steps in an epoch.
+
+        A `LambdaLR` has its length in this program's function, so it is moved to the same share
+        of that. Any other has loaded the saved run's length, and so keeps that run's pace.
+        """
+        paces = self.state.notes["paces"]
+        for at, scheduler in enumerate(self._schedulers.values()):
+            by_step, rate = self._plan.paces[at]
+            # The checkpoints of 028297a do not say what their pace was.
+            old = (False, None) if saved is None else saved[at] if at < len(saved) else paces[at]
+            if by_step or old[0] or old == paces[at]:
+                continue
+            if isinstance(scheduler, LambdaLR):
+                scheduler.last_epoch = math.floor(self.progress * rate) - 1
+                stepping.step_scheduler(scheduler, math.nan)
+            elif old[1] and _holds_lambdas(scheduler):
+                raise ConfigError(
+                    f"The saved run had {old[1]} steps in an epoch and this one has {rate}, and a "
+                    f"{type(scheduler).__name__} with a LambdaLR in it cannot follow that. Nothing "
+                    "was started. Resume with the saved run's size and batch size."
+                )
+            elif old[1]:
+                paces[at] = old
+
+    def save_average(self) -> Any:
+        return self._average.state_dict() if self._average else None
+
+    def load_average(self, saved: Mapping[str, Any] | None) -> None:
+        if not (average := self._average):
+            return
+        ours = [tensors.spec_of(*item) for item in average.tensors.items()]
+        if not saved or ours != [tensors.spec_of(*item) for item in saved["of"].items()]:
+            restoring.log_fresh("ema")
+            return
+        for name, tensor in average.tensors.items():
+            tensor.copy_(saved["of"][name])
+        average.load_state_dict({**saved, "of": {}})
+
+    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+        """A share that the loop has skipped counts as used, as it does in the tool alone."""
+        skipped = loss is None and weight == NO_WEIGHT
+        return self.sit_out(core) if skipped else super().commit(core, loss, weight)
+
+    def sit_out(self, core: api.Worker) -> Commit:
+        self._sits_out = True
+        try:
+            return super().sit_out(core)
+        finally:
+            self._sits_out = False
+
+    def send(self, core: api.Worker, gradient: Any, weight: float) -> Commit:
+        if gradient is not None and not blame.decode_notes(self.note):
+            head = _IDLE if self._sits_out else b""
+            if self.telling:
+                step, content = self.telling
+                head += _TOLD_HEAD.pack(_TOLD, step, len(content)) + content
+            self.note = head + self.note
+        return super().send(core, gradient, weight)
+
     def apply(self, update: Update) -> None:
-        epoch, self._before = self.sampler.epoch, self.progress
+        self._epoch_before, self._before = self.sampler.epoch, self.progress
         self.rate = float(next(iter(self._optimizers.values())).param_groups[0]["lr"] or 0)
         super().apply(update)
-        self.state.notes["epoch_step"] = (self.epoch_step + 1) * (self.sampler.epoch == epoch)
-        self.leader = min(update.contributors or update.nonfinite, default="")
-        if math.isfinite(self.loss):
-            self._loss_sum, self._losses = self._loss_sum + self.loss, self._losses + 1
+        notes = self.state.notes
+        notes["epoch_step"] = (self.epoch_step + 1) * (not self.ended_epochs)
+        notes["leader"] = _leader_of(update)
+        for rank in sorted(update.notes):
+            note = update.notes[rank].removeprefix(_IDLE)
+            if note.startswith(_TOLD):
+                _, step, size = _TOLD_HEAD.unpack_from(note)
+                if step == self.tally[0]:
+                    notes["tally"] = update.step, note[_TOLD_HEAD.size :][:size]
+        self._since_log.add(self.loss)
+        self._since_start.add(self.loss)
+        self.on_update(update)
 
     def _step_schedulers(self, update: Update) -> None:
+        state, length = self.sampler.state, self.sampler.length
+        if -state["next"] % length <= self._plan.dropped:  # They would make a step of their own.
+            state["next"] += -state["next"] % length
         now = self.progress
-        for scheduler, (by_step, rate) in zip(
-            self._schedulers.values(), self._plan.paces, strict=True
+        for scheduler, (by_step, pace) in zip(
+            self._schedulers.values(), self.state.notes["paces"], strict=True
         ):
+            rate = Fraction(pace)
             start, stop = (update.step - 1, update.step) if by_step else (self._before, now)
             if not by_step and self._plan.epochs is not None:  # Some schedules refuse to overrun.
                 stop = min(stop, Fraction(self._plan.epochs))
             for _ in range(math.floor(stop * rate) - math.floor(start * rate)):
                 stepping.step_scheduler(scheduler, self.loss)
+
+
+class _Mean:
+    def __init__(self) -> None:
+        self._sum, self._count = 0.0, 0
+
+    def add(self, loss: float) -> None:
+        if math.isfinite(loss):
+            self._sum, self._count = self._sum + loss, self._count + 1
+
+    @property
+    def value(self) -> float:
+        return self._sum / self._count if self._count else math.nan
+
+
+def _leader_of(update: Update) -> str:
+    """A worker's loop sees only the steps for which it had a batch."""
+    idle = {
+        name
+        for name, rank in zip(update.contributors, update.ranks, strict=False)
+        if (note := update.notes.get(rank, b"")).startswith(_IDLE) or blame.decode_notes(note)
+    }
+    working = set(update.contributors) - idle
+    return min(working or update.nonfinite or update.absent or idle, default="")
+
+
+def _holds_lambdas(scheduler: Any) -> bool:
+    inner = getattr(scheduler, "_schedulers", ())
+    return isinstance(scheduler, LambdaLR) or any(map(_holds_lambdas, inner))

@@ -4,35 +4,50 @@ from __future__ import annotations
 
 import math
 import sys
-from pathlib import Path
 from typing import Any
 
 import torch
 import transformers
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_saved
+from swarmfill.torch.integrations.group import (
+    Group,
+    Idle,
+    Tally,
+    require_one_process,
+    require_values,
+)
+from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in
+from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Group", "Trainer"]
 
-SAVED = "swarmfill_state.txt"
-"""In each checkpoint's folder."""
+require_names(
+    transformers,
+    {
+        transformers.Trainer: "_clip_grad_norm _evaluate _finalize_training _get_output_dir "
+        "_inner_training_loop _maybe_log_save_evaluate _move_model_to_device _push_from_checkpoint "
+        "_run_epoch _save_checkpoint get_batch_samples set_initial_training_values"
+    },
+)
+
 _ENDLESS = sys.maxsize
 """The group ends each epoch, and the run."""
 
 
-class Trainer(transformers.Trainer):
+class Trainer(Saving):
     """To use it with a subclass, such as TRL's, derive a class from this one and then that."""
 
     def __init__(self, *args: Any, group: Group, **kwargs: Any) -> None:
-        super().__init__(*args, **kwargs)
         self.group, self._flow = group, _Flow(self)
-        self._at, self._loss, self._items = 0, 0.0, 0.0
+        super().__init__(*args, **kwargs)
+        self._at, self._loss = 0, 0.0
+        self._items: float | None = None
         require_one_process(max(self.args.world_size, self.args.n_gpu))
         if self.args.load_best_model_at_end or self.args.save_strategy == "best":
             raise ConfigError(
-                "A joiner has not seen the earlier evaluations, so workers would differ on which "
-                "model is best. Nothing was started. Save by steps or epochs, without "
+                "The best checkpoint may be on another worker's disk, so workers would differ on "
+                "which model is best. Nothing was started. Save by steps or epochs, without "
                 "load_best_model_at_end, and choose a checkpoint afterwards."
             )
 
@@ -40,22 +55,14 @@ class Trainer(transformers.Trainer):
         """A joiner takes the group's state, and so reads no checkpoint."""
         checkpoint = resume_from_checkpoint if self.group.founds else None
         if checkpoint is True:
-            checkpoint = (
-                transformers.trainer_utils.get_last_checkpoint(self.args.output_dir) or True
-            )
-        self._saved = None
-        if checkpoint and checkpoint is not True:
-            file = Path(checkpoint, SAVED)
-            self._saved = require_saved(file.read_text() if file.exists() else None, checkpoint)
-        # The others must see the group's counts, and may ask for a checkpoint that one will write.
-        last = _OneWriter(self.group)
-        self.callback_handler.callbacks[:] = [self._flow, *self.callback_handler.callbacks, last]
+            checkpoint = last_in(self.args.output_dir) or True
+        self._saved = saved_in(checkpoint) if checkpoint and checkpoint is not True else None
+        self.callback_handler.callbacks.insert(0, self._flow)  # The others see the group's counts.
         try:
             return super().train(checkpoint, *args, **kwargs)
         finally:
             self.leave()
             self.remove_callback(self._flow)
-            self.remove_callback(last)
 
     def set_initial_training_values(self, args: Any, dataloader: Any) -> tuple[int, ...]:
         accumulate = args.gradient_accumulation_steps
@@ -80,24 +87,31 @@ class Trainer(transformers.Trainer):
             clip_norm=max(args.max_grad_norm or 0, 0),
             seed=args.seed if args.data_seed is None else args.data_seed,
             saved=self._saved,
+            tally=Tally(self._read_tally, self._write_tally),
         )
+        self.begin_saving()
         self.optimizer: Any = Idle(self.optimizer, self._commit)
         self.lr_scheduler: Any = Idle(self.lr_scheduler)
         self.state.num_train_epochs = math.ceil(self.state.max_steps / self._epoch_steps)
         self._initial_global_step = self._globalstep_last_logged = self.group.step
 
     def leave(self) -> None:
-        if self.group.running:
+        if isinstance(self.optimizer, Idle):
             self.optimizer, self.lr_scheduler = self.optimizer.target, self.lr_scheduler.target
-            self.group.close()
+        self.group.close()
 
     def get_batch_samples(self, _: Any, num_batches: int, device: torch.device) -> tuple[Any, Any]:
         """The loop steps after a fixed number of batches, so a short share ends with empty ones."""
-        if not (share := self.group.share):
+        self._catch_up()
+        share = None if self.control.should_training_stop else self.group.next_share()
+        self._catch_up()
+        self._flow.stops = self.control.should_training_stop
+        if not share or self._flow.stops:
             self.control.should_epoch_stop = True
             return [], None
         batches, items = super().get_batch_samples((m.batch for m in share), len(share), device)
-        self._at, self._loss, self._items = 0, 0.0, float(items or 0)
+        self._at, self._loss, self._items = 0, 0.0, None if items is None else float(items)
+        self._flow.idle = False
         return batches + [{}] * (num_batches - len(batches)), items
 
     def training_step(self, model: Any, inputs: Any, *args: Any, **kwargs: Any) -> torch.Tensor:
@@ -113,6 +127,45 @@ class Trainer(transformers.Trainer):
             logs.update(loss=self.group.replica.take_loss(), learning_rate=self.group.replica.rate)
         super().log(logs, *args, **kwargs)
 
+    @property
+    def stoppers(self) -> list[Any]:
+        kind = transformers.EarlyStoppingCallback
+        return [each for each in self.callback_handler.callbacks if isinstance(each, kind)]
+
+    def _inner_training_loop(self, *args: Any, **kwargs: Any) -> Any:
+        """`auto_find_batch_size` calls it again, with a smaller batch."""
+        group = self.group
+        if group.running and not (group.founds and group.size == group.worker.size == 1):
+            raise ConfigError(
+                "A batch did not fit in the memory, and auto_find_batch_size cannot change the "
+                "batch size of a group. This worker has left. Give every worker a smaller one."
+            )
+        self.leave()
+        return super()._inner_training_loop(*args, **kwargs)
+
+    def _run_epoch(self, *args: Any, **given: Any) -> Any:
+        names = ("model", "trial", "epoch", "ignore_keys_for_eval", "start_time")
+        self._of_epoch = [given[name] for name in names]
+        return super()._run_epoch(*args, **given)
+
+    def _catch_up(self) -> None:
+        """Does what is due at a step that this worker has sat out, or has joined at."""
+        if self._flow.catch_up(self.args, self.state, self.control):
+            self._maybe_log_save_evaluate(self._tr_loss, None, *self._of_epoch)
+
+    def _finalize_training(self, *args: Any, **kwargs: Any) -> Any:
+        """The loop has summed only this worker's losses, and divides by the group's steps."""
+        steps = self.state.global_step - self._initial_global_step
+        self._total_loss_scalar = self.group.replica.mean_loss * steps if steps else 0.0
+        self._tr_loss.zero_()
+        self.group.follow_tally()
+        return super()._finalize_training(*args, **kwargs)
+
+    def _move_model_to_device(self, model: Any, device: torch.device) -> None:
+        if getattr(model, "hf_device_map", None) is None:
+            require_values(model)
+        super()._move_model_to_device(model, device)
+
     def _clip_grad_norm(self, model: Any) -> None:
         """The group clips the mean."""
 
@@ -120,47 +173,79 @@ class Trainer(transformers.Trainer):
         """A loss that is a mean over tokens counts by its tokens."""
         self.group.commit(self._loss, self._items)
 
+    def _read_tally(self) -> tuple[float | None, int | None, list[int]]:
+        best = None if self.state.best_metric is None else float(self.state.best_metric)
+        counts = [each.early_stopping_patience_counter for each in self.stoppers]
+        return best, self.state.best_global_step, counts
+
+    def _write_tally(self, tally: tuple[float | None, int | None, list[int]]) -> None:
+        self.state.best_metric, self.state.best_global_step, counts = tally
+        for each, count in zip(self.stoppers, counts, strict=False):
+            each.early_stopping_patience_counter = count
+
 
 class _Flow(transformers.TrainerCallback):
     """Gives the loop the group's counts."""
 
     def __init__(self, trainer: Trainer) -> None:
-        self._trainer, self._step, self._idle = trainer, 0, False
+        self._trainer, self._step, self._unjudged = trainer, 0, False
+        self.idle = self.stops = False
+        """Whether this worker has had no batch in the epoch, and was asked to stop before one."""
 
     def on_train_begin(self, args: Any, state: Any, control: Any, **given: Any) -> None:
-        self._trainer.enter(given["train_dataloader"])
+        trainer, group = self._trainer, self._trainer.group
+        trainer.enter(given["train_dataloader"])
         self._follow(state)
+        # The others may be evaluating this very step, and then stop.
+        due = {
+            "steps": not self._step % (state.eval_steps or 1),
+            "epoch": not group.replica.epoch_step,
+        }
+        joins_late = not group.founds and self._step > 0 and bool(trainer.stoppers)
+        self._unjudged = joins_late and due.get(args.eval_strategy, False)
 
     def on_epoch_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         self._trainer.group.begin_epoch()
-        self._idle = not self._trainer.group.share
+        self.idle, self.stops = True, False
 
     def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         """A worker may pass several steps at once, and so the one that was due."""
         before = self._step
         self._follow(state)
+        group, by_steps = self._trainer.group, args.eval_strategy == "steps"
+        since = self._step % (state.eval_steps or 1) if by_steps else group.replica.epoch_step
+        group.follow_tally(due=self._step - since)
+        ended = state.global_step >= state.max_steps
 
         def passed(strategy: str, every: int) -> bool:
             return strategy == "steps" and every > 0 and before // every < self._step // every
 
         control.should_log |= passed(args.logging_strategy, state.logging_steps)
-        control.should_save |= passed(args.save_strategy, state.save_steps)
+        if args.save_strategy == "steps":  # `Saving` makes up one that was passed.
+            every = state.save_steps
+            control.should_save |= ended or (every > 0 and not self._step % every)
         if self._step >= args.eval_delay:
-            control.should_evaluate |= passed(args.eval_strategy, state.eval_steps)
+            last = ended and args.eval_strategy == "steps"
+            control.should_evaluate |= last or passed(args.eval_strategy, state.eval_steps)
+
+    def catch_up(self, args: Any, state: Any, control: Any) -> bool:
+        """Whether the group has taken steps that the loop has not seen."""
+        unjudged, self._unjudged = self._unjudged, False
+        control.should_evaluate |= unjudged
+        if moved := self._trainer.group.step != self._step:
+            self.on_step_end(args, state, control)
+        return unjudged or moved
 
     def on_epoch_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         """The loop takes an epoch in which this worker had no batch for the end of the data."""
         self._follow(state)
         ended = state.global_step >= state.max_steps
-        control.should_training_stop = ended or (control.should_training_stop and not self._idle)
-        control.should_save |= ended and self._idle and args.save_strategy == "steps"
-
-    def on_save(self, args: Any, state: Any, control: Any, **_: Any) -> None:
-        name = f"{transformers.trainer_utils.PREFIX_CHECKPOINT_DIR}-{state.global_step}"
-        if (folder := Path(args.output_dir, name)).is_dir():
-            (folder / SAVED).write_text(self._trainer.group.save())
+        stops = self.stops if self.idle else control.should_training_stop
+        control.should_training_stop = ended or stops
+        control.should_save |= ended and self.idle and args.save_strategy == "steps"
 
     def on_train_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        self._trainer.group.end()
         self._trainer.leave()
 
     def _follow(self, state: Any) -> None:
@@ -168,15 +253,3 @@ class _Flow(transformers.TrainerCallback):
         self._step = state.global_step = group.step
         state.max_steps = group.step + group.replica.steps_left(group.worker.size)
         state.epoch = float(group.replica.progress)
-
-
-class _OneWriter(transformers.TrainerCallback):
-    """Workers may share an `output_dir`."""
-
-    def __init__(self, group: Group) -> None:
-        self._group = group
-
-    def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
-        control.should_save &= self._group.leads
-
-    on_epoch_end = on_step_end

@@ -1,0 +1,92 @@
+"""Swarmfill's own part of a tool's checkpoint."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from swarmfill.errors import ConfigError
+from swarmfill.state import codec, restoring
+from swarmfill.torch import tensors
+from swarmfill.torch.integrations.planned import PlannedReplica
+from swarmfill.worker.sampler import Sampler
+
+
+class _Counts(NamedTuple):
+    """028297a saved only the first three."""
+
+    step: int
+    epoch_step: int
+    sampler: dict[str, Any]
+    founded_ns: int = 0
+    paces: list[tuple[bool, str]] | None = None
+    keeps_epoch: bool = False
+    """Another data set goes on at this epoch, and not at the first."""
+
+
+class Saved(NamedTuple):
+    text: str
+    """The step and the samples that have been used."""
+    objects: dict[str, Any] | None = None
+    """The average and the program's own objects, in a form that `weights_only` loads."""
+
+    @classmethod
+    def of(cls, step: int, replica: PlannedReplica, objects: Mapping[str, Any]) -> Saved:
+        notes, sampler = replica.state.notes, replica.sampler.state_dict()
+        counts = _Counts(step, replica.epoch_step, sampler, notes["founded_ns"], notes["paces"])
+        states = {name: each.state_dict() for name, each in objects.items()}
+        if average := replica.save_average():
+            states["ema"] = average
+        flat = tensors.Flat().of(states)
+        found = {name: tensor.detach() for name, tensor in flat.tensors.items()}
+        return cls(_text(counts), {"values": flat.values.hex(), "of": found} if states else None)
+
+    @property
+    def seed(self) -> int:
+        return int(self._counts().sampler["seed"])
+
+    def with_new_schedules(self) -> Saved:
+        """For a second `fit`, which keeps Lightning's counts and makes the schedulers again."""
+        return self._replace(text=_text(self._counts()._replace(paces=[], keeps_epoch=True)))
+
+    def load(self, sampler: Sampler, objects: Mapping[str, Any]) -> None:
+        counts, states = self._counts(), self._states()
+        state = {**sampler.resumed(counts.sampler), "steps": counts.step}
+        if counts.keeps_epoch and counts.sampler["length"] != sampler.length:
+            state["next"] = counts.sampler["next"] // counts.sampler["length"] * sampler.length
+        sampler.load_state_dict(state)
+        for name, each in objects.items():
+            if name in states:
+                each.load_state_dict(states[name])
+            else:
+                restoring.log_fresh(name)
+
+    def resume(self, replica: PlannedReplica) -> None:
+        """Comes after `load`, and before the run is founded."""
+        counts, notes = self._counts(), replica.state.notes
+        notes["epoch_step"] = counts.epoch_step
+        notes["founded_ns"] = max(notes["founded_ns"], counts.founded_ns + 1)
+        replica.resume_paces(counts.paces)
+        replica.load_average(self._states().get("ema"))
+
+    def _counts(self) -> _Counts:
+        return _Counts(*codec.decode(bytes.fromhex(self.text)))
+
+    def _states(self) -> dict[str, Any]:
+        if not self.objects:
+            return {}
+        values, found = bytes.fromhex(self.objects["values"]), self.objects["of"]
+        return dict(tensors.rebuild(values, found.__getitem__))
+
+
+def require_saved(text: str | None, where: object) -> str:
+    if not text:
+        raise ConfigError(
+            f"{where} was not written under Swarmfill, so it does not say which samples were used. "
+            "Nothing was started. Load its weights into the model, and found a new run."
+        )
+    return text
+
+
+def _text(counts: _Counts) -> str:
+    return codec.encode(tuple(counts)).hex()

@@ -1,0 +1,214 @@
+"""`Trainer`'s checkpoints: which worker writes each, and which are deleted."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+
+from swarmfill.torch.integrations import folders
+from swarmfill.torch.integrations.group import Group
+from swarmfill.torch.integrations.saved import Saved, require_saved
+from swarmfill.worker.results import Update
+
+SAVED, OBJECTS = "swarmfill_state.txt", "swarmfill_objects.pt"
+"""In each checkpoint's folder."""
+_PREFIX, _STATE = "checkpoint-", "trainer_state.json"
+
+
+def last_in(home: str) -> str | None:
+    """A kill may leave the folder that `enable_jit_checkpoint` makes before it writes."""
+    found = folders.numbered(Path(home), _PREFIX)
+    whole = [folder for folder in found if (folder / _STATE).exists()]
+    return str(max(whole, key=found.__getitem__)) if whole else None
+
+
+def saved_in(folder: str) -> Saved:
+    text, objects = Path(folder, SAVED), Path(folder, OBJECTS)
+    return Saved(
+        require_saved(text.read_text() if text.exists() else None, folder),
+        torch.load(objects, "cpu", weights_only=True) if objects.exists() else None,
+    )
+
+
+class Saving(transformers.Trainer):
+    """The leader of a step writes its checkpoint.
+
+    A worker that stops may be the only one to do so, or the only one left. So all that stop offer
+    to write, and `folders.claim` chooses one.
+    """
+
+    group: Group
+    control: Any
+    _draft: folders.Draft | None = None
+    _writing = _holding = _asked = False
+
+    def begin_saving(self) -> None:
+        self._due: folders.Stamp | None = None
+        """The last checkpoint that `save_strategy` asked for, and who is to write it."""
+        self._orphaned = False
+        self.group.replica.on_update = self._note_update
+
+    def log(self, *args: Any, **kwargs: Any) -> None:
+        super().log(*args, **kwargs)
+        self._hold_back()
+
+    def _evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        metrics = super()._evaluate(*args, **kwargs)
+        self._hold_back()
+        return metrics
+
+    def _hold_back(self) -> None:
+        """A callback may ask for a checkpoint in any hook, and the loop would write it at once."""
+        if self._holding:
+            self._asked |= self.control.should_save
+            self.control.should_save = False
+
+    def _maybe_log_save_evaluate(
+        self, tr_loss: Any, grad_norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
+    ) -> None:
+        self._holding, self._asked = True, False
+        try:
+            self._hold_back()
+            super()._maybe_log_save_evaluate(tr_loss, grad_norm, model, trial, *args, **kwargs)
+        finally:
+            self._holding = False
+        stops = self.control.should_training_stop or not self.group.replica.steps_left()
+        if self._owes(self._home(trial)) or (self._asked and (self.group.leads or stops)):
+            with self._claim(trial) as claimed:
+                if claimed:
+                    self._save_checkpoint(model, trial)
+            if claimed and folders.stamp_of(self._target(trial)) == self.group.stamp:
+                self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+
+    def _note_update(self, update: Update) -> None:
+        replica, every, strategy = (
+            self.group.replica,
+            self.state.save_steps,
+            self.args.save_strategy,
+        )
+        by_step = strategy == "steps" and every > 0 and not update.step % every
+        if by_step or (strategy == "epoch" and replica.ended_epochs):
+            self._due = self.group.stamp._replace(step=update.step, writer=replica.leader)
+            self._orphaned = False
+        self._orphaned |= bool(self._due and self._due.writer in ("", *update.departed))
+
+    def _owes(self, home: Path) -> bool:
+        """It led a step that was due and went past it, or leads now that the writer has gone."""
+        if not (due := self._due):
+            return False
+        if due.writer == self.group.stamp.writer:
+            if due.step == self.group.step:  # The loop asks for it, unless a callback objects.
+                self._due = None
+                return False
+        elif not (self._orphaned and self.group.leads) or folders.is_being_written(home, due):
+            return False
+        self._due = None
+        written = map(folders.stamp_of, folders.numbered(home, _PREFIX))
+        return not any(each.reaches(due) for each in written)
+
+    @contextlib.contextmanager
+    def _claim(self, trial: Any) -> Iterator[bool]:
+        if self._draft:
+            yield True
+            return
+        stamp, target = self.group.stamp, self._target(trial)
+
+        def written() -> bool:
+            return folders.stamp_of(target).replaces(stamp)
+
+        try:
+            with folders.claim(target.parent, stamp, written) as self._draft:
+                yield self._draft is not None
+        finally:
+            self._draft = None
+
+    def _save_checkpoint(self, model: Any, trial: Any, *args: Any, **kwargs: Any) -> None:
+        """`enable_jit_checkpoint` and callbacks call it too, on any worker."""
+        if not self.group.began:
+            super()._save_checkpoint(model, trial, *args, **kwargs)
+            return
+        with self._claim(trial):
+            if not (draft := self._draft):
+                return
+            self.group.follow_tally()
+            target, state = self._target(trial), self.state
+            self._writing = True
+            try:
+                super()._save_checkpoint(model, trial, *args, **kwargs)
+            finally:
+                self._writing = False
+            best = target if state.best_global_step == draft.stamp.step else self._best(trial)
+            state.best_model_checkpoint = str(best) if best else None
+            state.save_to_json(draft.folder / _STATE)
+            saved = self.group.save()
+            (draft.folder / SAVED).write_text(saved.text)
+            if saved.objects:
+                torch.save(saved.objects, draft.folder / OBJECTS)
+            draft.finish()
+            if not (folders.stamp_of(target).replaces(draft.stamp) or draft.rename(target)):
+                if (target / _STATE).exists():
+                    draft.displace(target)
+                else:
+                    draft.merge(target, last=_STATE)
+            if self.args.push_to_hub:
+                self._push_from_checkpoint(str(target))
+            found = folders.numbered(target.parent, _PREFIX)
+            spared = [best, *(_best_by(each) for each in list(found)[-1:])]
+            folders.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
+
+    def _best(self, trial: Any) -> Path | None:
+        """Not every evaluation has a checkpoint. The best is then the one that was so before."""
+        state, home = self.state, self._home(trial)
+        if state.best_metric is None:
+            return None
+        own = self.group.stamp._replace(step=0)
+        earlier = [
+            each for each in folders.numbered(home, _PREFIX) if folders.stamp_of(each).reaches(own)
+        ]
+        named = Path(state.best_model_checkpoint) if state.best_model_checkpoint else None
+        found = [home / f"{_PREFIX}{state.best_global_step}", *map(_best_by, earlier[-1:]), named]
+        return next((each for each in found if each and each.is_dir()), None)
+
+    def _finalize_training(self, trial: Any, *args: Any, **kwargs: Any) -> Any:
+        """With a limit of 1, each worker that ends would delete all but its own best checkpoint."""
+        best, limit = self._best(trial), self.args.save_total_limit
+        self.state.best_model_checkpoint = str(best) if best else None
+        self.args.save_total_limit = None if limit == 1 else limit
+        try:
+            return super()._finalize_training(trial, *args, **kwargs)
+        finally:
+            self.args.save_total_limit = limit
+
+    def _get_output_dir(self, trial: Any) -> str:
+        return str(self._draft.root if self._draft and self._writing else self._home(trial))
+
+    def _push_from_checkpoint(self, checkpoint_folder: str) -> None:
+        if not self._writing:
+            super()._push_from_checkpoint(checkpoint_folder)
+
+    def _home(self, trial: Any) -> Path:
+        return Path(super()._get_output_dir(trial))
+
+    def _target(self, trial: Any) -> Path:
+        return self._home(trial) / f"{_PREFIX}{self.group.step}"
+
+
+def _best_by(folder: Path) -> Path | None:
+    """The checkpoint that this one calls the best. Workers may reach its folder by other paths."""
+    try:
+        state = json.loads((folder / _STATE).read_bytes())
+    except (FileNotFoundError, ValueError):
+        return None
+    names = (
+        f"{_PREFIX}{state.get('best_global_step')}",
+        Path(state.get("best_model_checkpoint") or "").name,
+    )
+    return next(
+        (folder.parent / each for each in names if each and (folder.parent / each).is_dir()), None
+    )

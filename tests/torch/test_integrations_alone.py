@@ -1,0 +1,553 @@
+"""A lone worker does what the plain tool does, or refuses by name."""
+
+import functools
+import math
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+import torch
+
+from swarmfill import ConfigError
+from tests.torch import job
+from tests.torch.test_integrations import (
+    DATA,
+    Accelerator,
+    Module,
+    Strategy,
+    Trainer,
+    accelerate,
+    accelerated,
+    alone,  # noqa: F401
+    assert_near,
+    assert_same,
+    fitted,
+    lightning,
+    loader_of,
+    trainer_of,
+    transformers,
+)
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+callbacks = lightning.pytorch.callbacks
+RELEASED = Path(__file__).parent / "data/028297a"
+
+
+@pytest.fixture
+def group(alone):  # noqa: F811
+    made = []
+    yield lambda **options: made.append(alone(**options)) or made[-1]
+    for each in made:
+        each.close()
+
+
+class Unreadable(list):
+    def __getitem__(self, index):
+        if index == 5:
+            raise OSError("damaged")
+        return super().__getitem__(index)
+
+
+# Trainer.
+
+JUDGED = {"eval_strategy": "steps", "eval_steps": 2, "metric_for_best_model": "loss"}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"dataloader_drop_last": True, "dataset": job.dataset[:25]},
+        {"dataloader_drop_last": True, "dataset": job.dataset[:23]},
+        {"label_smoothing_factor": 0.1, "weight_decay": 0.1, "max_grad_norm": 0},
+        {"lr_scheduler_type": "cosine", "optim": "adafactor"},
+        {"eval_on_start": True, "logging_first_step": True, "eval_delay": 3, **JUDGED},
+        {"save_steps": 2, "save_total_limit": 2, **JUDGED},
+        {"save_steps": 3, "save_total_limit": 3, "greater_is_better": True, **JUDGED},
+        {"save_strategy": "epoch", "save_only_model": True, "logging_strategy": "epoch"},
+        {"auto_find_batch_size": True, "neftune_noise_alpha": 1e-9},
+    ],
+    ids=lambda options: next(iter(options)),
+)
+def test_a_trainers_options(group, options):
+    options = {"num_train_epochs": 2} | options
+    plain, ours = trainer_of(None, "plain", **options), trainer_of(group(), **options)
+    theirs, our = plain.train(), ours.train()
+    assert (our.global_step, our.training_loss) == pytest.approx(theirs[:2], rel=1e-4)
+    assert_near(ours.model, plain.model)
+    assert sorted(os.listdir("out")) == sorted(os.listdir("plain"))
+    assert [row["step"] for row in ours.state.log_history] == [
+        row["step"] for row in plain.state.log_history
+    ]
+    best = [Path(each.state.best_model_checkpoint or "").name for each in (ours, plain)]
+    assert best[0] == best[1]
+
+
+def test_a_checkpoint_is_whole_before_an_older_one_is_deleted(group, monkeypatch):
+    seen, rmtree = [], shutil.rmtree
+
+    def noting(path, **options):
+        if Path(path).name.endswith("checkpoint-1"):
+            seen.append(os.listdir("out/checkpoint-2"))
+        rmtree(path, **options)
+
+    monkeypatch.setattr(shutil, "rmtree", noting)
+    trainer_of(group(), max_steps=2, save_steps=1, save_total_limit=1).train()
+    assert seen == [os.listdir("out/checkpoint-2")]
+    assert os.listdir("out") == ["checkpoint-2"]
+
+
+def test_a_checkpoint_for_a_preemption_resumes(group):
+    class Notice(transformers.TrainerCallback):
+        def on_step_begin(self, args, state, control, **_):
+            manager.is_checkpoint_requested = state.global_step == 2
+
+    whole = trainer_of(group(), "whole", max_steps=5)
+    whole.train()
+    first = trainer_of(group(), max_steps=5, enable_jit_checkpoint=True)
+    (manager,) = (c.jit_manager for c in first.callback_handler.callbacks if "JIT" in repr(c))
+    first.add_callback(Notice)
+    assert first.train().global_step == 3
+    Path("out/checkpoint-4").mkdir()  # As a kill leaves it.
+    (resumed := trainer_of(group(), max_steps=5)).train(True)
+    assert_same(resumed.model, whole.model)
+
+
+def test_a_new_runs_checkpoints_outlast_the_later_steps_of_a_former_run(group):
+    trainer_of(group(), max_steps=6, save_steps=2).train()
+    (second := trainer_of(group(), max_steps=4, save_steps=1, save_total_limit=2)).train()
+    assert sorted(os.listdir("out")) == ["checkpoint-3", "checkpoint-4"]
+    assert_same(job.LlamaForCausalLM.from_pretrained("out/checkpoint-4"), second.model)
+
+
+def test_a_step_without_a_batch_is_no_part_of_the_loss(group):
+    data = Unreadable([DATA[0]] * 24)
+    trainer = trainer_of(group(), dataset=data, max_steps=5, save_steps=1, learning_rate=0.0)
+    loss = trainer.train().training_loss
+    assert loss == pytest.approx(trainer.evaluate(data[:2])["eval_loss"], rel=1e-4)
+    assert {"checkpoint-1", "checkpoint-5"} <= set(os.listdir("out"))
+
+
+def test_a_share_without_a_label_has_no_weight(group, monkeypatch):
+    from swarmfill.torch.member import NO_WEIGHT, Worker
+
+    weights, commit = [], Worker.commit
+    monkeypatch.setattr(Worker, "commit", lambda *args: (weights.append(args[2]), commit(*args)))
+    unlabelled = [{**row, "labels": torch.full((6,), -100)} for row in DATA[:4]]
+    trainer_of(group(), dataset=unlabelled + DATA[:4], max_steps=2).train()
+    assert weights == [NO_WEIGHT, 20]
+
+
+def test_a_lone_trainer_finds_a_batch_size(group):
+    def small_device(module, args, kwargs):
+        if len(kwargs["input_ids"]) > 1:
+            raise torch.OutOfMemoryError("CUDA out of memory.")
+
+    trainers = [
+        trainer_of(each, max_steps=3, auto_find_batch_size=True) for each in (None, group())
+    ]
+    for each in trainers:
+        each.model.register_forward_pre_hook(small_device, with_kwargs=True)
+        each.train()
+    assert_near(*(each.model for each in trainers))
+
+
+def test_a_model_on_the_meta_device_is_refused_by_name(group):
+    with torch.device("meta"):
+        module = Module()
+    for start in (
+        lambda: Trainer(module.model, transformers.TrainingArguments(use_cpu=True), group=group()),
+        lambda: Accelerator(cpu=True, group=group()).prepare(module),
+        lambda: fitted(group(), "out", module=module),
+    ):
+        with pytest.raises(ConfigError, match="built on the meta device"):
+            start()
+
+
+@pytest.mark.parametrize("accumulate", [1, 4])
+def test_a_schedule_ends_with_the_data_after_a_resume_with_other_steps(group, accumulate):
+    options = {"num_train_epochs": 2, "warmup_steps": 0, "logging_steps": 1}
+    trainer_of(group(), save_strategy="epoch", **options).train()
+    resumed = trainer_of(group(), "resumed", **options)
+    resumed.args.gradient_accumulation_steps = accumulate
+    resumed.train("out/checkpoint-6")
+    rates, steps = (
+        [row["learning_rate"] for row in resumed.state.log_history[6:-1]],
+        12 // accumulate,
+    )
+    assert rates == pytest.approx([5e-3 * (1 - at / steps) for at in range(steps)])
+
+
+class Steps:
+    count = 0
+
+    def state_dict(self):
+        return {"count": self.count}
+
+    def load_state_dict(self, state):
+        self.count = state["count"]
+
+    def step(self, _):
+        self.count += 1
+
+
+@pytest.mark.parametrize("tool", job.TOOLS)
+def test_a_resume_keeps_the_average_and_extra_objects(group, tool):
+    def run(resume):
+        steps = Steps()
+        own = group(ema_decay=0.9, extra={"steps": steps}, after_step=steps.step, clip_norm=0.5)
+        if tool == "transformers":
+            trainer_of(own, max_steps=6, save_steps=4).train(resume and "out/checkpoint-4")
+        elif tool == "accelerate":
+            accelerated(own, resume and "saved", steps=6)
+        else:
+            fitted(own, "out", resume and "out/epoch=0-step=4.ckpt", max_steps=6)
+        return steps.count, own.replica.ema()
+
+    torch.testing.assert_close(run(None), run(True), rtol=0, atol=0)
+
+
+@pytest.mark.parametrize("tool", job.TOOLS)
+def test_a_tools_checkpoint_of_028297a_resumes(group, tool):
+    def run(resume):
+        if tool == "accelerate":
+            return accelerated(group(clip_norm=0.5), resume and RELEASED / "accelerate", count=2)
+        if tool == "lightning":
+            return fitted(group(), "out", resume and RELEASED / "lightning.ckpt", max_epochs=2)
+        trainer = trainer_of(group(), num_train_epochs=2)
+        trainer.train(resume and str(RELEASED / "trainer"))
+        return trainer.model
+
+    assert_near(run(True), run(None))
+
+
+def test_a_tool_that_lacks_an_overridden_name_is_refused(monkeypatch):
+    import runpy
+
+    monkeypatch.delattr(transformers.Trainer, "_clip_grad_norm")
+    with pytest.raises(ConfigError, match="which has no _clip_grad_norm"):
+        runpy.run_module("swarmfill.torch.integrations.transformers")
+
+
+# Accelerate.
+
+
+class Loop:
+    """Two models, each with an optimizer. `turn` is the body of the loop."""
+
+    def __init__(self, group, data=None, loading=(), **options):
+        make = functools.partial(Accelerator, group=group) if group else accelerate.Accelerator
+        self.group, self.accelerator = group, make(cpu=True, **options)
+        accelerate.utils.set_seed(0)
+        self.models = torch.nn.ModuleList(torch.nn.Linear(2, 2) for _ in range(2))
+        optimizers = [torch.optim.SGD(each.parameters(), 0.1, 0.5) for each in self.models]
+        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizers[0], 0.9)
+        loader = loader_of(data or list(torch.randn(13, 2)), **dict(loading))
+        *_, self.first, self.second, self.loader, self.scheduler = self.accelerator.prepare(
+            *self.models, *optimizers, loader, scheduler
+        )
+
+    def backward(self, batch):
+        self.accelerator.backward(self.models[1](self.models[0](batch)).square().mean())
+
+    def step(self):
+        for each in (self.first, self.second, self.scheduler):
+            each.step()
+        for each in (self.first, self.second):
+            each.zero_grad()
+
+    def usual(self, batch):
+        self.backward(batch)
+        self.step()
+
+    def run(self, turn=usual, epochs=2):
+        for _ in self.accelerator.epochs(epochs) if self.group else range(epochs):
+            for index, batch in enumerate(self.loader):
+                self.index = index
+                if turn(self, batch) == "break":
+                    break
+        return self.models
+
+
+def zeroes_between_two_passes(loop, batch):
+    loop.backward(batch)
+    loop.second.zero_grad()
+    loop.usual(batch + 1)
+
+
+def skips_batches(loop, batch):
+    if loop.index < 4:
+        loop.scheduler.step()
+    else:
+        loop.usual(batch)
+
+
+def drops_a_spike(loop, batch):
+    loop.backward(batch)
+    if loop.index == 2:
+        loop.first.zero_grad()
+        loop.second.zero_grad()
+    loop.step()
+
+
+@pytest.mark.parametrize(
+    ("turn", "loading"),
+    [
+        (zeroes_between_two_passes, {}),
+        (skips_batches, {}),
+        (drops_a_spike, {}),
+        (Loop.usual, {"drop_last": True}),
+    ],
+)
+def test_an_accelerate_loops_calls(group, turn, loading):
+    ours, plain = (Loop(each, loading=loading).run(turn) for each in (group(), None))
+    assert_near(ours, plain)
+
+
+def steps_no_scheduler(loop, batch):
+    loop.backward(batch)
+    loop.first.step()
+    loop.second.step()
+
+
+def steps_one_optimizer(loop, batch):
+    loop.backward(batch)
+    loop.first.step()
+    loop.scheduler.step()
+
+
+def clips_one_model(loop, batch):
+    loop.backward(batch)
+    loop.accelerator.clip_grad_norm_(loop.models[0].parameters(), 1.0)
+    loop.step()
+
+
+def clips_by_value(loop, batch):
+    loop.backward(batch)
+    loop.accelerator.clip_grad_value_(loop.models.parameters(), 1.0)
+    loop.step()
+
+
+def breaks_off(loop, batch):
+    loop.usual(batch)
+    return "break"
+
+
+@pytest.mark.parametrize(
+    ("turn", "message", "step"),
+    [
+        (steps_no_scheduler, "each prepared scheduler once", 1),
+        (steps_one_optimizer, "did not step an optimizer", 1),
+        (clips_one_model, "only some of the trained parameters", 0),
+        (clips_by_value, "clip_grad_value_", 0),
+        (breaks_off, "broke off an epoch", 1),
+    ],
+)
+def test_an_accelerate_loop_that_the_group_cannot_follow(group, turn, message, step):
+    loop = Loop(group(clip_norm=1.0))
+    with pytest.raises(ConfigError, match=message):
+        loop.run(turn)
+    assert loop.group.step == step
+    loop.accelerator.save_state("saved")
+
+
+def test_the_order_follows_the_seed(group):
+    def order(seed):
+        accelerator, seen = Accelerator(cpu=True, group=group()), []
+        accelerate.utils.set_seed(seed)
+        model = torch.nn.Linear(1, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.0)
+        loader = loader_of(torch.arange(20.0)[:, None], shuffle=True)
+        model, optimizer, loader = accelerator.prepare(model, optimizer, loader)
+        for _ in accelerator.epochs(1):
+            for batch in loader:
+                seen += batch.tolist()
+                accelerator.backward(model(batch).sum())
+                optimizer.step()
+        return seen
+
+    assert order(1) == order(1) != order(2)
+
+
+def test_the_loop_sees_the_step_that_it_led_before_it_sits_one_out(group):
+    seen = []
+
+    def turn(loop, batch):
+        loop.usual(batch)
+        seen.append((loop.group.step, loop.group.leads))
+
+    Loop(group(), Unreadable(torch.ones(12, 2))).run(turn, epochs=1)
+    assert seen[:2] == [(1, True), (2, True)]
+
+
+def saves(loop, batch):
+    loop.usual(batch)
+    loop.accelerator.save_state()
+
+
+def numbering(limit):
+    project = accelerate.utils.ProjectConfiguration
+    return {"project_config": project("out", automatic_checkpoint_naming=True, total_limit=limit)}
+
+
+@pytest.mark.parametrize(("limit", "kept"), [(None, range(14)), (2, (12, 13))])
+def test_checkpoints_numbers_go_on_under_another_writer(group, limit, kept):
+    Loop(group(), **numbering(limit)).run(saves, epochs=1)
+    (second := Loop(group(), **numbering(limit))).accelerator.load_state()
+    second.run(saves)
+    assert set(os.listdir("out/checkpoints")) == {f"checkpoint_{each}" for each in kept}
+    (third := Loop(group(), **numbering(limit))).accelerator.load_state()
+    assert_same(third.models, second.models)
+
+
+def test_skip_first_batches_goes_on_with_the_samples_that_are_left(group):
+    whole = Loop(group(), **numbering(None)).run(saves, epochs=1)
+    (loop := Loop(group())).accelerator.load_state("out/checkpoints/checkpoint_2")
+    loop.loader = loop.accelerator.skip_first_batches(loop.loader, 3)
+    assert_same(loop.run(epochs=1), whole)
+
+    loop = Loop(group())
+    loop.loader = accelerate.skip_first_batches(loop.loader, 3)
+    with pytest.raises(ConfigError, match="needs no skip_first_batches"):
+        loop.run()
+
+
+# Lightning.
+
+
+class Judged(Module):
+    def validation_step(self, batch):
+        super().validation_step(batch)
+        self.log("loss", loss := self.model(**batch).loss)
+        self.seen.append(round(loss.item(), 2))
+
+    def on_train_epoch_start(self):
+        self.seen.append(len(self.trainer.train_dataloader.dataset))
+
+
+def lightning_trainer(group, **options):
+    usual = {"max_epochs": 3, "accumulate_grad_batches": 2, "enable_checkpointing": False}
+    quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
+    strategy = Strategy(group) if group else "auto"
+    return lightning.Trainer(accelerator="cpu", strategy=strategy, **quiet | usual | options)
+
+
+def fit(group, module=Judged, loader=None, resume=None, callback=None, **options):
+    trainer = lightning_trainer(group, callbacks=callback and callback(), **options)
+    trainer.fit(module := module(), loader or loader_of(), loader_of(DATA[:2]), ckpt_path=resume)
+    return module
+
+
+class Averaged(callbacks.WeightAveraging):
+    def should_update(self, step_idx=None, epoch_idx=None):
+        return epoch_idx is not None
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"val_check_interval": 0.25},
+        {"val_check_interval": 0.4},
+        {"val_check_interval": 5},
+        {"val_check_interval": 7, "check_val_every_n_epoch": None},
+        {"check_val_every_n_epoch": 2},
+        {"max_steps": 8, "gradient_clip_val": 0.1},
+        {"loader": loader_of(job.dataset[:25], drop_last=True)},
+        {"callback": lambda: callbacks.EarlyStopping("loss", 9.0, 1)},
+        {"callback": lambda: callbacks.EarlyStopping("loss", 9.0, 0), "min_epochs": 3},
+        {"callback": lambda: callbacks.EMAWeightAveraging(decay=0.8, update_every_n_steps=2)},
+        {"precision": "64-true"},
+    ],
+    ids=lambda options: next(iter(options)),
+)
+def test_lightnings_options(group, options):
+    ours, plain = fit(group(), **options), fit(None, **options)
+    assert ours.seen == plain.seen
+    assert_near(ours, plain)
+
+
+def test_an_average_over_epochs_ends_as_lightnings(group):
+    assert_near(fit(group(), callback=Averaged), fit(None, callback=Averaged))
+
+
+class SkipsAnEpoch(Judged):
+    def on_train_batch_start(self, batch, index):
+        assert len(self.seen) < 100
+        return -1 if index == 4 else None
+
+
+class ChangesAccumulation(Judged):
+    def on_train_epoch_start(self):
+        self.trainer.accumulate_grad_batches = 2 - self.current_epoch % 2
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"callback": lambda: callbacks.StochasticWeightAveraging(0.1, 2)}, "WeightAveraging"),
+        (
+            {"callback": lambda: callbacks.GradientAccumulationScheduler({0: 4, 1: 2})}
+            | {"accumulate_grad_batches": 1},
+            "GradientAccumulationScheduler",
+        ),
+        ({"callback": callbacks.LearningRateFinder}, "LearningRateFinder"),
+        ({"module": SkipsAnEpoch}, "skips the rest of an epoch"),
+        ({"module": SkipsAnEpoch, "max_epochs": 1}, "skips the rest of an epoch"),
+        ({"module": ChangesAccumulation}, "accumulate_grad_batches"),
+    ],
+)
+def test_what_lightning_does_and_the_group_cannot_follow(group, options, message):
+    with pytest.raises(ConfigError, match=message):
+        fit(group(), **options)
+
+
+def test_the_other_package_of_lightning_is_refused_by_name(group):
+    other = pytest.importorskip("pytorch_lightning")
+    with pytest.raises(ConfigError, match=r"import lightning\.pytorch as pl"):
+        trainer = other.Trainer(strategy=Strategy(group()), devices=1, logger=False)
+        trainer.fit(other.LightningModule(), loader_of())
+
+
+@pytest.mark.parametrize("by", ["the loader", "a hook"])
+def test_a_batch_that_is_none_is_skipped(group, by):
+    calls = iter(range(40))
+
+    def unless_damaged(batch):
+        next(calls)  # It ends a worker that spins.
+        return None if 2 <= batch["input_ids"][0, 0] < 20 else batch
+
+    def collate(rows):
+        return unless_damaged(torch.utils.data.default_collate(rows))
+
+    module, loader = Module(), loader_of(collate_fn=collate if by == "the loader" else None)
+    if by == "a hook":
+        module.on_before_batch_transfer = lambda batch, _: unless_damaged(batch)
+    lightning_trainer(own := group(), max_epochs=1, limit_val_batches=0).fit(module, loader)
+    assert (len(module.seen), own.step) == (3, 6)
+
+
+@pytest.mark.parametrize("options", [{"val_check_interval": 0.5}, {"max_steps": 16}])
+def test_every_checkpoint_of_lightning_resumes_to_the_same_end(group, options):
+    options = {"enable_checkpointing": True, **options}
+    saver = functools.partial(callbacks.ModelCheckpoint, "out", save_top_k=-1)
+    whole = fit(group(), callback=saver, **options)
+    for file in sorted(Path("out").iterdir())[-4:]:
+        resumed = fit(group(), resume=file, **options)
+        assert resumed.trainer.global_step == whole.trainer.global_step, file
+        assert_same(resumed, whole)
+
+
+@pytest.mark.parametrize("samples", [24, 12])
+def test_a_second_fit_trains_on(group, samples):
+    def twice(group):
+        trainer, module = lightning_trainer(group, max_epochs=2, limit_val_batches=0), Module()
+        trainer.fit(module, loader_of())
+        trainer.fit_loop.max_epochs = 3
+        trainer.fit(module, loader_of(DATA[:samples]))
+        return module
+
+    ours, plain = twice(group()), twice(None)
+    assert ours.seen == plain.seen
+    assert ours.trainer.global_step == 12 + math.ceil(samples / 4)
+    assert_near(ours, plain)

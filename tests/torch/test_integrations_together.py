@@ -1,0 +1,268 @@
+"""Two workers of a tool, in processes that wait for each other's events."""
+
+import json
+import multiprocessing
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+import torch
+
+from swarmfill.worker.results import Update
+from tests.torch.test_integrations import (
+    DATA,
+    Group,
+    assert_same,
+    job,
+    lightning,
+    loader_of,
+    trainer_of,
+    transformers,
+)
+from tests.torch.test_integrations_alone import Judged, Loop, fit, numbering
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+PATIENCE_S = 120
+
+
+def tell(event):
+    Path(f"{event}.event").touch()
+
+
+def hear(event):
+    give_up_at = time.monotonic() + PATIENCE_S
+    while not Path(f"{event}.event").exists():
+        assert time.monotonic() < give_up_at, event
+        time.sleep(0.01)
+
+
+def hooks(**methods):
+    """A `Trainer`'s callback, whose methods take the step and the control."""
+
+    def hook(method):
+        return lambda _, args, state, control, **__: (method(state.global_step, control), None)[1]
+
+    named = {name: hook(method) for name, method in methods.items()}
+    return type("Hooks", (transformers.TrainerCallback,), named)()
+
+
+@pytest.fixture
+def together(configs, tmp_path, monkeypatch):
+    """Gives what `work(make_group, index)` returns on each worker, or None if that was killed."""
+    monkeypatch.chdir(tmp_path)
+    processes = []
+
+    def body(work, index, size):
+        result = work(lambda: Group(size, found=not index, config=configs[index]), index)
+        torch.save(result, f"{index}.pt")
+        tell(f"{index} done")
+
+    def run(work, size=2):
+        fork = multiprocessing.get_context("fork")
+        processes.extend(fork.Process(target=body, args=(work, at, size)) for at in range(2))
+        for each in processes:
+            each.start()
+        for each in processes:
+            each.join(PATIENCE_S)
+            assert each.exitcode in (0, -signal.SIGKILL)
+        return [None if p.exitcode else torch.load(f"{at}.pt") for at, p in enumerate(processes)]
+
+    yield run
+    for each in processes:
+        each.kill()
+        each.join()
+
+
+def test_one_worker_writes_a_checkpoint_that_is_asked_for_after_an_evaluation(together):
+    def work(group, index):
+        options = {"eval_strategy": "steps", "eval_steps": 2, "save_strategy": "no"}
+        trainer, saved = trainer_of(group(), max_steps=6, **options), []
+        trainer.add_callback(
+            hooks(
+                on_evaluate=lambda _, control: setattr(control, "should_save", True),
+                on_save=lambda step, _: saved.append(step),
+            )
+        )
+        trainer.train()
+        return saved
+
+    first, second = together(work)
+    assert not {*first} & {*second}
+    assert 6 in first + second
+
+
+@pytest.mark.parametrize("where", ["before it writes", "while it writes"])
+def test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint(together, where):
+    def work(group, index):
+        trainer = trainer_of(own := group(), max_steps=5, save_steps=3, save_total_limit=1)
+        write = trainer._save_optimizer_and_scheduler
+
+        def hold_up(*_):
+            if own.step == 3 and own.leads:
+                hear(f"{1 - index} done")
+
+        if where == "before it writes":
+            trainer.add_callback(hooks(on_step_end=hold_up))
+        else:
+            trainer._save_optimizer_and_scheduler = lambda folder: (hold_up(), write(folder))
+        trainer.train()
+        return trainer.model.state_dict()
+
+    weights, _ = together(work)
+    assert os.listdir("out") == ["checkpoint-5"]
+    saved = job.LlamaForCausalLM.from_pretrained("out/checkpoint-5")
+    torch.testing.assert_close(saved.state_dict(), weights, rtol=0, atol=0)
+
+
+def test_another_worker_writes_the_last_checkpoint_if_its_writer_dies(together, monkeypatch):
+    monkeypatch.setattr("swarmfill.torch.integrations.folders.SILENCE_S", 1.0)
+
+    def work(group, index):
+        trainer = trainer_of(group(), max_steps=2)
+        write = trainer._save_optimizer_and_scheduler
+
+        def die_once(folder):
+            if not Path("died.event").exists():
+                tell("died")
+                os.kill(os.getpid(), signal.SIGKILL)
+            write(folder)
+
+        trainer._save_optimizer_and_scheduler = die_once
+        return trainer.train().global_step
+
+    assert set(together(work)) == {None, 2}
+    assert os.listdir("out") == ["checkpoint-2"]
+    assert Path("out/checkpoint-2/optimizer.pt").exists()
+
+
+def test_another_worker_writes_a_checkpoint_whose_writer_has_left(together):
+    def work(group, index):
+        trainer = trainer_of(own := group(), max_steps=10_000, save_steps=1000)
+
+        def step_end(step, control):
+            trainer.state.save_steps = 3 if step < 3 else 1000
+            if step >= 3 and own.leads and not Path("left.event").exists():
+                tell("left")
+                own.close()
+                os.kill(os.getpid(), signal.SIGKILL)
+            control.should_training_stop = step >= 40 or any(Path("out").glob("checkpoint-*"))
+
+        trainer.add_callback(hooks(on_step_end=step_end))
+        trainer.train()
+        return os.listdir("out")
+
+    (written,) = filter(None, together(work))
+    assert len(written) == 1
+
+
+def test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others(together):
+    def work(group, index):
+        options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "max_steps": 40}
+        options |= {"metric_for_best_model": "loss", "greater_is_better": True}
+        trainer = trainer_of(group(), save_total_limit=1, dataset=job.dataset[-4:], **options)
+        trainer.add_callback(transformers.EarlyStoppingCallback(4))
+        if index:
+            hear("under way")
+            trainer.add_callback(hooks(on_train_begin=lambda *_: tell("joined")))
+        else:
+            wait = lambda step, _: step == 5 and (tell("under way"), hear("joined"))  # noqa: E731
+            trainer.add_callback(hooks(on_step_begin=wait))
+        return trainer.train().global_step, trainer.state.best_global_step
+
+    assert together(work, size=1) == [(10, 2), (10, 2)]
+    assert sorted(os.listdir("out")) == ["checkpoint-10", "checkpoint-2"]
+    state = json.loads(Path("out/checkpoint-10/trainer_state.json").read_text())
+    assert state["best_model_checkpoint"] == "out/checkpoint-2"
+
+
+def test_a_second_stage_does_not_join_the_end_of_the_first(together):
+    def linger(*_):
+        hear("second stage")
+        time.sleep(2)  # The test passes without it, but would then pass without the fix too.
+
+    def work(group, index):
+        first = trainer_of(group(), max_steps=2, save_strategy="no")
+        first.add_callback(hooks(on_epoch_end=linger) if not index else hooks())
+        first.train()
+        second = trainer_of(group(), max_steps=2, save_strategy="no", dataset=job.dataset[24:48])
+        tell("second stage")
+        second.train()
+        return second.model.state_dict()
+
+    torch.testing.assert_close(*together(work), rtol=0, atol=0)
+
+
+def test_workers_with_one_seed_draw_their_own_noise(together):
+    def work(group, index):
+        loop = Loop(group())
+        for _ in loop.accelerator.epochs(1):
+            noise = torch.rand(4).tolist()
+            for batch in loop.loader:
+                loop.usual(batch)
+        return noise
+
+    first, second = together(work)
+    assert first != second
+
+
+@pytest.mark.parametrize("automatic", [False, True])
+def test_one_worker_writes_a_state_that_all_save(together, automatic):
+    def work(group, index):
+        loop, wrote = Loop(group(), **numbering(None) if automatic else {}), []
+        loop.accelerator.register_save_state_pre_hook(lambda *_: wrote.append(index))
+        loop.run(epochs=1)
+        loop.accelerator.save_state("saved")
+        (other := Loop(None, **numbering(None))).accelerator.register_for_checkpointing(
+            loop.accelerator._progress
+        )
+        other.accelerator.load_state(None if automatic else "saved")
+        assert_same(other.models, loop.models)
+        return wrote
+
+    first, second = together(work)
+    assert len(first + second) == 1
+
+
+def test_the_leader_is_a_worker_that_had_a_batch():
+    from swarmfill import Sampler
+    from swarmfill.torch.integrations import planned
+
+    notes = {0: planned._IDLE, 1: Sampler.put_back(faulty=True)}
+    update = Update(1, ("a", "b", "c", "d"), 4.0, b"", ranks=(0, 1, 2, 3), size=4, notes=notes)
+    assert planned._leader_of(update) == "c"
+
+
+def test_lightning_validates_the_end_of_an_epoch_that_is_shorter_than_planned(together):
+    def work(group, index):
+        options = {"max_epochs": 2, "accumulate_grad_batches": 1, "val_check_interval": 0.5}
+        module = fit(group(), loader=loader_of(DATA[:22]), **options)
+        seen = [each for each in module.seen if isinstance(each, tuple)]
+        return module.trainer.global_step, max(e[2] for e in seen if e[0] == "validate")
+
+    (end, first), (_, second) = together(work)
+    assert max(first, second) == end
+
+
+@pytest.mark.parametrize("stops", [False, True], ids=["average", "early stopping"])
+def test_a_joiner_ends_with_the_same_model_under_lightnings_callbacks(together, stops):
+    class Waiting(Judged):
+        def on_train_batch_start(self, batch, index):
+            if not self.trainer.strategy.group.founds:
+                tell("joined")
+            elif self.global_step == 14:
+                tell("under way")
+                hear("joined")
+
+    def callback():
+        kinds = lightning.pytorch.callbacks
+        return kinds.EarlyStopping("loss", 9.0) if stops else kinds.EMAWeightAveraging(decay=0.9)
+
+    def work(group, index):
+        if index:
+            hear("under way")
+        return fit(group(), Waiting, callback=callback, max_epochs=6).state_dict()
+
+    torch.testing.assert_close(*together(work, size=1), rtol=0, atol=0)
