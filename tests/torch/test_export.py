@@ -16,6 +16,7 @@ from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from tests.torch.support import Net, loss_of
 
 DATA = Path(__file__).parent / "data"
+TOKENS = torch.arange(8)[None]
 
 
 def export(*words):
@@ -113,6 +114,108 @@ def test_from_pretrained_loads_it_exactly(trained, tmp_path, kind, settings):
     assert not any(report.values())
     assert_same(loaded.state_dict(), model.state_dict())
     assert (loaded.lm_head.weight is loaded.get_input_embeddings().weight) == (kind == "gpt2")
+
+
+def llama(**settings):
+    transformers = pytest.importorskip("transformers")
+    sizes = {"hidden_size": 16, "intermediate_size": 8, "num_hidden_layers": 1}
+    config = transformers.LlamaConfig(vocab_size=32, num_attention_heads=2, **sizes | settings)
+    return transformers.LlamaForCausalLM(config)
+
+
+class Holder(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.llm = llama()
+        self.config = self.llm.config
+
+    def forward(self, *args, **kwargs):
+        return self.llm(*args, **kwargs)
+
+
+def of_tokens(trained, model):
+    optimizer = torch.optim.AdamW([p for p in model.parameters() if p.requires_grad], 0.1)
+    return trained(Replica(model, optimizer), lambda _: model(TOKENS, labels=TOKENS).loss)
+
+
+def loaded_from(folder):
+    return pytest.importorskip("transformers").AutoModelForCausalLM.from_pretrained(folder)
+
+
+def test_the_settings_for_generation_are_exported(trained, tmp_path):
+    (model := llama()).generation_config.eos_token_id = [2, 7]
+    assert export(of_tokens(trained, model), tmp_path / "out").exit_code == 0
+    assert loaded_from(tmp_path / "out").generation_config.eos_token_id == [2, 7]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize(
+    ("injected", "options"),
+    [(False, {}), (False, {"use_dora": True, "modules_to_save": ["norm"]}), (True, {})],
+    ids=["lora", "dora", "add_adapter"],
+)
+def test_an_adapter_loads_as_the_trained_model(trained, tmp_path, injected, options):
+    peft = pytest.importorskip("peft")
+    llama(tie_word_embeddings=True).save_pretrained(tmp_path / "base")
+    llama().save_pretrained(tmp_path / "out")
+    model = loaded_from(tmp_path / "base")
+    config = peft.LoraConfig(r=2, target_modules="all-linear", task_type="CAUSAL_LM", **options)
+    if injected:
+        model.add_adapter(config)
+    else:
+        model = peft.get_peft_model(model, config)
+    assert export(of_tokens(trained, model), tmp_path / "out", "--force").exit_code == 0
+    assert not model(TOKENS).logits.allclose(loaded_from(tmp_path / "base")(TOKENS).logits)
+    found = peft.PeftModel.from_pretrained(loaded_from(tmp_path / "base"), tmp_path / "out")
+    torch.testing.assert_close(found(TOKENS).logits, model(TOKENS).logits)
+    model.save_pretrained(tmp_path / "own")
+    torch.testing.assert_close(*(loaded_from(tmp_path / n)(TOKENS).logits for n in ("out", "own")))
+    assert_same(load_file(tmp_path / "out/model.safetensors"), model.state_dict())
+
+
+def test_a_module_that_holds_a_model_does_not_pose_as_it(trained, tmp_path):
+    model = Holder()
+    assert export(of_tokens(trained, model), tmp_path / "out").exit_code == 0
+    assert os.listdir(tmp_path / "out") == ["model.safetensors"]
+    assert_same(load_file(tmp_path / "out/model.safetensors"), model.state_dict())
+
+
+@pytest.mark.parametrize(("name", "loads"), [("llama", True), ("holder", False), ("lora", False)])
+def test_a_config_of_028297a_is_written_only_if_it_fits_the_weights(name, loads, tmp_path, caplog):
+    pytest.importorskip("transformers")
+    assert export(DATA / f"028297a/exports/{name}.safetensors", tmp_path).exit_code == 0
+    assert (tmp_path / "config.json").exists() == loads
+    assert ("has no generation_config.json" in caplog.text) == loads
+    if loads:
+        assert_same(loaded_from(tmp_path).state_dict(), load_file(tmp_path / "model.safetensors"))
+
+
+def test_a_checkpoint_of_028297a_loses_the_wrappers_names(tmp_path):
+    assert export(DATA / "028297a/sampled-wrapped.safetensors", tmp_path).exit_code == 0
+    assert not any("wrapped" in name for name in load_file(tmp_path / "model.safetensors"))
+
+
+@pytest.mark.parametrize(
+    ("package", "name"),
+    [
+        ("schedulefree", "AdamWScheduleFree"),
+        ("schedulefree", "SGDScheduleFree"),
+        ("schedulefree", "AdamWScheduleFreeReference"),
+        ("schedulefree", "ScheduleFreeWrapper"),
+        ("pytorch_optimizer", "ScheduleFreeAdamW"),
+        ("pytorch_optimizer", "ScheduleFreeWrapper"),
+    ],
+)
+def test_a_schedule_free_run_gives_the_weights_of_its_eval(trained, tmp_path, package, name):
+    model, kind = torch.nn.Linear(3, 3), getattr(pytest.importorskip(package), name)
+    params = model.parameters()
+    optimizer = kind(torch.optim.SGD(params, 0.1)) if "Wrapper" in name else kind(params, 0.1)
+    path = trained(Replica(model, optimizer), lambda _: model(torch.ones(3)).square().sum())
+    assert export(path, tmp_path / "out").exit_code == 0
+    before = model.weight.detach().clone()
+    optimizer.eval()
+    assert not before.equal(model.weight)
+    assert_same(load_file(tmp_path / "out/model.safetensors"), model.state_dict())
 
 
 @pytest.mark.parametrize("path", sorted(DATA.glob("*.safetensors")), ids=lambda path: path.stem)

@@ -20,7 +20,7 @@ def export(file: Path, folder: Path, ema: bool, force: bool) -> None:
     """Write the PyTorch model in the checkpoint FILE to FOLDER.
 
     FOLDER gets model.safetensors, which `load_state_dict` takes whole. A Hugging Face model also
-    gets its config.json, so that `from_pretrained(FOLDER)` loads it.
+    gets its configuration, or its PEFT adapter, so that `from_pretrained(FOLDER)` loads it.
     """
     if not importlib.util.find_spec("torch"):
         raise ConfigError("Cannot export without PyTorch. Install the `torch` extra.")

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import ast
+import contextlib
 import functools
+import importlib.util
 import json
 import logging
 import math
@@ -11,7 +13,7 @@ import re
 import warnings
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from safetensors import SafetensorError
@@ -22,40 +24,61 @@ from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net import files
 from swarmfill.state.layout import Tensor
 from swarmfill.torch import tensors
-from swarmfill.torch.restoring import OWN, values_of
-from swarmfill.torch.weights import CONFIGURATION
+from swarmfill.torch.exportable import ADAPTER_CONFIGURATION, CONFIGURATION, GENERATION, NOTE
+from swarmfill.torch.restoring import OWN, is_optimizer, values_of
+from swarmfill.torch.upgrading import upgraded
 
 log = logging.getLogger(__name__)
 
-WEIGHTS = "model.safetensors"
+WEIGHTS, ADAPTER = "model.safetensors", "adapter_model.safetensors"
 _MODEL, _TIED, _TRAINED = "model.", "tied to ", "the trained "
+
+
+class Model(NamedTuple):
+    weights: dict[str, torch.Tensor]
+    """The state dict, of which most tensors are read-only views of the file."""
+    files: dict[str, Any] | None
+    """The JSON files that go with it. None if the checkpoint does not say."""
+    adapter: dict[str, str]
 
 
 def export(path: Path, folder: Path, *, ema: bool = False, replace: bool = False) -> list[Path]:
     """Returns the files that it wrote. Each is replaced only once it is whole."""
-    weights, configuration = model_in(path, ema)
-    written = [folder / WEIGHTS, *([folder / CONFIGURATION] if configuration else [])]
-    for each in filter(Path.exists, written):
+    weights, texts, adapter = model_in(path, ema)
+    binaries = {WEIGHTS: weights}
+    if adapter:
+        binaries[ADAPTER] = {key: weights[name].clone() for key, name in adapter.items()}
+    written = [folder / name for name in (*binaries, *(texts or ()))]
+    # `from_pretrained` would take another model's files for this one's.
+    others = [ADAPTER, ADAPTER_CONFIGURATION, *([] if texts is None else [CONFIGURATION])]
+    stale = [folder / name for name in others if folder / name not in written]
+    for each in filter(Path.exists, written + stale):
         if each.samefile(path):
             raise ConfigError(f"{each} is the checkpoint itself. Name another folder.")
         if not replace:
             raise ConfigError(f"{each} exists. Name another folder, or pass --force.")
     folder.mkdir(parents=True, exist_ok=True)
-    try:
-        with files.replacing(written[0]) as draft:
-            save_file(weights, draft, {"format": "pt"})
-    except SafetensorError as error:
-        raise SwarmfillError(f"Cannot write {written[0]}: {error}. Nothing was replaced.") from None
-    if configuration:
-        files.write(written[1], _config_json(*configuration, weights).encode())
+    with contextlib.ExitStack() as drafts:
+        for name, content in binaries.items():
+            try:
+                draft = drafts.enter_context(files.replacing(folder / name))
+                save_file(content, draft, {"format": "pt"})
+            except SafetensorError as error:
+                raise SwarmfillError(
+                    f"Cannot write {folder / name}: {error}. Nothing was replaced."
+                ) from None
+    for name, settings in (texts or {}).items():
+        fitted = _with_dtype(settings, weights) if name == CONFIGURATION else settings
+        files.write(folder / name, (json.dumps(fitted, indent=2) + "\n").encode())
+    for each in stale:
+        each.unlink(missing_ok=True)
     return written
 
 
-def model_in(path: Path, ema: bool) -> tuple[dict[str, torch.Tensor], tuple[str, str] | None]:
-    """The state dict, of which most tensors are read-only views of the file, and any config."""
+def model_in(path: Path, ema: bool) -> Model:
     contents, views = checkpoint.read(path, "export")
-    description = contents.description
     try:
+        description = upgraded(contents.description)
         values = values_of(description)
     except SwarmfillError:
         raise ConfigError(f"{path} holds no PyTorch model. Open it with safetensors.") from None
@@ -63,6 +86,9 @@ def model_in(path: Path, ema: bool) -> tuple[dict[str, torch.Tensor], tuple[str,
     settings, seeded = values[OWN]["settings"], tensors.unpack(description.seeded)
     found = {name: tensor for name, tensor in saved.items() if name.startswith(_MODEL)}
     found |= _synced(saved, settings) | seeded["buffers"]
+    notes = values[OWN].get("notes", {})
+    note = json.loads(notes.get(NOTE, "{}"))
+    found |= _evaluated(values, saved, note.get("momentum", {}))
     if ema:
         found |= _averages(values, saved, path)
     for name, setting in settings.items():
@@ -74,7 +100,14 @@ def model_in(path: Path, ema: bool) -> tuple[dict[str, torch.Tensor], tuple[str,
         else:
             log.warning("Left out %r, since safetensors holds only tensors.", name)
     weights = {name.removeprefix(_MODEL): tensor for name, tensor in found.items()}
-    return weights, values[OWN].get("notes", {}).get(CONFIGURATION)
+    texts = note["files"] if note else _earlier_files(notes, weights)
+    if not texts and any(".base_layer." in name for name in weights):
+        log.warning(
+            "The checkpoint does not describe its PEFT adapter, so from_pretrained cannot load "
+            "the folder. Build the model as the run did, and give %s to its load_state_dict.",
+            WEIGHTS,
+        )
+    return Model(weights, texts, note.get("adapter", {}))
 
 
 def _view(spec: Tensor, content: memoryview) -> torch.Tensor:
@@ -116,11 +149,78 @@ def _averages(
     return {name: saved[spec.name] for name, spec in average["of"].items() if average["steps"]}
 
 
-def _config_json(architecture: str, text: str, weights: Mapping[str, torch.Tensor]) -> str:
+def _evaluated(
+    values: Mapping[str, Any], saved: Mapping[str, torch.Tensor], momenta: Mapping[str, float]
+) -> dict[str, torch.Tensor]:
+    """A schedule-free optimizer trains at one point, and its `eval()` moves to the one to keep."""
+    found = {}
+    for owner in (name for name, value in values.items() if is_optimizer(value)):
+        wraps = "ScheduleFreeWrapper" in values[OWN]["settings"][owner]
+        apart = values[owner].get("own", {}).get("schedulefree_state", {})
+        unknown = False
+        for number, group in enumerate(values[owner]["param_groups"]):
+            if not (wraps or "train_mode" in group):
+                continue
+            beta = momenta.get(owner) if wraps else group.get("betas", [group.get("momentum")])[0]
+            for position, name in enumerate(group["params"].splitlines()):
+                state, weight = f"{owner}.state.{name}.", saved.get(_MODEL + name)
+                spec = apart.get((number, position), {}).get("z")
+                base = saved.get(spec.name if spec else f"{state}z")
+                if weight is None:
+                    continue
+                if f"{state}x" in saved:
+                    found[_MODEL + name] = saved[f"{state}x"].to(weight.dtype)
+                elif base is not None and beta:
+                    found[_MODEL + name] = weight.lerp(base.to(weight.dtype), 1 - 1 / float(beta))
+                else:
+                    unknown |= base is not None or f"{state}ema" in saved
+        if unknown:
+            log.warning(
+                "These are the weights that %s trains at. For those of its eval(), restore the "
+                "checkpoint, call eval(), and save the model.",
+                values[OWN]["settings"][owner],
+            )
+    return found
+
+
+def _earlier_files(
+    notes: Mapping[str, Any], weights: Mapping[str, torch.Tensor]
+) -> dict[str, Any] | None:
+    """028297a noted the `config` of any module, also of one that only holds the model."""
+    if CONFIGURATION not in notes:
+        return None
+    architecture, text = notes[CONFIGURATION]
+    config = json.loads(text) | {"architectures": [architecture]}
+    if not _loads_under(config, weights):
+        return {}
+    if re.search("CausalLM|ConditionalGeneration|LMHead", architecture):
+        log.warning(
+            "The checkpoint has no %s. Copy the model's own beside the weights.", GENERATION
+        )
+    return {CONFIGURATION: config}
+
+
+def _loads_under(config: Mapping[str, Any], weights: Mapping[str, torch.Tensor]) -> bool:
+    """Whether the weights have the names that `from_pretrained` looks for."""
+    if any(".base_layer." in name or name.startswith("base_model.") for name in weights):
+        return False
+    if not importlib.util.find_spec("transformers"):
+        return True
+    import transformers
+
+    kind = config.get("model_type")
+    if hasattr(transformers, config["architectures"][0]) or kind not in transformers.CONFIG_MAPPING:
+        return True
+    with torch.device("meta"):
+        base = transformers.AutoModel.from_config(transformers.AutoConfig.for_model(**config))
+    own = {name.removeprefix(f"{base.base_model_prefix}.") for name in weights}
+    return 2 * len(own & base.state_dict().keys()) > len(base.state_dict())
+
+
+def _with_dtype(config: Mapping[str, Any], weights: Mapping[str, torch.Tensor]) -> dict[str, Any]:
     """`from_pretrained` casts to the config's dtype, so that must hold every weight exactly."""
     dtypes = {t.dtype for t in weights.values() if t.is_floating_point() and t.itemsize > 1}
-    config = json.loads(text) | {"architectures": [architecture]}
-    config.pop("torch_dtype", None)
+    fitted = {key: value for key, value in config.items() if key != "torch_dtype"}
     if dtypes:
-        config["dtype"] = str(functools.reduce(torch.promote_types, dtypes)).removeprefix("torch.")
-    return json.dumps(config, indent=2) + "\n"
+        fitted["dtype"] = str(functools.reduce(torch.promote_types, dtypes)).removeprefix("torch.")
+    return fitted

@@ -19,8 +19,8 @@ from swarmfill.state.layout import Description, Load, Tensor, require_same
 from swarmfill.state.parts import Parts
 from swarmfill.state.placement import Place, Placement, Places, Plan
 from swarmfill.state.restoring import Saved
-from swarmfill.torch import buffers, places, tensors
-from swarmfill.torch.components import Component, Stateful
+from swarmfill.torch import buffers, exportable, places, tensors
+from swarmfill.torch.components import Component, OptimizerComponent, Stateful
 from swarmfill.torch.device import devices
 from swarmfill.torch.extras import component_of
 from swarmfill.torch.memo import LayoutMemo, ViewMemo
@@ -200,7 +200,10 @@ class TorchState:
         """Called as a run is founded from this state."""
         self.require_values()
         self.buffers.keep()
-        self.notes |= self._weights.configuration()
+        optimizers = {
+            c.name: c.target for c in self._components if isinstance(c, OptimizerComponent)
+        }
+        self.notes |= exportable.notes_of(self._weights.source, optimizers)
 
     def require_unmoved(self) -> None:
         self._weights.require_unmoved()

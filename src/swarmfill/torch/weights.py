@@ -14,11 +14,10 @@ from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.state.layout import Tensor, require_same
 from swarmfill.torch.memory import assign
 from swarmfill.torch.meta import Unset
-from swarmfill.torch.names import modules_of, peeled, plain
+from swarmfill.torch.names import modules_of, plain
 from swarmfill.torch.tensors import spec_of
 
 MAX_SEEDED_BYTES = 16 << 20
-CONFIGURATION = "config.json"
 _REPLICATE = "torch.distributed._composable.replicate"
 
 
@@ -80,14 +79,6 @@ class Weights:
                 f"{name!r} was replaced, or moved to another device or dtype, after the model was "
                 "handed over. Nothing has changed. Do that before making the optimizer."
             )
-
-    def configuration(self) -> dict[str, tuple[str, str]]:
-        """A Hugging Face model's class and `config.json`, for `swarmfill export`."""
-        model = peeled(self.source)[-1]
-        to_json = getattr(getattr(model, "config", None), "to_json_string", None)
-        # FSDP gives a model a class of its own making.
-        kinds = (kind for kind in type(model).__mro__ if not kind.__module__.startswith("torch."))
-        return {CONFIGURATION: (next(kinds).__name__, to_json())} if to_json else {}
 
     def copy_seeded(self) -> dict[str, Any]:
         return {
