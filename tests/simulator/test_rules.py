@@ -189,7 +189,7 @@ def first_vote_decides(vote, now, poll=RootVote.poll):
     trouble = poll(vote, now)
     if vote._votes:
         vote._votes = dict([next(iter(vote._votes.items()))])
-        (vote.roots,) = vote._votes.values()
+        (vote.roots,) = (each.roots for each in vote._votes.values())
         vote.root = whole_root(vote.roots)
     return trouble
 

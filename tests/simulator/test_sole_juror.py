@@ -93,7 +93,7 @@ def origin_flips_once_it_has_been_chosen():
     flip(world, "w0")
     world.pause("w3", 1.0), world.pause("w4", 1.0)
     world.timeline.run(8)
-    assert all(each.life.pulls == 1 for each in standbys)
+    assert all(each.life.pulls == 1 and each.training for each in standbys)
     world.settle()
     assert world.workers["w0"].life.pulls == 1
 

@@ -266,3 +266,54 @@ def test_a_witness_is_waited_for_only_once_its_host_has_answered(rtt_s, waits):
 def test_a_root_from_before_the_replay_is_no_witness():
     with pytest.raises(JoinRefused, match="no juror vouched"):
         witnessed("xxx", 1, step=4)
+
+
+def test_a_juror_that_is_visited_again_has_one_vote():
+    roster = group("abc")
+    ballot = Ballot(roster)
+    ballot.cast("a", "wrong")
+    roster.members["a"].line.error = ConnectionResetError()
+    poll(roster), poll(roster, 0.1)
+    answer(roster, "a")
+    ballot.poll(0)
+    ballot.cast("a", "wrong")
+    ballot.cast("b", "right")
+    assert not ballot.root
+    ballot.cast("c", "right")
+    assert ballot.roots == roots("right") and ballot.witnesses == ["b", "c"]
+
+
+def juror_standby_and_copy(words):
+    roster = start("ast", salvage=True)
+    answer(roster, "a", size=1, seniors=(("a", "a"),))
+    answer(roster, "s", size=1, juror=False)
+    answer(roster, "t", size=1, juror=False, compared=False, donor="a")
+    ballot = Ballot(roster)
+    for name, word in zip("ast", words, strict=True):
+        ballot.cast(name, word)
+    return ballot.witnesses, ballot.dissenters
+
+
+def test_a_copy_is_no_witness_for_its_donor_but_is_one_against_it():
+    assert juror_standby_and_copy("xyx") == (["a"], {"s"})
+    assert juror_standby_and_copy("xxx") == (["a", "s"], set())
+    assert juror_standby_and_copy("xyy") == (["s", "t"], {"a"})
+
+
+def test_a_neighbor_of_a_stopped_run_does_not_win_by_answering_first():
+    roster = start(["left", "live"])
+    answer(roster, "left", run=b"former", stopped=True, ended=True)
+    assert not roster.open
+    answer(roster, "live", stopped=True)
+    poll(roster)
+    assert [each.name for each in roster.open] == ["live"]
+
+
+def test_a_stopped_run_is_taken_if_no_other_answers_and_given_up_once_one_does():
+    roster = start(["left", "live"])
+    answer(roster, "left", run=b"former", stopped=True, ended=True)
+    poll(roster, LATER_S)
+    assert [each.name for each in roster.open] == ["left"] and not roster.replaced
+    roster.run = b"former"
+    answer(roster, "live")
+    assert roster.replaced

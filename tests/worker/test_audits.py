@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import threading
 import time
+import types
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
@@ -12,9 +13,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import swarmfill
-from swarmfill.group.events import TURN, Spot
+from swarmfill.group.events import EVERYTHING, TURN, Spot
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
+from swarmfill.transfer import root_of
+from swarmfill.worker import hasher as hashing
 from swarmfill.worker.hasher import Hasher, ranges
 
 pytestmark = pytest.mark.timeout(120)
@@ -148,3 +151,17 @@ def test_two_standbys_outvote_the_only_member_and_repair_it(run):
     step = run.peers["a"].step
     run.wait(lambda: min(each.step for each in run.peers.values()) > step + 10)
     run.flip_and_heal("a")
+
+
+def test_a_replay_does_not_make_a_cheap_hash_run_ahead_of_the_gradient(monkeypatch):
+    now = [0.0]
+    monkeypatch.setattr(hashing, "time", types.SimpleNamespace(monotonic=lambda: now[0]))
+    state = Tree(arrays := {"w": np.ones(1000, np.float32)})
+    with contextlib.closing(Hasher()) as hasher:
+        hasher._costs_s.append(0.001)
+        for took_s in (0.5, 4.0, *[0.001] * 50):
+            now[0] += took_s
+            hasher.published(state.capture(), EVERYTHING)
+        wait(hasher._running.values())
+        arrays["w"][0] = 1.5
+        assert hasher.root(state) == root_of(state.capture())

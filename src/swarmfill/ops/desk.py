@@ -113,7 +113,7 @@ class Admin:
         if isinstance(request, wire.Share):
             return await self._revoker.answer(request, asker)
         if isinstance(request, wire.AskStatus) and request.examine:
-            held = await self._donor.examine()
+            self._group.examined(held := await self._donor.examine())
             return msgspec.structs.replace(self.status(), held=held)
         if isinstance(request, wire.Reserve):
             self._group.reserve(request.origin, request.differing)

@@ -48,4 +48,4 @@ class Pulled:
     outvoted: tuple[str, ...] = ()
     """The members whose root differed from the majority's."""
     witnesses: tuple[str, ...] = ()
-    """Those who vouched for this root."""
+    """Those who vouched for this root, without any whose state is a mere copy of another's."""

@@ -32,7 +32,7 @@ class Hasher:
         self._costs_s: deque[float] = deque(maxlen=3)
         self._wide_costs_s: deque[float] = deque(maxlen=3)
         """A narrow spot that waits for a core looks very dear, and the next would be narrower."""
-        self._published_at = time.monotonic()
+        self._published_at, self._step_s = time.monotonic(), 0.0
 
     @property
     def cost_s(self) -> float:
@@ -47,8 +47,10 @@ class Hasher:
     def published(self, capture: Capture, spot: Spot) -> None:
         """A cheap hash waits for the gradient, and so also covers the time spent computing it."""
         now = time.monotonic()
-        step_s, self._published_at = now - self._published_at, now
-        dear = min(self._costs_s, default=0.0) > AUDIT_SHARE * step_s
+        took_s, self._published_at = now - self._published_at, now
+        # A step counts by its length, so the quick ones of a replay do not make a hash seem dear.
+        self._step_s = max(took_s, self._step_s - took_s)
+        dear = min(self._costs_s, default=0.0) > AUDIT_SHARE * self._step_s
         if spot.width and (dear or spot != EVERYTHING):
             self.start(capture, spot)
 

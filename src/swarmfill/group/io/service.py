@@ -178,6 +178,9 @@ class GroupService:
     def status(self) -> GroupStatus:
         return self._status if self._turns.busy else self._describe()
 
+    def examined(self, held: tuple[int, bytes] | None) -> None:
+        self._node.succession.examined = held
+
     def reserve(self, origin: str, differing: tuple[str, ...] = ()) -> None:
         """Raises `SwarmfillError` if this worker backs a recovery from another."""
         self._turns.finish()

@@ -127,7 +127,8 @@ class Truth:
         if extinct and run.meet((step, state), extinct):
             self._wronged = None if run.is_right(step, state) else extinct
         elif self._is_right(run, step, state):
-            if verdict.sole and (flipped := [each for each in named if not each.defect]):
+            stopped = [each for each in named if each.name in verdict.against]
+            if verdict.sole and (flipped := [each for each in stopped if not each.defect]):
                 what = f"{flipped[0].name} is stopped, and not repaired"
                 wrong = flipped[0].step, flipped[0].state
                 # The juror gave the right root, so it is no rival even if a bit has flipped since.

@@ -324,6 +324,7 @@ class World:
             origin = self.workers[chosen.name]
             for worker in reached:
                 worker.sidecar.node.succession.reserve(chosen.name, chosen.differing)
+            origin.sidecar.node.succession.examined = origin.sidecar.donor.held
             origin.sidecar.node.recover(list(self.workers), origin.sidecar.now)
         except SwarmfillError as refusal:
             self.trace("operator", f"is refused: {refusal}")

@@ -52,6 +52,10 @@ class Restart(Exception):
         self.corrupt = corrupt
 
 
+class RunReplaced(JoinRefused):
+    """It had begun to load a run that has stopped for good, and another goes on in its place."""
+
+
 class Outline(NamedTuple):
     """One step's description and common state, as a donor sent them."""
 
@@ -242,6 +246,8 @@ class Join:
     def _review(self) -> None:
         """Raises `JoinRefused` once it is clear that nobody will serve."""
         roster, now = self.roster, self.now
+        if roster.replaced:
+            raise RunReplaced("its run has stopped, and a neighbor is in another", self.changed)
         if self._planner and self._ledger.landed:
             return
         reached = (each for each in roster.members.values() if each.line.rtt_s < math.inf)

@@ -1,11 +1,13 @@
 """Which root is right for a state that is taken whole: that of a majority of three jurors. Pure.
 
 For a checkpoint one of them is the longest-serving, and with a second it wins against any number.
+A worker has one vote, however often it is visited, and its copies add nothing to it.
 """
 
 from __future__ import annotations
 
 from collections import Counter
+from typing import NamedTuple
 
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, Shape, whole_root
@@ -51,6 +53,17 @@ def _voters(roster: Roster) -> list[Member]:
     return [each for each in members if each.name in names]
 
 
+class _Ballot(NamedTuple):
+    roots: dict[int, bytes]
+    counts: bool
+    """Otherwise it only shows whether its stripes are sound."""
+    credit: wire.Credit
+
+    @property
+    def root(self) -> bytes:
+        return whole_root(self.roots)
+
+
 class Vote:
     """With `everybody`, all who answer hash the step, so that a corrupt stripe is traced."""
 
@@ -63,18 +76,24 @@ class Vote:
         self._asked: dict[Member, bool] = {}
         """And whether its word counts."""
         self._passed: set[Member] = set()
-        self._votes: dict[Member, dict[int, bytes]] = {}
+        self._votes: dict[str, _Ballot] = {}
+        """The first of each worker."""
         self.root: bytes | None = None
         self.roots: dict[int, bytes] = {}
         self.split = False
 
     @property
     def backers(self) -> list[str]:
-        return [m.name for m, roots in self._votes.items() if whole_root(roots) == self.root]
+        return [name for name, each in self._votes.items() if each.root == self.root]
+
+    @property
+    def witnesses(self) -> list[str]:
+        """The `backers`, without those that only repeat another."""
+        return self._voices(self.backers)
 
     @property
     def dissenters(self) -> set[str]:
-        return {each.name for each in self._votes} - {*self.backers} if self.root else set()
+        return self._votes.keys() - {*self.backers} if self.root else set()
 
     def hear(self, member: Member, answer: wire.Answer, now: float) -> None:
         if isinstance(answer, wire.Passed) and answer.roots and answer.step == self._step:
@@ -83,9 +102,11 @@ class Vote:
             isinstance(answer, wire.Roots)
             and answer.step == self._step
             and member in self._asked
+            and member.opened
             and answer.roots.keys() == {COMMON, WHOLE}
         ):
-            self._votes[member] = answer.roots
+            ballot = _Ballot(answer.roots, self._asked[member], member.opened.credit)
+            self._votes.setdefault(member.name, ballot)
             self._first_s = now - self._began if self._first_s is None else self._first_s
 
     def poll(self, now: float) -> str:
@@ -93,9 +114,9 @@ class Vote:
         if self.root:
             return ""
         roster, pending = self._roster, self._ask(now)
-        votes = {m: whole_root(roots) for m, roots in self._votes.items() if self._asked[m]}
+        votes = {name: each.root for name, each in self._votes.items() if each.counts}
         root, wins = self._count(votes)
-        lead = [member for member, each in votes.items() if each == root]
+        lead = [name for name, each in votes.items() if each == root]
         against, senior = len(votes) - len(lead), self._senior
         self.split = against > 0
         unmet = bool(senior and senior not in roster.credits and roster.hopeful(now))
@@ -104,15 +125,16 @@ class Vote:
         over = not (pending or coming or unmet) or self._is_late(now, LAST_VOTE_S + hashing_s)
         # One voice is enough only if no second can be expected, and never that of a mere backer.
         due = [each.name for each in pending if self._is_due(each, now)]
-        lone = len(lead) == 1 and (coming or due)
-        opposed = any(m.name == senior and m not in lead for m in votes)
+        lone = len(self._voices(lead)) == 1 and (coming or due)
+        opposed = senior in votes and senior not in lead
         early = lone or unmet or senior in due or (opposed and due)
         enough = over or (votes and self._is_late(now, VOTE_WAIT_S) and not early)
-        if enough and opposed and not self._everybody and {*_voters(roster)} - votes.keys():
+        unasked = any(each.name not in votes for each in _voters(roster))
+        if enough and opposed and unasked and not self._everybody:
             return f"other jurors must say whether {senior} alone differs at step {self._step}"
-        juried = _is_free(roster) or self._least > 1 or any(m.name in roster.jurors for m in votes)
+        juried = _is_free(roster) or self._least > 1 or any(name in roster.jurors for name in votes)
         if enough and juried and len(lead) >= self._least and wins:
-            self.root, self.roots = root, self._votes[lead[0]]
+            self.root, self.roots = root, self._votes[lead[0]].roots
         elif over and against:
             return f"members disagree about step {self._step}, {len(lead)} against {against}"
         elif over:
@@ -124,12 +146,29 @@ class Vote:
     def _senior(self) -> str:
         return next(iter(self._roster.seniors), "")
 
-    def _count(self, votes: dict[Member, bytes]) -> tuple[bytes, bool]:
+    def _voices(self, names: list[str]) -> list[str]:
+        """Of those who hold one root, one for each that cannot have another's flipped bit.
+
+        A copy whose donor holds another root by now is a voice of its own.
+        """
+        voices: dict[str, str] = {}
+        for name in sorted(names, key=lambda name: not self._votes[name].credit.compared):
+            credit = self._votes[name].credit
+            parted = credit.donor in self._votes and credit.donor not in names
+            if credit.compared or parted:
+                voices[name] = name
+            elif credit.donor or not voices:
+                voices.setdefault(credit.donor, name)
+        return list(voices.values())
+
+    def _count(self, votes: dict[str, bytes]) -> tuple[bytes, bool]:
         """The leading root, and whether its lead is enough."""
         jurors, senior, weights = self._roster.jurors, self._senior, Counter[bytes]()
-        for member, root in votes.items():  # A juror breaks a tie with those who back it.
-            weights[root] += 3 if member.name in jurors else 2
-            if member.name == senior and [*votes.values()].count(root) > 1:
+        for root in dict.fromkeys(votes.values()):
+            voices = self._voices([name for name, each in votes.items() if each == root])
+            # A juror breaks a tie with those who back it.
+            weights[root] = sum(3 if name in jurors else 2 for name in voices)
+            if votes.get(senior) == root and len(voices) > 1:
                 return root, True  # Separate flips do not agree, so this is the run's program.
         root, weight = weights.most_common(1)[0] if weights else (b"", 0)
         return root, 2 * weight > weights.total()
@@ -147,7 +186,7 @@ class Vote:
         for member in [m for m in roster.open if m.whole] if self._everybody else voters[:size]:
             self._asked.setdefault(member, member in voters)
             member.ask(wire.Watch(self._shape.layout, (COMMON, WHOLE), self._step))
-        silent = self._asked.keys() - self._votes.keys() - self._passed
+        silent = (m for m in self._asked if m.name not in self._votes and m not in self._passed)
         return [each for each in silent if each in roster.members.values() and not each.failure]
 
     def _is_due(self, member: Member, now: float) -> bool:

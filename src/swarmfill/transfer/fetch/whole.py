@@ -142,7 +142,7 @@ class Whole(Join):
         yield from self._report(True)
         yield from outside(lambda: target.finish(outline))
         outvoted = () if self.roster.terms.authority else vote.dissenters
-        return self.account.pulled(ledger, outline.run, vote.root or b"", vote.backers, outvoted)
+        return self.account.pulled(ledger, outline.run, vote.root or b"", vote.witnesses, outvoted)
 
     def _is_sure(self, choice: Choice, planner: Planner, vote: Vote) -> bool:
         """Nothing is written until the step is held, or a donor is overdue and may be replaced."""
