@@ -1,10 +1,12 @@
 """Overflows, unreadable samples and dying loaders, under real workers and real `DataLoader`s."""
 
 import collections
+import contextlib
 import itertools
 import math
 import os
 import random
+import re
 import signal
 import time
 from pathlib import Path
@@ -119,7 +121,7 @@ def test_a_batch_that_a_poll_has_made_anothers_is_not_committed():
             self.sent = gradient[:LENGTH].any(), note
             return Commit(0, True, (), False)
 
-        __enter__ = __exit__ = poll = lambda *_: None
+        __enter__ = __exit__ = poll = bid_farewell = lambda *_: None
 
     core = Core(step=0, ranked=True, rank=2, size=3, statistics=lambda: SimpleNamespace(reloads=0))
     with Worker(training, core) as worker:
@@ -208,3 +210,41 @@ def test_each_batch_is_loaded_with_its_epoch_and_its_own_random_numbers():
     assert here[:, 0].tolist() == [0] * 8 + [1] * 8 + [2] * 8
     assert len(here[:, 1:].unique()) == 3 * 24
     assert torch.equal(draws(num_workers=2, worker_init_fn=opens_its_data_set), here)
+
+
+def test_an_outage_that_a_cache_hides_in_part_blames_no_sample(monkeypatch):
+    class Cached:
+        away = False
+
+        def __len__(self):
+            return 4000
+
+        def __getitem__(self, index):
+            if self.away and index not in cached:
+                raise OSError("the storage is away")
+            return index
+
+    cached, dataset, sampler = range(2000), Cached(), Sampler(4000, 8, shuffle=False)
+    reader = Loader(sampler, dataset, {})
+    while sampler.state["next"] < 2000:
+        reader.load(0, 1, 0)
+        sampler.state["next"] += 8
+    dataset.away = True
+    monkeypatch.setattr(loader.time, "sleep", lambda _: setattr(dataset, "away", False))
+    assert reader.load(0, 1, 0).tolist() == list(range(2000, 2008))
+
+
+def test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker(configs, caplog):
+    members = [job(None) for _ in range(2)]
+
+    def loop(index, worker):
+        with contextlib.suppress(IndexError), worker:
+            for batch in worker.batches(Samples()):
+                if 17 in batch:
+                    raise IndexError("a label is out of range")
+                members[index][0][0][batch].sum().backward()
+                worker.commit()
+            return members[index][1].sampler.skipped
+
+    assert {*together(configs, [each[1] for each in members], loop)} == {None, 4}
+    assert re.search(r"IndexError ends this worker on the samples .*17", caplog.text)

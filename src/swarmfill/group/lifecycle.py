@@ -27,6 +27,7 @@ class Petitioner:
         self.admitting = False
         self.removed_at: int | None = None
         """The index of the record that removed it, while it still follows that history."""
+        self.farewell: int | None = None
         self._leaving_since: float | None = None
         self._left = False
         self._petitioned: tuple[object, float] = (None, 0.0)
@@ -73,6 +74,7 @@ class Petitioner:
             context.view.index,
             PETITION_HOPS,
             self._trainer.proven,
+            self.farewell,
         )
         self.pass_on(replica, petition)
         # Its link to the leader may still be cold, or be longer than the way through a neighbor.

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from swarmfill.group.events import Cause, Flaw, Lineage, Testimony
+from swarmfill.group.events import Cause, Flaw, Lineage, Parting, Testimony
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
 
 Ballot = tuple[Count, Text]
@@ -287,6 +287,7 @@ class Petition(Message, frozen=True):
     """Its last record. A learner that is far behind is not admitted."""
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
     proven: bool = False
+    farewell: Parting | None = None
 
 
 class Knocked(Message, frozen=True):

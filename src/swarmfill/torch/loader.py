@@ -21,8 +21,11 @@ from swarmfill.worker.sampler import Batch, Sampler
 log = logging.getLogger(__name__)
 
 OUTAGE_S = 300.0
-"""How long a data set that has been readable may be wholly unreadable, before that is raised."""
+"""How long a data set that has been readable may be unreadable, before that is believed."""
 _CONTROLS = 3
+_PROBES = 64
+_USUAL_TIMES, _CHANCE_SHARE = 3, 2 / _PROBES
+"""If so many more samples fail than have so far, the storage is taken to be away."""
 _OWN_OPTIONS = {"batch_sampler", "batch_size", "drop_last", "in_order", "sampler", "shuffle"}
 
 
@@ -59,6 +62,11 @@ class Loader:
         self._batches: Iterator[Any] = iter(())
         self._loader = self._new_loader()
         self._last_read: Batch | None = None
+        self._tried = self._bad = 0
+        """How many samples it has been given, and how many of them were unreadable."""
+        self._least_bad_share = 0.0
+        """What was still unreadable after the longest wait, and so is the data's own fault."""
+        self._dice = random.Random(0)
 
     def load(self, rank: int, size: int, inner_step: int) -> Any:
         """The collated batch of `Sampler.batch`, which must not be empty, or `Unreadable`."""
@@ -71,22 +79,29 @@ class Loader:
             loaded = self._load_again(batch)
         if not isinstance(loaded, Unreadable):
             self._last_read = batch
+            self._tried += len(batch)
         return loaded
 
     def _load_again(self, batch: Batch) -> Any:
         """With no prefetching, since a process may have died on a later batch."""
         give_up_at, pause_s = time.monotonic() + (OUTAGE_S if self._last_read else 0), 0.1
         while True:
-            works = self._reads_others(batch)  # First, or an outage that ends would blame it.
+            # These come first, or an outage that ends would blame the batch.
+            works = self._reads_others(batch)
+            failing = self._failing_share(batch) if works and self._last_read else 0.0
+            many_fail = failing > _USUAL_TIMES * self._bad_share + _CHANCE_SHARE
             if not isinstance(loaded := self._alone(batch), _Failure):
                 return loaded
             bad = [index for index in batch if self._fails(batch.like([index]))]
+            works = works and (time.monotonic() >= give_up_at or not many_fail)
             if works or (not self._last_read and 0 < len(bad) < len(batch)):
                 log.warning("Cannot load samples %s: %s", bad or batch, _said(loaded.error))
+                self._tried, self._bad = self._tried + len(batch), self._bad + max(len(bad), 1)
+                self._least_bad_share = failing if many_fail else self._least_bad_share
                 return Unreadable(bad)
             if time.monotonic() >= give_up_at:
                 raise loaded.error
-            log.warning("No batch can be loaded, so this worker waits: %s", _said(loaded.error))
+            log.warning("The data cannot be read, so this worker waits: %s", _said(loaded.error))
             time.sleep(pause_s := min(2 * pause_s, 10.0))
 
     def _reads_others(self, batch: Batch) -> bool:
@@ -95,6 +110,15 @@ class Loader:
         controls: list[Sequence[int]] = [self._last_read] if self._last_read else []
         controls += (dice.sample(range(length), len(batch)) for _ in range(_CONTROLS))
         return not all(self._fails(batch.like(indices)) for indices in controls)
+
+    @property
+    def _bad_share(self) -> float:
+        return max((self._bad + 1) / (self._tried + 1), self._least_bad_share)
+
+    def _failing_share(self, batch: Batch) -> float:
+        """Of other samples, drawn at random. A cache keeps some readable through an outage."""
+        draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
+        return sum(self._fails(batch.like([i])) for i in draws if i not in batch) / _PROBES
 
     def _fails(self, batch: Batch) -> bool:
         return isinstance(self._alone(batch), _Failure)

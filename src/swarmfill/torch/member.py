@@ -8,6 +8,7 @@ import functools
 import gc
 import logging
 import math
+import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -25,7 +26,7 @@ from swarmfill.torch.state import TorchState
 from swarmfill.worker import api
 from swarmfill.worker.gradients import require_room
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
-from swarmfill.worker.sampler import Sampler
+from swarmfill.worker.sampler import Batch, Sampler
 
 if TYPE_CHECKING:
     from swarmfill.torch.ranks.team import Team
@@ -175,6 +176,7 @@ class Worker:
         self._closed = self._gave_up = False
         self._commits = 0
         self._dealt_for: object = None
+        self._in_hand: Batch | None = None
         self._exit = _entered(training, core)
         self._exit.enter_context(training.training())
         training.seeded.keep()
@@ -221,13 +223,13 @@ class Worker:
     def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
         while not self._training.finished():
             place, commits = self._training.place(self.core), self._commits
-            if not sampler.batch(*place):
+            if not (batch := sampler.batch(*place)):
                 self._sit_out()
             elif isinstance(loaded := load(*place), Unreadable):
                 self._training.put_back(self.core, faulty=True, samples=loaded.samples)
                 self._sit_out()
             else:
-                self._dealt_for = self._training.seat(self.core)
+                self._dealt_for, self._in_hand = self._training.seat(self.core), batch
                 yield loaded
             if self._commits != commits + 1:
                 raise ValueError(
@@ -252,7 +254,7 @@ class Worker:
             self.close()
             raise
         self._commits += 1
-        self._dealt_for = None
+        self._dealt_for = self._in_hand = None
 
     @property
     def step(self) -> int:
@@ -288,6 +290,14 @@ class Worker:
         return self.core.statistics()
 
     def close(self) -> None:
+        error, batch, self._in_hand = sys.exception(), self._in_hand, None
+        if not isinstance(error, Exception) or isinstance(error, SwarmfillError):
+            batch = None
+        if batch:
+            log.error("%s ends this worker on the samples %s.", type(error).__name__, list(batch))
+        # Among ranks, the error may be only that another has been killed.
+        alone = not (torch.distributed.is_available() and torch.distributed.is_initialized())
+        self.core.bid_farewell(batch.seed if batch and alone else None)
         self._closed = True
         self._exit.close()
 

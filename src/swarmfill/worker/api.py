@@ -59,7 +59,12 @@ class _Peer:
 
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
+        self._engine.bid_farewell()
         self._engine.close()
+
+    def bid_farewell(self, batch_seed: int | None) -> None:
+        """For adapters, ahead of `close`: the `Sampler`'s batch in hand, if there is one."""
+        self._engine.bid_farewell(batch_seed)
 
     def interrupt(self) -> None:
         """Leaves the group, and makes a waiting call raise `WorkerClosed`. Safe from any thread."""

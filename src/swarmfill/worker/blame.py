@@ -7,11 +7,13 @@ against what else was going on. Everything here is replicated, and so is made of
 from __future__ import annotations
 
 import struct
-from collections.abc import Collection, Sequence
+from collections import Counter
+from collections.abc import Callable, Collection, Sequence
 from typing import NamedTuple, TypedDict
 
 import xxhash
 
+from swarmfill.group.events import IN_ORDER
 from swarmfill.worker.results import Update
 
 MAX_FAULTS = 3
@@ -30,10 +32,11 @@ _MEMORY_STEPS = 256
 _FIRST_WAIT_STEPS, _WAIT_STEPS = 8, 32
 """After a batch's worker vanishes. A wave of preemptions shows itself meanwhile."""
 _PATIENCE_STEPS = 1024
-"""A member that is still absent after this many steps is slow, and not dead."""
+"""A member that is still absent after this many steps is slow and not dead, unless it hangs."""
 
-_ENTRY = struct.Struct("<cI?B")
-_MARK = b"\xba"
+_MARK = b"\xba\x7c\xe1\x9d\xf5\xc8"
+"""So long that no note of the program's own has it by chance."""
+_ENTRY = struct.Struct(f"<{len(_MARK)}sI?B")
 _MAX_SAMPLES = 255
 
 
@@ -52,9 +55,10 @@ def encode_note(inner_step: int, faulty: bool, samples: Sequence[int]) -> bytes:
 
 
 def decode_notes(data: bytes) -> dict[int, Note]:
-    """By inner step. What follows the last entry is the program's own."""
+    """By inner step. Whatever is around the entries is the program's own."""
     notes = {}
-    while data.startswith(_MARK):
+    while (start := data.find(_MARK)) >= 0:
+        data = data[start:]
         try:
             _, inner_step, faulty, count = _ENTRY.unpack_from(data)
             notes[inner_step] = Note(faulty, struct.unpack_from(f"<{count}Q", data, _ENTRY.size))
@@ -82,6 +86,10 @@ class Case(TypedDict):
     """The first two on which it failed in either way."""
     lost: int
     """How many workers vanished while they had it."""
+    among: int
+    """The most batches that any of those may have vanished on, this one included."""
+    raised: int
+    """How many of those said that they had raised an exception on it."""
     missing: list[str]
     """Those that have been absent since they got it, and may yet turn out to be late."""
     since: int
@@ -95,7 +103,8 @@ class Record(TypedDict):
 
     dealt: int
     departures: int
-    """Among `dealt` shares, but for those that a fatal batch is known to have caused."""
+    """While so many batches were `dealt`, but for those in good order, and those that a fatal batch
+    is known to have caused."""
     absent: list[str]
     failing: dict[str, int | None]
     """For each worker whose last share failed whole, its start. None once another has too."""
@@ -113,6 +122,8 @@ def new_case(start: int, stop: int) -> Case:
         excused=0,
         workers=[],
         lost=0,
+        among=1,
+        raised=0,
         missing=[],
         since=0,
         due=0,
@@ -128,6 +139,7 @@ def part_of(case: Case, start: int, stop: int) -> Case:
     part = new_case(start, stop)
     part["without"], part["missing"] = list(case["without"]), list(case["missing"])
     part["lost"], part["since"] = case["lost"], case["since"]
+    part["among"], part["raised"] = case["among"], case["raised"]
     part["doubts"] = min(case["doubts"], MAX_FAILURES - MAX_FAULTS)
     return part
 
@@ -136,7 +148,7 @@ def note_share(record: Record, name: str, used: Sequence[Case], failed: Sequence
     """Its worker has survived it. One that fails on any data is no witness against some."""
     failing = record["failing"]
     for case in failed:
-        case["lost"], case["missing"] = 0, []
+        case["lost"], case["among"], case["raised"], case["missing"] = 0, 1, 0, []
     if used:
         record["trained"] = True
         failing.pop(name, None)
@@ -174,24 +186,39 @@ def note_absence(record: Record, case: Case, name: str, step: int) -> None:
 
 
 def note_departures(
-    record: Record, cases: Collection[Case], update: Update, step: int, dealt: int
+    record: Record,
+    cases: Collection[Case],
+    update: Update,
+    step: int,
+    dealt: int,
+    hung: Collection[str],
+    seed_of: Callable[[Case], int],
 ) -> list[Case]:
     """Ends a step. Gives the batches that have just lost a worker."""
-    departed, losers = set(update.departed), []
+    departed, said = set(update.departed), update.farewells
     record["absent"] = [name for name in update.absent if name not in departed]
+    losses = [
+        (case, name)
+        for case in cases
+        for name in case["missing"]
+        if name in departed and (name not in said or said[name] == seed_of(case))
+    ]
+    hands = Counter(name for _, name in losses)
+    for case, name in losses:
+        case["lost"], case["since"] = case["lost"] + 1, step
+        case["among"] = max(case["among"], hands[name])
+        case["raised"] += name in said
     for case in cases:
-        if gone := departed.intersection(case["missing"]):
-            case["lost"], case["since"] = case["lost"] + len(gone), step
-            losers.append(case)
         patient = step - case["since"] < _PATIENCE_STEPS
-        case["missing"] = [n for n in case["missing"] if patient and n in record["absent"]]
+        awaited = (name for name in case["missing"] if patient or name in hung)
+        case["missing"] = [name for name in awaited if name in record["absent"]]
     record["failing"] = {n: at for n, at in record["failing"].items() if n not in departed}
-    record["departures"] += len(departed)
+    record["departures"] += sum(said.get(name) != IN_ORDER for name in departed)
     record["dealt"] += dealt
-    if (step + 1) % _MEMORY_STEPS == 0:
+    if dealt and (step + 1) % _MEMORY_STEPS == 0:  # A group that rests forgets nothing.
         record["dealt"] //= 2
         record["departures"] //= 2
-    return losers
+    return list({case["start"]: case for case, _ in losses}.values())
 
 
 def note_fatal(record: Record, cases: Collection[Case]) -> None:
@@ -203,37 +230,46 @@ def is_suspect(case: Case) -> bool:
     return case["lost"] > 0 or len(case["missing"]) > 1
 
 
-def waits(record: Record, case: Case, step: int, size: int, pressing: bool) -> bool:
-    """Whether it is held back. It is `pressing` once its epoch has no fresh batch left."""
+def waits(
+    record: Record, case: Case, step: int, size: int, pressing: bool, batches: int = 1
+) -> bool:
+    """Whether it is held back. It is `pressing` once its epoch has no fresh batch left.
+
+    Where a step is a round of many `batches`, the waits before a verdict is possible count those.
+    """
     lost, waited = case["lost"], step - case["since"]
     if step < case["due"] or (case["missing"] and is_suspect(case)):
         return True
+    if _spares_last_worker(record, case, size):
+        return True
     if lost > 1:
-        return waited < _WAIT_STEPS or _spares_last_worker(record, lost, size)
-    return lost == 1 and waited < _FIRST_WAIT_STEPS and not pressing
+        return waited * (batches if lost < MIN_LOST else 1) < _WAIT_STEPS
+    return lost == 1 and (size == 1 or waited * batches < _FIRST_WAIT_STEPS) and not pressing
 
 
 def is_fatal(record: Record, case: Case, step: int, size: int, pressing: bool) -> bool:
-    lost, waited = case["lost"], step - case["since"]
-    if pressing and waited >= _WAIT_STEPS and _spares_last_worker(record, lost, size):
+    waited = step - case["since"]
+    if pressing and waited >= _WAIT_STEPS and _spares_last_worker(record, case, size):
         return True
-    return _beyond_chance(record, lost, lost)
+    return _beyond_chance(record, case, case["lost"])
 
 
-def _spares_last_worker(record: Record, lost: int, size: int) -> bool:
+def _spares_last_worker(record: Record, case: Case, size: int) -> bool:
     """The last try is not worth the only copy of the state."""
-    calm = record["departures"] <= lost
-    return size == 1 and lost > 1 and (calm or _beyond_chance(record, lost, lost + 1))
+    lost = case["lost"]
+    if size > 1 or not (lost > 1 or case["raised"]):
+        return False
+    return record["departures"] <= lost or _beyond_chance(record, case, lost + 1)
 
 
-def _beyond_chance(record: Record, own: int, lost: int) -> bool:
-    """Any batch may be the first that a preemption hits. Each further hit has the usual rate.
+def _beyond_chance(record: Record, case: Case, lost: int) -> bool:
+    """A preemption hits all that its worker holds. Each further hit of one has the usual rate.
 
-    The rate leaves out the batch's `own` departures, and adds a tenth of one, since a short calm
-    proves little. Whole numbers keep
-    the verdict the same on every machine.
+    The rate leaves out the batch's own departures, and adds a tenth of one, since a short calm
+    proves little. Whole numbers keep the verdict the same on every machine.
     """
     if not MIN_LOST <= lost < _MAX_LOST:
         return lost >= _MAX_LOST
-    hits, shares = 10 * max(record["departures"] - own, 0) + 1, 10 * record["dealt"]
-    return bool(hits ** (lost - 1) * _ODDS <= shares ** (lost - 1))
+    among, others = case["among"], max(record["departures"] - case["lost"], 0)
+    hits, batches = among * (10 * others + 1), 10 * record["dealt"]
+    return bool(among * hits ** (lost - 1) * _ODDS <= batches ** (lost - 1))

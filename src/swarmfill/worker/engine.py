@@ -7,6 +7,7 @@ import dataclasses
 import gc
 import logging
 import math
+import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -56,6 +57,13 @@ class _FellBehind(Exception):
 
 class Paused(Exception):
     """A notice of preemption has come, and the flow has waited long enough. It can be resumed."""
+
+
+def _is_orderly(error: BaseException | None) -> bool:
+    """An exit by a signal's handler is, and one by the handler of an exception is not."""
+    while error and not isinstance(error, Exception):
+        error = error.__context__
+    return error is None
 
 
 class Engine:
@@ -176,6 +184,15 @@ class Engine:
             del self._state, self._apply, self._on_progress
             self.means = Means()
             gc.collect()
+
+    def bid_farewell(self, batch_seed: int | None = None) -> None:
+        """Tells the group that no batch is to blame for this worker's going, or which one is.
+
+        It says nothing if an exception is on its way, and cannot be traced to a batch.
+        """
+        parting = events.IN_ORDER if _is_orderly(sys.exception()) else batch_seed
+        if parting is not None and not self.closed and self._owner.is_here:
+            self.sidecar.bid_farewell(parting)
 
     def save(self, path: Path) -> Path:
         self._require_open()

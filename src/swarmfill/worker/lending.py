@@ -86,7 +86,11 @@ class Lender:
                     del leases[name]
                     if name in silent:
                         absent[name] = len(shares)
-                        shares.append(dict(enumerate(lease.cases)))
+                        # One that hangs has told which batch it is on.
+                        known = name in hung and report.lease == lease.number
+                        count = 1 if known else len(lease.cases)
+                        shares.append(dict(enumerate(lease.cases[:count])))
+                        rest += lease.cases[count:]
                     else:
                         rest += lease.cases
             used = {name: at for name, at in reported.items() if name not in failed}
@@ -105,8 +109,9 @@ class Lender:
                 notes=notes,
                 absent=absent,
                 departed=update.departed,
+                farewells=update.farewells,
             )
-            self._sampler.account(outcome, shares, rest)
+            self._sampler.account(outcome, shares, rest, hung=hung)
 
     def lend(self, update: Update, names: Collection[str], least: int, most: int) -> None:
         """Each of them that holds fewer than `least` batches gets `most`, or a fair share."""

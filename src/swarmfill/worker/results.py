@@ -89,6 +89,8 @@ class Update:
     """The members that had a rank for this step, and have since left, died or been dropped."""
     reduction: Reduction = "mean"
     _means: Means = field(default_factory=Means, repr=False, compare=False)
+    farewells: Mapping[str, int] = field(default_factory=dict, repr=False)
+    """For the `Sampler`: what those of `departed` that were not killed said as they went."""
 
     @classmethod
     def of(cls, stepped: Stepped, scope: tuple[str, ...], partial: bool, means: Means) -> Update:
@@ -110,6 +112,7 @@ class Update:
             stepped.departed,
             stepped.reduction,
             means,
+            stepped.farewells,
         )
 
     @functools.cached_property

@@ -39,7 +39,10 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form. The first form counted shares, and had no seed unless it shuffled."""
     if "made_with" in saved:
-        return copy.deepcopy({"leases": {}, "owed": {}, "partial": [], "open": None, **saved})
+        state = copy.deepcopy({"leases": {}, "owed": {}, "partial": [], "open": None, **saved})
+        for cases in (state["returned"], *(each["batches"] for each in state["leases"].values())):
+            cases[:] = [blame.new_case(0, 0) | c if isinstance(c, dict) else c for c in cases]
+        return state
     if "next_share" not in saved:
         raise ConfigError("What was saved in this sampler's place is not a Sampler's state.")
     shuffle = saved["seed"] is not None

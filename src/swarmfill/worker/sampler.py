@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import copy
+import functools
 import itertools
 import logging
 import operator
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import xxhash
@@ -67,6 +68,7 @@ class Sampler:
             "seed": _whole("seed", seed, least=0),
             "inner_steps": _whole("inner_steps", inner_steps),
         }
+        self._named = self._settings
         self.state = resuming.first_state(self._settings)
         """Plain values only. A join loads it in place, settings included."""
         self.lease: Lease | None = None
@@ -76,6 +78,7 @@ class Sampler:
     def batch(self, rank: int, size: int, inner_step: int = 0) -> Batch:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
         self._require_length(self.state)
+        self._name_replaced()
         if self.lease:
             return self._indices(case) if (case := self.lease.case(inner_step)) else Batch()
         if not 0 <= rank < size:
@@ -83,9 +86,7 @@ class Sampler:
         if not 0 <= inner_step < self.state["inner_steps"]:
             raise ValueError(f"A step has {self.state['inner_steps']} batches, not {inner_step}.")
         case = self._case(self._ready(size), self._turn(rank, size) + inner_step)
-        return (
-            self._indices(case) if case and not self._is_barred(case, self._suspects()) else Batch()
-        )
+        return self._indices(case) if case and not self._barring()(case) else Batch()
 
     @staticmethod
     def put_back(
@@ -145,9 +146,14 @@ class Sampler:
 
     def draw(self, count: int, size: int) -> list[Case]:
         """Takes out up to so many of the next batches, which `account` must be given later."""
-        ready = self._ready(size)
-        cases = (self._case(ready, at) for at in range(count))
-        return self._withdraw(list(filter(None, cases)))
+        drawn, end = list[Case](), self.state["next"] + self.length
+        while len(drawn) < count and self.state["next"] <= end:  # Some may have been barred.
+            ready = self._ready(size)
+            cases = list(filter(None, (self._case(ready, at) for at in range(count - len(drawn)))))
+            if not cases:
+                break
+            drawn += self._withdraw(cases)
+        return drawn
 
     def account(
         self,
@@ -155,6 +161,7 @@ class Sampler:
         shares: Sequence[Mapping[int, Case]],
         untouched: Iterable[Case] = (),
         applied: bool = True,
+        hung: Collection[str] = (),
     ) -> int:
         """For each rank's share, by inner step, takes back what was not used. Like `advance`."""
         state, outcomes, overflows = self.state, _outcomes(update, applied), 0
@@ -164,7 +171,7 @@ class Sampler:
                 rest = self._convict(case, convicting) if convicting else [case]
                 overflows = overflows if rest else max(overflows, case["doubts"])
                 cases |= {each["start"]: each for each in rest}
-        self._settle(cases, update, dealt=sum(map(bool, shares)))
+        self._settle(cases, update, sum(map(len, shares)), hung)
         state["steps"] += 1
         return overflows
 
@@ -181,8 +188,8 @@ class Sampler:
 
     def _withdraw(self, dealt: Sequence[Case]) -> list[Case]:
         """Those that are barred stay behind."""
-        state, suspects = self.state, self._suspects()
-        free = {c["start"]: c for c in dealt if not self._is_barred(c, suspects)}
+        state, is_barred = self.state, self._barring()
+        free = {c["start"]: c for c in dealt if not is_barred(c)}
         kept = {c["start"]: c for c in (*state["returned"], *dealt) if c["start"] not in free}
         state["returned"] = [kept[start] for start in sorted(kept)]
         state["next"] = max([state["next"], *(case["stop"] for case in dealt)])
@@ -200,13 +207,14 @@ class Sampler:
         return int((rank + self.state["steps"]) % size * self.state["inner_steps"])
 
     def _ready(self, size: int) -> list[Case]:
-        record, step, suspects = self.state["record"], self.state["steps"], self._suspects()
+        record, step, is_barred = self.state["record"], self.state["steps"], self._barring()
+        batches = 1 if self.state["open"] is None else self.state["inner_steps"]
         return [
             case
             for case in self.state["returned"]
             if self._exists(case["start"])
-            and not blame.waits(record, case, step, size, self._is_pressing(case))
-            and not self._is_barred(case, suspects)
+            and not blame.waits(record, case, step, size, self._is_pressing(case), batches)
+            and not is_barred(case)
         ]
 
     def _case(self, ready: Sequence[Case], number: int) -> Case | None:
@@ -237,8 +245,11 @@ class Sampler:
         left_out = {*case["without"], *self.state["fatal"]}
         batch = Batch(index for index in self._order(case) if index not in left_out)
         batch.epoch = case["start"] // self.length
-        batch.seed = xxhash.xxh32_intdigest(f"{self.state['seed']} {case['start']}".encode())
+        batch.seed = self._seed(case)
         return batch
+
+    def _seed(self, case: Case) -> int:
+        return xxhash.xxh32_intdigest(f"{self.state['seed']} {case['start']}".encode())
 
     def _order(self, case: Case) -> Sequence[int]:
         state, (epoch, start) = self.state, divmod(case["start"], self.length)
@@ -252,15 +263,23 @@ class Sampler:
     def _exists(self, position: int) -> bool:
         return self.state["epochs"] is None or position < self.state["epochs"] * self.length
 
-    def _suspects(self) -> dict[int, int]:
-        """The samples of batches that may be killing workers, each with the first such epoch."""
-        cases = filter(blame.is_suspect, reversed(self.state["returned"]))
-        return {i: case["start"] // self.length for case in cases for i in self._indices(case)}
+    def _barring(self) -> Callable[[Case], bool]:
+        """Tells the batches that have a sample of an earlier epoch's that may be killing workers.
 
-    def _is_barred(self, case: Case, suspects: Mapping[int, int]) -> bool:
-        """A later epoch would cost more workers before the verdict."""
-        epoch = case["start"] // self.length
-        return bool(suspects) and any(suspects.get(i, epoch) < epoch for i in self._indices(case))
+        Those would cost more workers before the verdict.
+        """
+        suspects = list(filter(blame.is_suspect, self.state["returned"]))
+
+        @functools.cache
+        def samples_before(epoch: int) -> set[int]:
+            earlier = (case for case in suspects if case["start"] < epoch * self.length)
+            return {index for case in earlier for index in self._indices(case)}
+
+        def is_barred(case: Case) -> bool:
+            samples = samples_before(case["start"] // self.length) if suspects else None
+            return bool(samples and not samples.isdisjoint(self._indices(case)))
+
+        return is_barred
 
     def _is_pressing(self, case: Case) -> bool:
         return bool(case["start"] // self.length < self.state["next"] // self.length)
@@ -292,10 +311,13 @@ class Sampler:
                 blame.scatter(case, step)
             yield case, note if convicted else None
 
-    def _settle(self, cases: dict[int, Case], update: Update, dealt: int) -> None:
+    def _settle(
+        self, cases: dict[int, Case], update: Update, dealt: int, hung: Collection[str]
+    ) -> None:
         """Keeps the batches that are still out, unless workers have been dying on them."""
         state, record = self.state, self.state["record"]
-        for case in blame.note_departures(record, cases.values(), update, state["steps"], dealt):
+        terms = update, state["steps"], dealt, hung, self._seed
+        for case in blame.note_departures(record, cases.values(), *terms):
             # A batch that is too large for the memory may fit in halves.
             if case["lost"] > 1 and not self._is_fatal(case, update.size):
                 cases |= {half["start"]: half for half in self._halves(case)}
@@ -349,6 +371,15 @@ class Sampler:
         if indices:
             self.state["skipped"] += len(indices)
             log.warning("Skipped %d samples, %s: %s", len(indices), why, indices)
+
+    def _name_replaced(self) -> None:
+        """A join has loaded the run's settings over this worker's."""
+        if (theirs := self.state["made_with"]) != self._named:
+            self._named = dict(theirs)
+            for name, own in self._settings.items():
+                if theirs[name] != own:
+                    text = "This worker's sampler has %s = %s, and takes on the run's %s."
+                    log.warning(text, name, own, theirs[name])
 
     def _require_length(self, state: Mapping[str, Any]) -> None:
         if state["length"] != self.length:

@@ -28,6 +28,7 @@ from swarmfill.worker.sidecar import lifeline, pipe
 from swarmfill.worker.sidecar.loans import MemoryBorrower, MemoryLender
 
 _NEWS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToTrainer)
+_FAREWELL_S = 0.2
 _EXIT_S = 10.0
 _HOLD_S = 20.0
 """A pull is then let go for a moment, since only it can tell that all its donors have died."""
@@ -98,6 +99,17 @@ class Launcher:
             for head, payload in pipe.split(message, self._lender):
                 self._commands.sendall(frames.pack(head, len(payload)), socket.MSG_NOSIGNAL)
                 self._commands.sendall(payload, socket.MSG_NOSIGNAL)
+
+    def bid_farewell(self, parting: int) -> None:
+        """It never waits for another message, which a signal's handler may have cut into."""
+        if self._sending.acquire(timeout=_FAREWELL_S):
+            try:
+                for head, _ in pipe.split(events.Farewell(parting), self._lender):
+                    with contextlib.suppress(OSError):
+                        flags = socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT
+                        self._commands.send(frames.pack(head, 0), flags)
+            finally:
+                self._sending.release()
 
     def take(self, size_bytes: int) -> memoryview:
         """Memory for a gradient, which then reaches the sidecar with no copy."""

@@ -1,0 +1,186 @@
+"""What a worker's going says against the batches that it held."""
+
+import random
+import struct
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import swarmfill
+from swarmfill import Sampler, Update
+from swarmfill.group.events import IN_ORDER
+from swarmfill.net.authority import throwaway_run
+from swarmfill.worker import sampler as sampler_module
+from swarmfill.worker.lending import Lender, Report
+from tests.worker.test_sampler import pulled
+from tests.worker.test_sampler_faults import restored
+
+
+class Leases:
+    """Workers that each get through `pace` batches in a step, and hold about `held`."""
+
+    def __init__(self, sampler, names, held=15, pace=1):
+        self.sampler, self.lender, self.names = sampler, Lender(sampler), list(names)
+        self.held, self.pace, self.step, self.hung = held, pace, 0, set()
+
+    def in_hand(self, name):
+        self.sampler.lease = lease = self.lender.lease(name)
+        return self.sampler.batch(0, 1, lease.first)
+
+    def play(self, going=None, hangs=lambda batch: False):
+        """`going` has the farewell of each worker that goes, or None if it is killed."""
+        going, reports, self.step = going or {}, {}, self.step + 1
+        staying = [name for name in self.names if name not in going]
+        for name in staying:
+            self.hung |= {name} if hangs(self.in_hand(name)) else set()
+            lease = self.lender.lease(name)
+            count = min(len(lease.cases), self.pace) * (name not in self.hung)
+            reports[name] = Report(lease.number, lease.first + count)
+        said = {name: each for name, each in going.items() if each is not None}
+        ranks = {"ranks": tuple(range(len(staying))), "size": len(self.names)}
+        update = Update(self.step, (*staying,), 1, b"", departed=(*going,), farewells=said, **ranks)
+        self.names = staying
+        self.lender.settle(update, reports, ending=self.hung, hung=self.hung)
+        self.lender.lend(update, set(staying) - self.hung, self.held, self.held)
+
+
+@pytest.mark.parametrize("farewell", [IN_ORDER, None], ids=["in order", "killed"])
+def test_workers_that_go_by_chance_cost_no_sample_of_their_leases(farewell):
+    for seed in range(25):
+        dice, group = random.Random(seed), Leases(Sampler(10**6, 8), "abcde")
+        second = dice.randrange(30, 50)
+        goings = {20: "e", second: "d", second + dice.randrange(33, 50): "c"}
+        for step in range(200):
+            group.play({goings[step]: farewell} if step in goings else None)
+        assert group.sampler.skipped == 0, seed
+
+
+def test_a_leave_in_good_order_holds_no_batch_back():
+    group = Leases(Sampler(10**6, 8), "ab")
+    group.play()
+    group.play({"b": IN_ORDER})
+    for _ in range(40):
+        group.play()
+    assert group.sampler.first_open() == 8 * 41
+
+
+def test_batches_that_wait_leave_no_lease_short():
+    group = Leases(Sampler(25_600, 64, epochs=8, inner_steps=20), "abcd", held=20, pace=20)
+    for step in range(30):
+        group.play({5: {"d": None}, 6: {"c": None}}.get(step))
+        assert {len(group.lender.lease(name).cases) for name in group.names} == {20}, step
+
+
+def test_a_sample_that_hangs_its_trainers_is_held_back_for_as_long_as_they_hang():
+    group = Leases(Sampler(2000, 4, shuffle=False), "abcdef")
+    for _ in range(3000):
+        group.play(hangs=lambda batch: 1234 in batch)
+    assert len(group.hung) == 2 and len(group.sampler.state["returned"]) == 1
+    for _ in range(300):
+        group.play(dict.fromkeys(group.hung & {*group.names}), lambda batch: 1234 in batch)
+    assert (len(group.hung), group.sampler.done, group.sampler.skipped) == (3, True, 2)
+
+
+@pytest.mark.parametrize("raises", [True, False])
+def test_the_last_worker_is_spared_a_batch_that_has_cost_the_other(raises):
+    group = Leases(Sampler(2400, 4, shuffle=False), "ab", held=1)
+    while not (name := next((n for n in "ab" if 1000 in group.in_hand(n)), None)):
+        group.play()
+    group.play({name: group.in_hand(name).seed if raises else None})
+    while group.sampler.state["next"] < 2400:
+        assert 1000 not in group.in_hand(group.names[0])
+        group.play()
+    for _ in range(40):
+        group.play()
+    assert group.sampler.done and group.sampler.skipped == 4 * raises
+
+
+def test_an_exception_speaks_only_against_the_batch_in_hand():
+    group = Leases(Sampler(2400, 4, shuffle=False), "abc")
+    group.play()
+    start = (batch := group.in_hand("c"))[0]
+    group.play({"c": batch.seed})
+    assert [case["start"] for case in group.sampler.state["returned"] if case["lost"]] == [start]
+
+
+def test_one_death_makes_no_batchs_samples_be_worked_out(monkeypatch):
+    sampler, names = Sampler(10**9, 32, inner_steps=5), list("abcd")
+    monkeypatch.setattr(sampler_module, "shuffled", None)
+    for step in range(5):
+        dead = {names.pop(): 3} if step == 1 else {}
+        ranks = {"ranks": tuple(range(len(names))), "size": len(names) + len(dead)}
+        sampler.advance(Update(step, (*names,), 1, b"", absent=dead, departed=(*dead,), **ranks))
+    assert sampler.state["next"] == 32 * 5 * 17
+
+
+def test_no_number_in_the_programs_own_note_puts_a_batch_back():
+    sampler = Sampler(2000)
+    for tokens in range(2000):
+        sampler.advance(
+            Update(0, ("a",), 1, b"", (), (0,), 1, notes={0: struct.pack("<q", tokens)})
+        )
+    assert sampler.done and not sampler.skipped
+
+
+def test_a_batch_is_put_back_whatever_surrounds_its_note():
+    sampler = Sampler(1)
+    note = b"own" + sampler.put_back() + b"own"
+    sampler.advance(Update(0, ("a",), 1, b"", (), (0,), 1, notes={0: note}))
+    assert not sampler.done
+
+
+def test_a_joiner_is_told_once_of_each_setting_that_the_runs_replaces(caplog):
+    joiner = Sampler(100, 2)
+    joiner.load_state_dict(pulled(Sampler(100, 32)).state)
+    assert len(joiner.batch(0, 1)) == len(joiner.batch(0, 1)) == 32
+    assert caplog.text.count("batch_size = 2, and takes on the run's 32") == 1
+
+
+def test_a_suspect_that_028297a_saved_is_still_one():
+    group = Leases(Sampler(400, 4), "abc")
+    group.play()
+    group.play({"c": None})
+    saved = group.sampler.state_dict()
+    for case in saved["returned"]:
+        del case["among"], case["raised"]
+    group = Leases(restored(saved, Sampler(400, 4)), "ab")
+    assert sum(case["lost"] for case in group.sampler.state["returned"]) == 15
+    for step in range(100):
+        group.play({"b": IN_ORDER} if step == 50 else None)
+    assert group.sampler.done
+
+
+def exit_after_an_error():
+    try:
+        raise OSError
+    except OSError:
+        sys.exit(1)
+
+
+@pytest.mark.parametrize(
+    ("end", "said"),
+    [
+        (lambda: 0, {"b": IN_ORDER}),
+        (sys.exit, {"b": IN_ORDER}),
+        (lambda: 1 / 0, {}),
+        (exit_after_an_error, {}),
+    ],
+)
+def test_every_apply_learns_whether_a_worker_left_in_good_order(tmp_path, end, said):
+    keys, seen = throwaway_run(tmp_path, "ab"), []
+
+    def config(name, *neighbors):
+        return swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
+
+    def visit():
+        with swarmfill.join({}, lambda _: None, config("b", founder.address)) as worker:
+            while not worker.commit([1.0]).used:
+                pass
+            end()
+
+    with swarmfill.found({}, seen.append, config("a")) as founder, ThreadPoolExecutor() as pool:
+        pool.submit(visit)
+        while not (seen and seen[-1].departed):
+            founder.commit([1.0])
+    assert seen[-1].farewells == said
