@@ -91,5 +91,6 @@ if __name__ == "__main__":
         train(**vars(parser.parse_args()))
     except swarmfill.SwarmfillError as error:
         log.error("%s", error)
+        lasting = swarmfill.ConfigError | swarmfill.LayoutMismatch | swarmfill.UnsupportedValue
         passing = isinstance(error, swarmfill.AddressUnavailable)
-        sys.exit(2 if isinstance(error, swarmfill.ConfigError) and not passing else 1)
+        sys.exit(2 if isinstance(error, lasting) and not passing else 1)

@@ -136,6 +136,7 @@ typedef struct Stream {
     Transport transport;
     double deadline_s;                /* Of the handshake; 0 after it. */
     _Atomic uint64_t *read_bytes;     /* Counts what the socket delivers, if set. */
+    uint64_t keyed_bytes;             /* Written under the present key. */
     bool sends;
     atomic_bool flushing;             /* Its socket is locked, and `path` is from just before. */
     Path path;

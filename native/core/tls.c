@@ -12,6 +12,8 @@
 #endif
 
 enum { HANDSHAKE_S = 10 };
+/* AES-GCM allows one key 389 GB (RFC 8446, 5.5). An update costs so little that it comes far sooner. */
+enum { KEY_LIFE_BYTES = 64 << 20 };
 
 static SSL_CTX *context;
 static BIO_METHOD *method;
@@ -134,8 +136,15 @@ static bool read_all(Stream *stream, uint8_t *data, size_t size) {
 
 bool stream_read(Stream *stream, void *data, size_t size) { return GATED(read_all(stream, data, size)); }
 
-bool stream_write(Stream *stream, const void *data, size_t size) {
-    return GATED((stream->deadline_s ? SSL_write_early_data : SSL_write_ex)(stream->ssl, data, size, &(size_t){0}));
+static bool write_all(Stream *stream, const void *data, size_t size) {
+    if (stream->deadline_s) return SSL_write_early_data(stream->ssl, data, size, &(size_t){0});
+    if ((stream->keyed_bytes += size) > KEY_LIFE_BYTES) {
+        stream->keyed_bytes = size;
+        if (!SSL_key_update(stream->ssl, SSL_KEY_UPDATE_NOT_REQUESTED)) return false;
+    }
+    return SSL_write_ex(stream->ssl, data, size, &(size_t){0});
 }
+
+bool stream_write(Stream *stream, const void *data, size_t size) { return GATED(write_all(stream, data, size)); }
 
 bool stream_flush(Stream *stream) { return GATED(BIO_flush(SSL_get_wbio(stream->ssl)) > 0); }

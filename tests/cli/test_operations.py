@@ -263,6 +263,14 @@ def test_the_shipped_job_does_not_begin_again_beside_a_link_to_a_missing_volume(
     assert Path("a/found").exists()
 
 
+def test_the_shipped_job_is_not_restarted_for_another_model(site):
+    site.issue("a", "b")
+    site.start("a")
+    site.launch("b", "--state-bytes=4000", neighbors=site.addresses["a"])
+    assert site.jobs["b"].wait(60) == 2
+    site.logged("b", "ballast")
+
+
 def test_a_busy_port_lets_the_shipped_job_be_restarted_and_still_found(site):
     site.issue("a")
     with socket.create_server(("127.0.0.1", 0)) as busy:

@@ -129,4 +129,4 @@ def test_the_page_lists_every_setting_and_its_example_runs(tmp_path, monkeypatch
     monkeypatch.chdir(tmp_path)
     Path("worker.toml").write_text(blocks["toml"])
     exec(blocks["python"], {})
-    assert Config.load(ROOT / "deploy/worker.toml").metrics_address == "127.0.0.1:9400"
+    assert Config.load(ROOT / "deploy/worker.toml").metrics_address == "127.0.0.1:7401"

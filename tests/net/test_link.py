@@ -145,6 +145,22 @@ def test_another_release_is_named_at_both_ends(keys, caplog):
     assert caplog.text.count("speaks version 1 of the protocol") == 1
 
 
+def test_a_link_ends_in_good_order_before_its_key_is_worn_out(keys, monkeypatch):
+    monkeypatch.setattr(linking, "_KEY_LIFE_BYTES", 1000)
+
+    async def main():
+        async with echo_server(keys["a"]) as address:
+            link = await connect(address, Service.STATUS, keys["b"])
+            link.send("first", bytes(900))
+            assert await link.receive(TEXT) == ("b: first", bytes(900))
+            link.send("last", bytes(900))
+            await asyncio.sleep(0)
+            link.send("too late")
+            assert link.closed
+
+    uvloop.run(main())
+
+
 def test_the_refused_count_as_strangers_until_they_are_gone(keys, monkeypatch):
     monkeypatch.setattr(listening, "MAX_STRANGERS", 4)
     monkeypatch.setattr(listening, "_REFUSAL_S", 60)

@@ -220,6 +220,17 @@ def test_one_copy_is_salvaged_only_from_a_stopped_group():
         assert bool(ballot.root) == (salvage and stopped)
 
 
+def test_a_checkpoint_takes_the_word_of_the_one_juror_that_can_be_dialled():
+    roster = start("a", salvage=True)
+    answer(roster, "a", seniors=(("a", "a"), ("b", "b"), ("c", "c")))
+    poll(roster)
+    for name in "bc":
+        roster.members[name].line.rtt_s = math.inf
+    for now, jury_size in (1, 3), (6, 1):
+        poll(roster, now)
+        assert roster.jury_size == jury_size
+
+
 def test_a_salvage_goes_to_the_survivor_with_the_newest_step():
     roster = start("ab", salvage=True)
     answer(roster, "a", step=5, stopped=True)

@@ -9,6 +9,7 @@ import swarmfill
 from swarmfill.checkpoint import salvage
 from swarmfill.group.consensus.recovery import Survivor
 from swarmfill.group.status import GroupStatus, Traffic
+from swarmfill.ops import survey as surveying
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from tests.worker.test_checkpoint import donor, noise  # noqa: F401
@@ -63,6 +64,26 @@ def test_the_present_run_is_saved_and_not_a_former_one_at_a_later_step(monkeypat
         monkeypatch.setattr(salvage, each.__name__, each)
     plan = asyncio.run(salvage.plan(list(given), SimpleNamespace(name="timer"), None))
     assert (plan.neighbors, [[*each.holders] for each in plan.copies]) == (["new"], [["new"]])
+
+
+def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):
+    found = {
+        name: SimpleNamespace(name=name, held=None, group=GroupStatus(name, Traffic(), run="x"))
+        for name in ("sound", "hung")
+    }
+
+    async def ask_all(addresses, *_):
+        if "hung" in addresses:
+            await asyncio.sleep(60)
+        return {"sound": SimpleNamespace(**vars(found["sound"]) | {"held": (3, b"root")})}, {}
+
+    monkeypatch.setattr(surveying, "ask_all", ask_all)
+    monkeypatch.setattr(surveying, "_LEAST_S", 0.1)
+    assert [each.held for each in asyncio.run(surveying.examine(found, None))] == [
+        (3, b"root"),
+        None,
+    ]
+    assert "of hung is left out" in caplog.text
 
 
 def plans(monkeypatch, *answers):

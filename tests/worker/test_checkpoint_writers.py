@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import resource
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -18,11 +19,13 @@ from swarmfill import checkpoint
 from swarmfill.checkpoint import writers
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.cli import main
+from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saver import Saver
-from tests.worker.test_checkpoint import donor, noise  # noqa: F401
-from tests.worker.test_checkpoint_history import limit, steps_in
+from tests.ports import free_address
+from tests.worker.test_checkpoint import contents, donor, noise, sample  # noqa: F401
+from tests.worker.test_checkpoint_history import limit, refuse, steps_in
 
 
 @pytest.fixture
@@ -221,6 +224,45 @@ def test_a_lasting_infinity_has_a_history_of_its_own(site):
     assert len(list(site.folder.glob("*-suspect.*"))) == 3
 
 
+def test_a_disk_that_fills_during_a_save_is_an_error_and_no_signal(site, monkeypatch):
+    site.save(1)
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    monkeypatch.setattr(os, "posix_fallocate", lambda *_: None)  # As with copy on write.
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 19, limits[1]))
+    try:
+        with pytest.raises(swarmfill.SwarmfillError, match=r"Cannot write .* is unchanged"):
+            site.save(2)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    site.assert_holds(1, noise(1))
+
+
+def test_a_save_holds_every_type_and_large_values(site, monkeypatch):
+    monkeypatch.setattr("swarmfill.worker.saver._BUFFER_BYTES", 1 << 16)
+    state = sample(3)[0] | noise(1) | {"blob": bytes(17 << 20)}
+    blank = sample(0)[0] | {"w": np.zeros_like(state["w"])}
+    swarmfill.restore(blank, site.save(1, state=state))
+    assert contents(blank) == contents(state)
+
+
+def test_more_tensors_than_the_library_opens_are_saved(site, caplog):
+    state = {f"{at}{'n' * 900}": np.full(1, at) for at in range(56_000)}
+    blank = {name: np.zeros_like(each) for name, each in state.items()}
+    assert swarmfill.restore(blank, site.save(4, state=state)) == 4
+    assert blank == state and "library cannot open" in caplog.text
+
+
+def test_the_name_is_never_missing_though_the_old_file_cannot_be_linked_or_copied(
+    site, monkeypatch
+):
+    site.save(1)
+    monkeypatch.setattr(Path, "hardlink_to", refuse)
+    monkeypatch.setattr(shutil, "copyfile", refuse)
+    monkeypatch.setattr(Path, "rename", lambda *_: pytest.fail("The name went missing."))
+    assert swarmfill.restore(noise(1), site.save(2)) == 2
+    assert steps_in(site.folder) == [1, 2]
+
+
 def test_a_damaged_file_does_not_become_an_earlier_one(site):
     site.pull(1, noise(1))
     site.path.write_bytes(site.path.read_bytes()[:-1] + b"!")
@@ -252,6 +294,13 @@ def test_odd_names_get_a_plain_answer(site):
     site.pull(1, noise(1))
     (site.folder / "loop").symlink_to("loop")
     assert [*map(pull, ["loop", "n" * 230, os.fsdecode(b"caf\xe9")])] == [2, 2, 0]
+
+
+def test_another_runs_credentials_are_named_though_one_address_is_dead(site, tmp_path):
+    stranger = throwaway_run(tmp_path / "other", ["operator"])["operator"]
+    config = swarmfill.Config(credentials=stranger, neighbors=[site.server.address, free_address()])
+    with pytest.raises(swarmfill.CredentialsError):
+        checkpoint.pull(config, site.path)
 
 
 def test_a_folder_of_028297a_opens_whole_and_is_saved_on(site):

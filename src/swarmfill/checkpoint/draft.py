@@ -6,11 +6,13 @@ import contextlib
 import dataclasses
 import errno
 import fcntl
+import itertools
+import logging
 import mmap
 import os
 import shutil
 import stat
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
@@ -20,6 +22,8 @@ from swarmfill.checkpoint.copies import LONGEST_LABEL_BYTES, Copy
 from swarmfill.checkpoint.retention import Placed
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.state.layout import Description
+
+log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 4096
 
@@ -59,10 +63,8 @@ class Draft:
         raise TypeError("a checkpoint that is being pulled has no step to serve")
 
     def load(self, description: Description) -> Draft:
-        self.description, self._worthless = description, self._own
-        if not self._path:
-            self._make_room("Cannot create a file", 1, self._claim)
-        room = int.from_bytes(os.pread(self._file.fileno(), form.LENGTH.size, 0), "little")
+        self._begin(description)
+        room = self._room()
         spare = self._size() - form.LENGTH.size - room - description.nbytes
         fits = 0 < room <= form.MAX_HEADER_BYTES and (
             spare >= 0 if form.tail(description) else spare == 0
@@ -81,11 +83,7 @@ class Draft:
 
     def publish(self, contents: form.Contents, keep: int | None = None, doubt: str = "") -> Placed:
         """With no `keep`, it goes by what the last writer of this name was told."""
-        assert self._path
-        keep = retention.told_to_keep(self._target) if keep is None else keep
-        linked_as = self._target.name if self._through_link else ""
-        contents = dataclasses.replace(contents, keep=keep, linked_as=linked_as)
-        text = form.header(contents)
+        text = form.header(contents := self._noted(contents, keep))
         (room,) = form.LENGTH.unpack_from(self._map)
         start, data_bytes = form.LENGTH.size, self.description.nbytes
         tail = form.tail(self.description).values()
@@ -100,6 +98,31 @@ class Draft:
         form.seal(memoryview(self._map), text)
         try:
             self._map.flush()
+        except OSError as error:
+            self._give_up(f"Cannot write {self._path}", error)
+        return self.place(contents, doubt)
+
+    def write(self, contents: form.Contents, tensors: Iterable[memoryview]) -> form.Contents:
+        """Needs no mapping, through which a disk that fills after all would kill the trainer.
+
+        `tensors` are the bytes of all, in the file's order. Give the result to `place`.
+        """
+        self._begin(description := contents.description)
+        text, tail = form.header(contents := self._noted(contents, None)), form.tail(description)
+        room = _room_for(text)
+        self._reserve(form.LENGTH.size + room + description.nbytes + sum(map(len, tail.values())))
+        try:
+            with open(self._file.fileno(), "wb", closefd=False) as file:
+                form.write(file, room, text, itertools.chain(tensors, tail.values()))
+        except OSError as error:
+            self._give_up(f"Cannot write {self._path}", error)
+        return contents
+
+    def place(self, contents: form.Contents, doubt: str = "") -> Placed:
+        assert self._path
+        if self._room() > form.LIBRARY_HEADER_BYTES:
+            log.warning("With so many tensors, the safetensors library cannot open the checkpoint.")
+        try:
             os.fsync(self._file.fileno())
         except OSError as error:
             self._give_up(f"Cannot write {self._path}", error)
@@ -108,7 +131,7 @@ class Draft:
             writers.tidy(self._target)
             with writers.turn(self._target) as ours:
                 if ours:
-                    placed = retention.place(self._path, self._target, keep, doubt)
+                    placed = retention.place(self._path, self._target, contents.keep, doubt)
                 else:
                     path = retention.set_beside(self._path, self._target)
                     placed = Placed(path, "another writer is still replacing it")
@@ -120,6 +143,19 @@ class Draft:
             ) from None
         finally:
             self._release()
+
+    def _begin(self, description: Description) -> None:
+        self.description, self._worthless = description, self._own
+        if not self._path:
+            self._make_room("Cannot create a file", 1, self._claim)
+
+    def _noted(self, contents: form.Contents, keep: int | None) -> form.Contents:
+        keep = retention.told_to_keep(self._target) if keep is None else keep
+        linked_as = self._target.name if self._through_link else ""
+        return dataclasses.replace(contents, keep=keep, linked_as=linked_as)
+
+    def _room(self) -> int:
+        return int.from_bytes(os.pread(self._file.fileno(), form.LENGTH.size, 0), "little")
 
     def _claim(self) -> None:
         try:
@@ -246,7 +282,7 @@ def _room_for(header: bytes) -> int:
     room = (len(header) // _PAGE_BYTES + 2) * _PAGE_BYTES - form.LENGTH.size
     if room > form.MAX_HEADER_BYTES:
         raise SwarmfillError(
-            f"The tensors' names and shapes take {room:,} bytes, and a safetensors "
+            f"The tensors' names and shapes take {room:,} bytes, and a checkpoint's "
             f"header holds {form.MAX_HEADER_BYTES:,}."
         )
     return room

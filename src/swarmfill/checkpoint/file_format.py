@@ -12,9 +12,10 @@ import mmap
 import os
 import struct
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import IO
 
 import msgspec
 import xxhash
@@ -27,7 +28,9 @@ VERSION, _WITH_TAIL = "2", "3"
 _READABLE = ("1", VERSION, _WITH_TAIL)
 MAX_INLINE_BYTES = 16 << 20
 LENGTH = struct.Struct("<Q")
-MAX_HEADER_BYTES = 100_000_000  # The safetensors library opens no more.
+MAX_HEADER_BYTES = 1 << 31
+LIBRARY_HEADER_BYTES = 100_000_000
+"""The safetensors library opens no more, which is some 600,000 tensors."""
 
 _CHUNK_BYTES = 1 << 20
 _METADATA = "__metadata__"
@@ -184,6 +187,18 @@ def seal(file: memoryview, text: bytes) -> None:
     file[_CHECKSUM] = _checksum(file)
 
 
+def write(file: IO[bytes], room: int, text: bytes, data: Iterable[bytes | memoryview]) -> None:
+    """Like `seal`, for a writer that has the tensors in `order`, and then the `tail`."""
+    head = LENGTH.pack(room) + text.ljust(room)
+    digest = xxhash.xxh3_128(head[: _CHECKSUM.start] + head[_CHECKSUM.stop :])
+    file.write(head)
+    for piece in data:
+        digest.update(piece)
+        file.write(piece)
+    file.seek(_CHECKSUM.start)
+    file.write(digest.hexdigest().encode())
+
+
 def open_file(path: Path | str) -> memoryview:
     """Raises `OSError`, or `ValueError` for an empty file."""
     return Stored(path).map()
@@ -256,9 +271,13 @@ def _checksum(file: File) -> bytes:
     return digest.hexdigest().encode()
 
 
-def _offsets(tensors: Sequence[Tensor]) -> list[int]:
+def order(tensors: Sequence[Tensor]) -> list[int]:
     """The widest types come first: safetensors allows no gaps, and readers need alignment."""
     widths = [_DTYPES.get(tensor.dtype, ("U8", 1))[1] for tensor in tensors]
-    order = sorted(range(len(tensors)), key=lambda index: -widths[index])
-    starts = itertools.accumulate((tensors[index].nbytes for index in order), initial=0)
-    return [start for _, start in sorted(zip(order, starts, strict=False))]
+    return sorted(range(len(tensors)), key=lambda index: -widths[index])
+
+
+def _offsets(tensors: Sequence[Tensor]) -> list[int]:
+    indexes = order(tensors)
+    starts = itertools.accumulate((tensors[index].nbytes for index in indexes), initial=0)
+    return [start for _, start in sorted(zip(indexes, starts, strict=False))]

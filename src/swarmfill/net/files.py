@@ -8,6 +8,8 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+_AT_FDCWD, _RENAME_EXCHANGE = -100, 2
+
 
 def write(path: Path, data: bytes, mode: int = 0o644) -> None:
     """The file has `mode` from its first byte on, whatever the umask: root writes for services."""
@@ -34,6 +36,17 @@ def publish(draft: Path, path: Path) -> None:
     sync(draft)
     draft.replace(path)
     sync(path.parent)
+
+
+def exchange(one: Path, other: Path) -> bool:
+    """Swaps two files' names in one step. False if that is not possible here."""
+    import ctypes  # A sidecar does without it.
+
+    rename = getattr(ctypes.CDLL(None), "renameat2", None)
+    if not rename or rename(_AT_FDCWD, bytes(one), _AT_FDCWD, bytes(other), _RENAME_EXCHANGE):
+        return False
+    sync(other.parent)
+    return True
 
 
 def sync(path: Path) -> None:

@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
+import logging
+import time
 from collections.abc import Mapping, Sequence
 
 from swarmfill.group.consensus import recovery
@@ -9,6 +13,10 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import covers
 from swarmfill.ops.wire import AskStatus, Reserve, Status, ask, ask_all
 
+log = logging.getLogger(__name__)
+
+_LEAST_S, _SLOWER = 15.0, 20
+"""One that takes this long, and this many times as long as the first, has a trainer that hangs."""
 _EXAMINATION_S = 300.0
 """Hashing a large state on a slow device takes this long at the very most."""
 
@@ -46,8 +54,22 @@ async def choose_origin(
 
 async def examine(found: Mapping[str, Status], credentials: Credentials) -> list[recovery.Survivor]:
     """Each of them, with the root of its state as it is now."""
-    question = AskStatus(examine=True)
-    examined, _ = await ask_all(found, credentials, question, Status, _EXAMINATION_S)
+    question, began = AskStatus(examine=True), time.monotonic()
+    examined: dict[str, Status] = {}
+
+    async def ask_one(address: str) -> None:
+        examined.update(
+            (await ask_all([address], credentials, question, Status, _EXAMINATION_S))[0]
+        )
+        if address in examined and examined[address].held and limit.when() is None:
+            wait_s = max(_LEAST_S, _SLOWER * (time.monotonic() - began))
+            limit.reschedule(asyncio.get_running_loop().time() + wait_s)
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(None) as limit:
+            await asyncio.gather(*map(ask_one, found))
+    if silent := sorted({found[address].name for address in found.keys() - examined.keys()}):
+        log.warning("The state of %s is left out: it was not hashed in time.", ", ".join(silent))
     return _survivors({**found, **examined})
 
 

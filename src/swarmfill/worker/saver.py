@@ -6,21 +6,22 @@ import contextlib
 import logging
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from swarmfill.bulk.blocks import thread_count
 from swarmfill.checkpoint.draft import Draft
-from swarmfill.checkpoint.file_format import Contents
+from swarmfill.checkpoint.file_format import Contents, order
 from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net.credentials import Credentials
-from swarmfill.state.layout import Capture, is_swapped
+from swarmfill.state.layout import Capture, Description, is_swapped
 from swarmfill.state.store import Range
 from swarmfill.transfer import root_of
 from swarmfill.transfer.store import store_of
 
 log = logging.getLogger(__name__)
 
+_BUFFER_BYTES = 16 << 20
 _WAIT_S = 60.0
 """For another thread's `apply` or repair."""
 
@@ -55,7 +56,7 @@ class Saver:
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:
                 contents = self._copy(*self._await_whole(), draft)
-            placed = draft.publish(contents)
+            placed = draft.place(contents)
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
         return placed.path
@@ -70,12 +71,19 @@ class Saver:
 
     def _copy(self, step: int, capture: Capture, draft: Draft) -> Contents:
         description = capture.describe()
-        pairs = [(at, each) for at, each in enumerate(draft.load(description).buffers()) if each]
-        ranges = [Range((at,), 0, each.nbytes) for at, each in pairs]
-        scan = store_of(capture).scan(ranges, [each for _, each in pairs])
-        scan.run(thread_count(description.nbytes))
         with contextlib.suppress(OSError, CredentialsError):
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
         held = step, self._run() or b"", root_of(capture)
-        return Contents(description, *held, *own, self._unit, int(self._stepped_at_s * 1000))
+        contents = Contents(description, *held, *own, self._unit, int(self._stepped_at_s * 1000))
+        return draft.write(contents, _tensors(capture, description))
+
+
+def _tensors(capture: Capture, description: Description) -> Iterator[memoryview]:
+    """Their bytes in the file's order, through one buffer, since they may lie on a GPU."""
+    store, places = store_of(capture), order(description.tensors)
+    buffer = memoryview(bytearray(min(description.nbytes, _BUFFER_BYTES)))
+    for start in range(0, description.nbytes, _BUFFER_BYTES):
+        size = min(description.nbytes - start, _BUFFER_BYTES)
+        store.scan([Range(places, start, size)], [buffer[:size]]).run(thread_count(size))
+        yield buffer[:size]
