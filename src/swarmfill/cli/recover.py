@@ -10,7 +10,7 @@ from swarmfill.cli.options import talks_to_group
 from swarmfill.config import Config
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.ops.survey import choose_origin, reserve, survey
+from swarmfill.ops.survey import choose_origin, require_stopped, reserve, survey
 from swarmfill.ops.trust import exchange
 
 
@@ -26,8 +26,8 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     """
     credentials = Credentials.load(config.credentials)
     asyncio.run(exchange(config.neighbors, credentials))
-    survivors = asyncio.run(survey(config.neighbors, credentials))
-    origin = asyncio.run(choose_origin(survivors, credentials, wanted))
+    found = asyncio.run(survey(config.neighbors, credentials))
+    origin, survivors = asyncio.run(choose_origin(found, credentials, wanted))
     address = next(at for at, status in survivors.items() if status.name == origin.name)
     best = survivors[address].group
     names = sorted({status.name for status in survivors.values()})
@@ -40,7 +40,9 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
         click.echo(f"Other bytes at that step, to be replaced: {', '.join(origin.differing)}")
     if not yes:
         click.confirm(f"Start a new run from {best.name} at step {best.step}?", abort=True)
-    others = {status.name: at for at, status in survivors.items()}
+        # The answer may have taken minutes, in which even the missing may have come back.
+        require_stopped(asyncio.run(survey([*survivors, *config.neighbors], credentials)))
+    others = {status.name: at for at, status in found.items()}
     others |= {member.name: member.address for member in best.members}  # The missing may wake.
     del others[best.name]
     asyncio.run(reserve(survivors, credentials, origin))

@@ -46,10 +46,20 @@ async def survey(addresses: Sequence[str], credentials: Credentials) -> dict[str
 
 async def choose_origin(
     found: Mapping[str, Status], credentials: Credentials, wanted: str | None
-) -> recovery.Origin:
-    """Has every survivor hash its state, unless the run is alive. Raises `SwarmfillError`."""
+) -> tuple[recovery.Origin, dict[str, Status]]:
+    """Has every survivor hash its state, unless the run is alive. Raises `SwarmfillError`.
+
+    It also gives the survivors. A worker that was restarted has neither a place nor a state.
+    """
+    require_stopped(found)
+    examined = await examine(found, credentials)
+    names = {each.name for each in examined if each.member or each.held}
+    survivors = {address: each for address, each in found.items() if each.name in names}
+    return recovery.choose(examined, wanted), survivors
+
+
+def require_stopped(found: Mapping[str, Status]) -> None:
     recovery.require_stopped(_survivors(found))
-    return recovery.choose(await examine(found, credentials), wanted)
 
 
 async def examine(found: Mapping[str, Status], credentials: Credentials) -> list[recovery.Survivor]:
@@ -76,9 +86,13 @@ async def examine(found: Mapping[str, Status], credentials: Credentials) -> list
 async def reserve(
     found: Mapping[str, Status], credentials: Credentials, origin: recovery.Origin
 ) -> None:
-    """In the order of their names, so that of two operators the second is refused at once."""
-    for address in sorted(found, key=lambda address: found[address].name):
-        await ask(address, credentials, Reserve(origin.name, origin.differing), Status)
+    """In the order of their names, so that of two operators the second is refused at once.
+
+    Raises `SwarmfillError` also if their answers show that the run has come back meanwhile.
+    """
+    request = Reserve(origin.name, origin.differing)
+    order = sorted(found, key=lambda address: found[address].name)
+    require_stopped({at: await ask(at, credentials, request, Status) for at in order})
 
 
 def _survivors(found: Mapping[str, Status]) -> list[recovery.Survivor]:

@@ -1,0 +1,63 @@
+"""`swarmfill recover` acts on what is so when the operator has answered."""
+
+import asyncio
+import os
+import signal
+
+import click
+import pytest
+
+from swarmfill.errors import SwarmfillError
+from swarmfill.group.consensus.recovery import Origin
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import survey
+from tests.cli.site import eventually
+
+
+def three_workers(site):
+    site.issue(*"abc")
+    site.start("a")
+    site.start("b", "c", via="a")
+    eventually(lambda: site.members("c", "voter") == [True] * 3)
+
+
+def signal_all(site, names, number):
+    for name in names:
+        os.killpg(site.jobs[name].pid, number)
+
+
+def test_a_run_that_comes_back_during_the_question_is_not_split(site, monkeypatch):
+    def confirm(*_, **__):
+        signal_all(site, "c", signal.SIGSTOP)
+        signal_all(site, "ab", signal.SIGCONT)
+        eventually(lambda: site.status("a")["group"]["step"] > step + 3)
+
+    three_workers(site)
+    signal_all(site, "ab", signal.SIGSTOP)
+    eventually(lambda: site.run("status", "c").exit_code == 3)
+    step = site.status("c")["group"]["step"]
+    monkeypatch.setattr(click, "confirm", confirm)
+    monkeypatch.setattr("swarmfill.ops.wire.ask_all.__defaults__", (2.0,))
+    refused = site.run("recover", "c", "a")
+    assert (refused.exit_code, "The run is alive" in refused.stderr) == (1, True)
+
+
+def test_workers_that_were_restarted_are_missing_and_are_not_needed(site, monkeypatch):
+    three_workers(site)
+    site.kill("a", "b")
+    eventually(lambda: site.run("status", "c").exit_code == 3)
+    for name in "ab":
+        site.launch(name, neighbors=site.addresses["c"], listen=site.addresses[name])
+    eventually(lambda: all(site.run("status", name, "--json").stdout for name in "ab"))
+    monkeypatch.setattr(click, "confirm", lambda *_, **__: site.kill("a", "b"))
+    recovered = site.run("recover", "c")
+    assert "Survivors: c\nMissing: " in recovered.stdout and "nobody" not in recovered.stdout
+    assert (recovered.exit_code, site.members("c")) == (0, ["c"])
+
+
+def test_survivors_that_train_again_when_they_are_reserved_end_the_recovery(site):
+    three_workers(site)
+    credentials = Credentials.load("operator")
+    found = asyncio.run(survey.survey([site.addresses["c"]], credentials))
+    with pytest.raises(SwarmfillError, match="The run is alive"):
+        asyncio.run(survey.reserve(found, credentials, Origin("c", ("c",), ())))
