@@ -6,9 +6,10 @@ from collections import Counter, deque
 
 import pytest
 
+from swarmfill.errors import ProtocolError
 from swarmfill.group import events, status
 from swarmfill.group.log.records import Member
-from swarmfill.group.messages import Send, Slice
+from swarmfill.group.messages import Envelope, Listed, Send, Slice
 from swarmfill.group.node import Node
 
 TICK_S = 0.01
@@ -80,7 +81,7 @@ class Group:
                 for send in link.arrivals():
                     self._deliver(name, self.carried(name, send))
                 if link.queue and link.bytes_per_s:
-                    self.nodes["j0"].heard(name, TICK_S, self.now)
+                    self.nodes["j0"].heard(name, TICK_S, True, self.now)
             self._poll("j0")
 
     def require_caught_up(self, within_s):
@@ -286,3 +287,12 @@ def test_status_tells_a_learner_that_is_ready_from_one_that_still_pulls():
     learner.command(events.Applied(group.view.step), group.now)
     group.run(0.3)
     assert unready_s() == [None]
+
+
+def test_an_update_that_is_listed_with_another_size_than_its_records_is_refused():
+    group = Group(LARGE_BYTES, [1, 1])
+    group.run(2)
+    record = group.nodes["w0"].context.log.after(group.view.index - 1).record
+    listed = Envelope(group.view.run, group.view.members["w0"].incarnation, Listed(record, 1 << 40))
+    with pytest.raises(ProtocolError, match="another size"):
+        group.nodes["w1"].receive("w0", "w0", listed, b"", group.now)

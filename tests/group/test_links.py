@@ -40,6 +40,15 @@ class End:
     def on_disconnected(self, address, refused):
         self.losses += 1
 
+    def on_greeted(self, address, name, hello):
+        pass
+
+    def identity(self):
+        return b"run", 1
+
+    def advertisers(self, address):
+        return ()
+
 
 def numbered(number):
     return Envelope(b"run", 1, Probe(number, 0))

@@ -72,7 +72,7 @@ class Pair:
             self.credit_bytes = 0.0
             return
         self.credit_bytes += self.bytes_per_s * TICK_S
-        self.learner.heard("w0", 0.01, self.now)
+        self.learner.heard("w0", 0.01, True, self.now)
         while self.queue and (size := BEAT_BYTES + len(self.queue[0].payload)) <= self.credit_bytes:
             self.credit_bytes -= size
             send = self.queue.popleft()

@@ -203,7 +203,7 @@ def test_a_hidden_worker_in_mid_repair_finds_the_recovered_run():
         assert spare.training
 
     idle = Beats.idle
-    assert_needs_its_rule(story, Beats, "idle", lambda *given: idle(*given[:-1], []))
+    assert_needs_its_rule(story, Beats, "idle", lambda *given: idle(*given[:-2], [], False))
 
 
 def test_a_member_that_dies_as_it_is_knocked_at_is_not_taken_for_hidden():

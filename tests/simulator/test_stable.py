@@ -96,8 +96,9 @@ def test_a_learner_does_not_try_every_dead_member_in_turn():
         for each in world.live():
             if each.name.startswith("w"):
                 world.kill(each.name, silent=True)
+        step = view(world).step
         world.timeline.run(6)
-        assert spare.step >= view(world).step - 1
+        assert spare.step >= max(view(world).step - 1, step + 6)
 
     assert_needs_its_rule(story, learner, "_MOST_MISSES", 99)
 

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import logging
 import mmap
+import os
 import resource
 import socket
 import subprocess
@@ -17,7 +18,8 @@ import psutil
 import pytest
 
 import swarmfill
-from swarmfill.group.events import STRIPED_BYTES
+from swarmfill.group.events import STRIPED_BYTES, Lingering
+from swarmfill.net import frames
 from swarmfill.net.authority import throwaway_run
 from swarmfill.ops import wire
 from swarmfill.worker.sidecar import launcher, lifeline
@@ -161,6 +163,25 @@ def test_a_death_is_noticed_while_another_process_holds_the_sidecars_ends(keys, 
             train(worker)
     finally:
         holders[0].communicate(b"\n")
+
+
+def test_a_sidecar_that_stays_to_hand_over_a_step_holds_up_only_the_exit(found, monkeypatch):
+    def spawn(descriptors):
+        notices.append(socket.socket(fileno=os.dup(descriptors[2])))
+        return real_spawn(descriptors)
+
+    notices, real_spawn = [], launcher._spawn
+    monkeypatch.setattr(launcher, "_spawn", spawn)
+    worker, sidecar = found()
+    sidecar.suspend()
+    with notices[0]:
+        notices[0].sendall(frames.pack(Lingering(), 0))
+    worker.close()
+    (waiter,) = (each for each in threading.enumerate() if each.name == "swarmfill-leave")
+    assert sidecar.is_running() and not waiter.daemon
+    sidecar.resume()
+    waiter.join()
+    assert not sidecar.is_running()
 
 
 def test_a_sidecar_that_cannot_start_says_why(keys, monkeypatch):

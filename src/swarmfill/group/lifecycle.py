@@ -7,16 +7,19 @@ import msgspec
 from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.consensus.acceptor import Replica
 from swarmfill.group.context import Context
-from swarmfill.group.events import Left
+from swarmfill.group.events import Left, Lingering
 from swarmfill.group.io.dialing import NEAR_SOURCES
+from swarmfill.group.log.records import View
+from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.membership.stragglers import TrainerWatch
 from swarmfill.group.messages import Petition, Wish
 from swarmfill.group.stalls import Stalls
 
 _PETITION_AGAIN_S = 0.4
 PETITION_HOPS = 6
-_LEAVE_S = 5.0
-"""A leaver whose group cannot decide goes anyway, as if it had died."""
+LEAVE_S = 5.0
+"""A leaver from which nobody has taken anything for so long goes anyway, as if it had died."""
+_LINGERING_S = 1.0
 _ADMISSION_S = 0.6
 """A leaver waits this long for an admission that it had asked for, to undo it."""
 
@@ -30,19 +33,33 @@ class Petitioner:
         self.farewell: int | None = None
         self._leaving_since: float | None = None
         self._left = False
+        self._owed_index = -1
+        """The last record that its trainer may have heard of."""
+        self._taken_at = self._lingered_at = 0.0
         self._petitioned: tuple[object, float] = (None, 0.0)
 
     @property
     def leaving(self) -> bool:
         return self._leaving_since is not None
 
-    def leave(self) -> None:
-        self._leaving_since = self._leaving_since or self._context.clock.now
+    def leave(self, view: View | None) -> None:
+        if not self.leaving:
+            self._leaving_since = self._taken_at = now = self._context.clock.now
+            self._lingered_at = now + LEAVE_S - _LINGERING_S
+            self._owed_index = view.index if view else -1
 
     def see_off(self) -> None:
-        if self.leaving and not self._left and self._may_go():
+        context, now = self._context, self._context.clock.now
+        if not self.leaving or self._left:
+            return
+        if any(peer.gossip.taking for peer in self._lacking()):
+            self._taken_at = now
+        if now - self._taken_at > LEAVE_S or self._may_go():
             self._left = True
-            self._context.outputs.append(Left())
+            context.outputs.append(Left())
+        elif now - self._lingered_at > _LINGERING_S:
+            self._lingered_at = now
+            context.outputs.append(Lingering())
 
     def _wish(self) -> Wish | None:
         context = self._context
@@ -83,11 +100,10 @@ class Petitioner:
             context.send(context.peers.at(address), petition)
 
     def _may_go(self) -> bool:
-        """A leaver stays until most of the next voters hold every update that it voted for."""
+        """A leaver stays until most of the next voters hold every update that it voted for, and
+        so do the learners that follow it, whose copies may soon be the last."""
         context = self._context
         waited_s = context.clock.now - (self._leaving_since or 0.0)
-        if waited_s > _LEAVE_S:
-            return True
         if self.admitting and waited_s < _ADMISSION_S:
             return False
         if context.member or self.removed_at is None:
@@ -97,7 +113,19 @@ class Petitioner:
             context.peer(name).stance.index >= removed_at or context.peers.gone(view.members[name])
             for name in view.voters
         )
-        return holders >= view.majority or not view.voters
+        followers = (peer for peer in self._lacking() if peer.name not in view.ranked)
+        waiting = any(peer.stance.watching for peer in followers)
+        return (holders >= view.majority or not view.voters) and not waiting
+
+    def _lacking(self) -> list[Peer]:
+        """Those that it hears, and that have yet to get a record which it owes them."""
+        peers = self._context.peers
+        owed_index = self._owed_index if self.removed_at is None else self.removed_at
+        return [
+            peer
+            for peer in peers.table.values()
+            if 0 <= peer.stance.index < owed_index and peers.hears(peer) and not peer.refused
+        ]
 
     def pass_on(self, replica: Replica, petition: Petition) -> None:
         """Up the tree, whose links are warm."""

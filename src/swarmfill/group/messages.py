@@ -105,6 +105,10 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     """Everybody at or below the sender holds the plan's total."""
     lacks: bool = False
     """The next record was offered without its update, which the sender does not hold."""
+    call: Count = 0
+    """The number of the leader's roll call."""
+    present: Count = 0
+    """The receiver's last `call`."""
 
 
 class Cost(msgspec.Struct, frozen=True, array_like=True):
@@ -138,6 +142,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     turn: Count = 0
     """The receiver's place among the leader's learners."""
     tally: Tally | None = None
+    taking: bool = False
+    """A payload of the receiver's is on its way here, and has moved lately."""
 
 
 class Beat(Message, frozen=True):
@@ -266,6 +272,8 @@ class TooOld(Message, frozen=True):
 
     index: int
     step: Count
+    view: View | None = None
+    """The sender's, if the receiver votes in it."""
 
 
 class Wish(enum.IntEnum):

@@ -8,17 +8,20 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import ipaddress
+import itertools
 import socket
 import struct
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from urllib.parse import quote
 
 from swarmfill.net import address as addresses
 from swarmfill.net import names
 
 _SIOCGIFADDR = 0x8915
+_IPV6_ADDR_PREFERENCES, _IPV6_PREFER_SRC_PUBLIC = 72, 0x0002
+_IFA_F_TEMPORARY, _IFA_F_DEPRECATED = 0x01, 0x20
 _LOOKUP_S = 0.5
-_SUBNET_BITS = 24
 
 
 def advertised(listen: str, port: int, neighbors: Sequence[str] = ()) -> str:
@@ -30,25 +33,42 @@ def advertised(listen: str, port: int, neighbors: Sequence[str] = ()) -> str:
     others = [*map(addresses.parse, neighbors), (name, port)]
     for family, target in names.resolve_soon(others, _LOOKUP_S):
         if (family == socket.AF_INET or host == "::") and (own := _source(family, target)):
-            # Hosts behind two NATs may have one address, and workers are told apart by theirs.
-            label = f"#{name}" if _may_be_translated(own, target[0]) else ""
-            return addresses.join(own, port) + label
-    return addresses.join(next(_routed(), name), port)
+            return addresses.join(own, port)
+    rest = itertools.chain(_routed(), _lasting_ipv6() if host == "::" else ())
+    return addresses.join(next(rest, name), port)
+
+
+def labelled(address: str, worker: str) -> str:
+    """Labs and containers may have one private address, and workers are told apart by theirs."""
+    with contextlib.suppress(ValueError):  # A host's name may be shared as well.
+        if ipaddress.ip_address(addresses.parse(address)[0]).is_global:
+            return address
+    return f"{address}#{quote(worker)}"
 
 
 def _source(family: socket.AddressFamily, target: tuple[str, int]) -> str | None:
     """The kernel picks it for a datagram socket, which sends nothing."""
     with contextlib.suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as sock:
+        if family == socket.AF_INET6:  # A temporary address would lapse within days.
+            with contextlib.suppress(OSError):
+                sock.setsockopt(
+                    socket.IPPROTO_IPV6, _IPV6_ADDR_PREFERENCES, _IPV6_PREFER_SRC_PUBLIC
+                )
         sock.connect(target)
         own = ipaddress.ip_address(sock.getsockname()[0])
         return None if own.is_loopback or own.is_link_local else str(own)
     return None
 
 
-def _may_be_translated(own: str, other: str) -> bool:
-    subnet = ipaddress.ip_network((own, _SUBNET_BITS), strict=False)
-    public = ipaddress.ip_address(own).is_global
-    return subnet.version == 4 and not public and ipaddress.ip_address(other) not in subnet
+def _lasting_ipv6() -> Iterator[str]:
+    """Those of the default route's device first."""
+    with contextlib.suppress(OSError):
+        routes = [line.split() for line in Path("/proc/net/ipv6_route").read_text().splitlines()]
+        defaults = {row[-1] for row in routes if not int(row[1], 16)}
+        rows = [line.split() for line in Path("/proc/net/if_inet6").read_text().splitlines()]
+        for digits, _, _, scope, flags, _ in sorted(rows, key=lambda row: row[-1] not in defaults):
+            if not (int(scope, 16) or int(flags, 16) & (_IFA_F_TEMPORARY | _IFA_F_DEPRECATED)):
+                yield str(ipaddress.IPv6Address(int(digits, 16)))
 
 
 def _routed() -> Iterator[str]:

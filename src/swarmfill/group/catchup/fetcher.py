@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from swarmfill.bulk.earliest_finish import deal
+from swarmfill.errors import ProtocolError
 from swarmfill.group.catchup.supplier import Order, Supplier
 from swarmfill.group.context import Context
 from swarmfill.group.log import records
@@ -74,6 +75,9 @@ class Fetcher:
             supplier.speed_up(rates.get(supplier.peer.name, 0.0))
 
     def take_listed(self, listed: Listed) -> None:
+        """Raises `ProtocolError`, since memory is set aside for the size that it gives."""
+        if listed.size != records.payload_bytes(self._context.view, listed.record.update):
+            raise ProtocolError("an update is listed with another size than its record's")
         index, applied = listed.record.index, self._context.view.index
         if index == max(self.listed, applied) + 1 <= applied + MAX_LISTED:
             self._downloads[index] = _Download(listed.record, listed.size)

@@ -10,7 +10,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.io.dialing import NEAR_SOURCES
 from swarmfill.group.log.records import View
 from swarmfill.group.membership.failure_detector import Peer
-from swarmfill.group.messages import ANY_BYTES, Listed
+from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
 
 _STALL_S = 1.0
 _NO_ANSWER_S = 15.0
@@ -41,6 +41,8 @@ class Follower:
         self.sources = [each for each in dict.fromkeys(sources) if each != context.me.address]
         self.source: str | None = None
         self.failure: Failure | None = None
+        self.refusal: TooOld | None = None
+        """The last since it made progress."""
         self.pace = Pace(context)
         self._heard_at = self._progress_at = self._refused_at = context.clock.now
         self._began = self._answered_at = context.clock.now
@@ -77,7 +79,7 @@ class Follower:
     def progressed(self, update_bytes: int | None) -> None:
         now = self._progress_at = self._context.clock.now
         self._refusals.clear()
-        self._misses = 0
+        self._misses, self.refusal = 0, None
         if update_bytes is not None:
             self._update_bytes = update_bytes
             self._step_s, self._stepped_at = now - self._stepped_at, now
@@ -102,7 +104,8 @@ class Follower:
         self.source = None
         self._stop_fetching()
 
-    def refused(self, peer: Peer) -> None:
+    def refused(self, peer: Peer, refusal: TooOld) -> None:
+        self.refusal = refusal
         if peer.address == self.source:
             if not self._refusals:
                 self._refused_at = self._context.clock.now

@@ -54,7 +54,8 @@ def _feed(context: Context, peer: Peer, queued: list[int], waits: bool) -> None:
         stance.step < log.base.step if stance.index < 0 else stance.index < log.base.index
     ):
         if peer.due(TooOld, stance.index, now):
-            context.send(peer, TooOld(stance.index, stance.step))
+            votes = context.is_member(peer) and peer.name in log.view.voters
+            context.send(peer, TooOld(stance.index, stance.step, log.view if votes else None))
         return
     if not pending and stance.index < 0:
         view = log.view_at(stance.step)

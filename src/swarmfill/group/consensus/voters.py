@@ -20,12 +20,15 @@ def choose(
     first: str,
     hidden: Collection[str] = (),
     untried: Collection[str] = (),
+    shrinking: bool = False,
 ) -> tuple[str, ...]:
     """An odd number of seasoned members, spread over the regions, and as before if possible.
 
-    Fresh members vote only when nobody else is left. `first` is kept if it is eligible at all.
+    Fresh members vote only when nobody else is left, and the `untried` after all others, the
+    oldest first. `first` is kept if it is eligible at all. If `shrinking`, most are no suspects.
     """
     pool = eligible(members, seasoned, current, suspects)
+    pool = (_sound(pool, suspects) or pool) if shrinking else pool
     stable = _stable(
         members, [name for name in pool if name not in untried], current, suspects, hidden
     )
@@ -41,10 +44,14 @@ def choose(
     sizes = Counter(member.region for member in members.values() if member.stable or not stable)
     taken: Counter[str] = Counter()
     turns = {}
-    for name in sorted(pool, key=lambda n: (n in suspects, n != first, n not in current)):
+    doubt = {n: at for at, n in enumerate(members, 1) if n in untried and n not in current}
+    for name in sorted(
+        pool, key=lambda n: (n in suspects, n in doubt, n != first, n not in current)
+    ):
         region = members[name].region
         # Regions take turns, the largest first, so no smaller one gets half of the seats.
-        turns[name] = (name in suspects, taken[region], -sizes[region], name not in current)
+        turn = taken[region], -sizes[region], name not in current
+        turns[name] = (name in suspects, doubt.get(name, 0), *turn)
         taken[region] += 1
     chosen = sorted(turns, key=turns.__getitem__)[:count]
     if first in pool and first not in chosen and count == 1:

@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Callable, Iterable, Mapping
 
 from swarmfill.errors import ConfigError
+from swarmfill.group.io import detours
 from swarmfill.net import address as addresses
 from swarmfill.net import names
 from swarmfill.net.credentials import Credentials
@@ -48,21 +49,30 @@ def approach(
 
 async def knock(name: str, address: str, credentials: Credentials) -> bool | None:
     """Whether that worker answers there. None if some host does, and the handshake is slow."""
-    answered = False
+    slow = False
 
-    def on_tcp(_: object, rtt_s: float) -> None:
-        nonlocal answered
-        answered = True
-        limit.reschedule(None)
+    async def try_at(way: str) -> Link:
+        nonlocal slow
+        answered = False
+
+        def on_tcp(_: object, rtt_s: float) -> None:
+            nonlocal answered
+            answered = True
+            limit.reschedule(None)
+
+        await names.resolve(*addresses.parse(way))  # A slow name server is not its fault.
+        try:
+            async with asyncio.timeout(KNOCK_S) as limit:
+                return await connect(way, Service.GROUP, credentials, on_tcp)
+        except TimeoutError:
+            slow |= answered
+            raise
 
     try:
-        await names.resolve(*addresses.parse(address))  # A slow name server is not its fault.
-        async with asyncio.timeout(KNOCK_S) as limit:
-            link = await connect(address, Service.GROUP, credentials, on_tcp)
-    except (OSError, ConfigError) as error:
-        return None if answered and isinstance(error, TimeoutError) else False
-    link.close()
-    return link.peer.name == name
+        (await detours.reach(address, [name], try_at)).close()
+    except (OSError, ConfigError):
+        return None if slow else False
+    return True
 
 
 async def dial(

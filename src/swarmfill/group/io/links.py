@@ -4,21 +4,22 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import time
 from collections import deque
-from collections.abc import Awaitable, Coroutine
+from collections.abc import Awaitable, Collection, Coroutine
 from typing import Protocol
 
 import msgspec
 
 from swarmfill.errors import ConfigError, ProtocolError
-from swarmfill.group.io import dialing
+from swarmfill.group.io import detours, dialing
 from swarmfill.group.io.connection import Connection
 from swarmfill.group.io.early import Early, holding
 from swarmfill.group.io.parcels import Streams
-from swarmfill.group.log.records import Payload, Text
+from swarmfill.group.log.records import Digest, Payload, Text
 from swarmfill.group.messages import Envelope, Message
 from swarmfill.group.status import Traffic
 from swarmfill.net import address as addresses
@@ -34,6 +35,8 @@ _IDLE_S = 20.0
 _SPARE_S = 3.0
 """So long the native streams wait for another connection to their peer."""
 _KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
+_BULK_BYTES = 4 << 10
+"""Beats bring less than this between two surveys."""
 _REMEMBERED_REFUSALS = 1000
 
 
@@ -44,6 +47,8 @@ class Hello(Message, frozen=True):
     token: int
     """The sender's name for its native streams to the receiver. They may outlive a link."""
     joining: bool = False
+    run: Digest = b""
+    incarnation: int = 0
 
 
 _HELLO = msgspec.msgpack.Decoder(Hello)
@@ -56,6 +61,14 @@ class Receiver(Protocol):
     def on_disconnected(self, address: str, refused: bool) -> None: ...
 
     def on_introduced(self, dialled: str, advertised: str) -> None: ...
+
+    def on_greeted(self, address: str, name: str, hello: Hello) -> None: ...
+
+    def identity(self) -> tuple[bytes, int]:
+        """This worker's run and incarnation."""
+
+    def advertisers(self, address: str) -> Collection[str]:
+        """Who is known to advertise it. Anybody may answer at another, such as a neighbor's."""
 
 
 class Links:
@@ -113,8 +126,9 @@ class Links:
         if streams := self._streams.pop(address, None):
             streams.close()
 
-    def survey(self) -> list[tuple[str, float]]:
-        """The address and round trip of each peer whose bytes have arrived since the last call."""
+    def survey(self) -> list[tuple[str, float, bool]]:
+        """Each peer whose bytes have arrived since the last call: its address, its round trip, and
+        whether they were a payload's."""
         heard, now, traffic = [], time.monotonic(), self.traffic
         before, self._counted = self._counted, {}
         for address, connections in self._open.items():
@@ -125,8 +139,8 @@ class Links:
                 self._counted[end] = sent_bytes, received_bytes
                 traffic.bytes_sent += sent_bytes - before.get(end, (0, 0))[0]
                 traffic.bytes_received += received_bytes - before.get(end, (0, 0))[1]
-            if traffic.bytes_received > received_before:
-                heard.append((address, first.link.rtt_s))
+            if new_bytes := max(0, traffic.bytes_received - received_before):
+                heard.append((address, first.link.rtt_s, new_bytes > _BULK_BYTES))
             for connection in connections:
                 connection.chase(now)
             if first.silent and now - first.knocked_at > _KNOCK_S and first.stuck:
@@ -197,7 +211,10 @@ class Links:
 
     async def _dial(self, address: str, early: Awaitable[Link] | None) -> None:
         try:
-            link = await (early or dialing.dial(address, self._credentials))
+            link = await (early or self._reach(address))
+            if link.peer.name == self._credentials.name:  # A service's name may lead here.
+                link.close()
+                raise detours.Impostor("it is this worker's own name")
         except dialing.Outrun:
             if self._waiting.get(address):
                 self._spawn(self._dial(address, None))
@@ -214,11 +231,11 @@ class Links:
                 refused = isinstance(error, ConnectionRefusedError | TurnedAway)
                 self._receiver.on_disconnected(address, refused)
             return
-        if early and link.peer.name == self._credentials.name:  # A service's name may lead here.
-            self._waiting.pop(address, None)
-            link.close()
-        else:
-            await self._serve(link, address, None, joining=early is not None)
+        await self._serve(link, address, None, joining=early is not None)
+
+    async def _reach(self, address: str) -> Link:
+        connect = functools.partial(dialing.dial, credentials=self._credentials)
+        return await detours.reach(address, self._receiver.advertisers(address), connect)
 
     async def _knock(self, connection: Connection) -> None:
         """Across a cut, TCP tries ever more rarely, and may not notice a heal for many seconds.
@@ -226,7 +243,7 @@ class Links:
         with contextlib.suppress(OSError):
             with contextlib.suppress(ConnectionRefusedError):
                 async with asyncio.timeout(_KNOCK_PATIENCE_S):
-                    (await dial(*addresses.parse(connection.address))).close()
+                    (await dial(*addresses.parse(detours.way_to(connection.address)))).close()
             if connection.stuck:
                 connection.abort()
 
@@ -259,9 +276,10 @@ class Links:
         connection = Connection(link, address, self._streams_to(address), self._deliver)
         self._served.add(connection)
         try:
-            link.send(Hello(self._address, connection.streams.token, joining))
+            token = connection.streams.token
+            link.send(Hello(self._address, token, joining, *self._receiver.identity()))
             if hello:
-                connection.streams.greeted(hello.token)
+                self._greeted(connection, hello)
             self._add(connection)
             if hello is None:
                 self._greeted(connection, (await link.receive(_HELLO))[0])
@@ -270,7 +288,7 @@ class Links:
             log.warning("Dropped the link to %s: %s", link.peer.name, error)
         except OSError as error:
             log.debug("The link to %s has ended: %r", link.peer.name, error)
-            refused = isinstance(error, TurnedAway)
+            refused = isinstance(error, ConnectionRefusedError | TurnedAway)
         finally:
             self._served.remove(connection)
             if not self._closed:
@@ -280,9 +298,13 @@ class Links:
 
     def _greeted(self, connection: Connection, hello: Hello) -> None:
         if hello.address != connection.address:
+            if self._receiver.advertisers(connection.address):
+                raise ConnectionRefusedError(f"it has been restarted, as {hello.address}")
             self._remove(connection)
+            detours.note(connection.address, hello.address)
             self._receiver.on_introduced(connection.address, hello.address)
             connection.address = hello.address
             connection.streams = self._streams_to(hello.address)
             self._add(connection)
         connection.streams.greeted(hello.token)
+        self._receiver.on_greeted(hello.address, connection.link.peer.name, hello)

@@ -23,7 +23,7 @@ from swarmfill.group.consensus.paxos import Paxos
 from swarmfill.group.context import Output
 from swarmfill.group.events import Command, Contribute, Notice, Stepped
 from swarmfill.group.io.dialing import Dials, knock
-from swarmfill.group.io.links import Links
+from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.spacing import Spacer
 from swarmfill.group.io.turns import Turns
 from swarmfill.group.log.records import Member, Payload
@@ -70,10 +70,12 @@ class GroupService:
         agreement: AgreementFactory = Paxos,
         take: Callable[[int], memoryview] = allocate,
         stable: bool = False,
+        neighbors: Sequence[str] = (),
     ) -> None:
         """`take` gives the memory for an update that is summed in stripes."""
         incarnation = int.from_bytes(os.urandom(7))
-        self._node = Node(Member(credentials.name, incarnation, address, region, stable), agreement)
+        me = Member(credentials.name, incarnation, address, region, stable)
+        self._node = Node(me, agreement, neighbors=neighbors)
         self._node.context.take = self._take_touched
         self._touchers = ThreadPoolExecutor(_TOUCHERS, "swarmfill-pages")
         self._links = Links(credentials, address, self)
@@ -223,6 +225,15 @@ class GroupService:
     def on_introduced(self, dialled: str, advertised: str) -> None:
         self._tell(lambda _: self._node.introduced(dialled, advertised))
 
+    def on_greeted(self, address: str, name: str, hello: Hello) -> None:
+        self._tell(lambda _: self._node.greeted(address, name, hello.run, hello.incarnation))
+
+    def identity(self) -> tuple[bytes, int]:
+        return self._node.context.run, self._node.context.me.incarnation
+
+    def advertisers(self, address: str) -> set[str]:
+        return self._node.advertisers(address)
+
     # What the exchanger calls.
 
     def announce(self, exchange: Exchange, address: str, shipping: Shipping) -> None:
@@ -238,8 +249,8 @@ class GroupService:
     def _tick(self) -> None:
         if self._exchanger:
             self._exchanger.tick()
-        for address, rtt_s in self._links.survey():
-            self._turns.take(functools.partial(self._node.heard, address, rtt_s))
+        for heard in self._links.survey():
+            self._turns.take(functools.partial(self._node.heard, *heard))
         if not self._turns.busy:
             self._prepare_to_sum()
         elif self._turns.busy_s < _LEAST_BUSY_S + self._step_bytes / _LEAST_BYTES_PER_S:

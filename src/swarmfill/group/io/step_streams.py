@@ -17,8 +17,9 @@ from collections import deque
 
 from swarmfill import _native
 from swarmfill.bulk.streams import MAX_STREAMS, Counters
+from swarmfill.group.io import detours
 from swarmfill.net import address as addresses
-from swarmfill.net import names
+from swarmfill.net import link, names
 from swarmfill.net.link import report_failure
 
 _AIMED_BYTES_PER_S = 1.5e9
@@ -211,18 +212,20 @@ def stream_count(size_bytes: int, update_bytes: int, rtt_s: float) -> int:
 
 
 _dialing: set[asyncio.Task[None]] = set()
-_turns = itertools.count()
 
 
 def _dial(end: _native.Inlet | _native.Outlet, address: str, count: int) -> None:
-    """Of a host's several addresses, each gets a part of the streams. Some may lead nowhere."""
+    """Some of a host's addresses may lead nowhere, so the streams take the first that answers."""
 
     async def dial() -> None:
         with contextlib.suppress(OSError, ValueError):
-            host, port = addresses.parse(address)
-            targets, turn = await names.resolve(host, port), next(_turns)
-            for place in range(turn, turn + max(count, len(targets))):
-                end.dial(targets[place % len(targets)][1][0], str(port), 1)
+            host, port = addresses.parse(detours.way_to(address))
+            (_, target), *others = await names.resolve(host, port)
+            if others:
+                async with asyncio.timeout(link.HANDSHAKE_S):
+                    with await link.dial(host, port) as trial:
+                        target = trial.getpeername()
+            end.dial(target[0], str(port), count)
 
     _dialing.add(task := asyncio.create_task(dial()))
     task.add_done_callback(_dialing.discard)

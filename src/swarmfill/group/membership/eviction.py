@@ -44,11 +44,11 @@ class Inquiry:
     def suspects(self) -> tuple[str, ...]:
         return tuple(self._opened)
 
-    def poll(self, collection: Collection) -> None:
+    def poll(self, collection: Collection, called: tuple[str, ...]) -> None:
         context = self._context
         view, topology, now = context.view, context.topology, context.clock.now
         direct = dict.fromkeys(name for name in topology.heads if name in view.ranked)
-        watched = dict.fromkeys(context.core)
+        watched = dict.fromkeys((*context.core, *(each for each in called if each in view.members)))
         if len(view.ranked) != len(view.members):
             watched |= dict.fromkeys(name for name in view.members if name not in view.ranked)
         for rank in bits.ranks(((1 << len(view.slots)) - 1) & ~context.active):

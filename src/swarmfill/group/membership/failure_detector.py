@@ -17,6 +17,8 @@ _SETTLED_S = 1.5
 _DEAF_S = 0.4
 _REDIAL_S = 3.0
 _FORGET_S = 8.0
+_REINCARNATIONS = 1 << 16
+"""A process starts at a random incarnation and counts up, so one this near is its own."""
 
 _NO_STANCE, _NO_GOSSIP = Stance(), Gossip()
 
@@ -30,7 +32,7 @@ class Peer:
         self.watched_since: float | None = None
         self.used_at = self.dialled_at = now
         self.redial_s = _REDIAL_S
-        self.heard_at = -math.inf
+        self.heard_at = self.bulk_at = -math.inf
         self.meet("", 0, now)
 
     def meet(self, name: str, incarnation: int, now: float) -> None:
@@ -38,6 +40,8 @@ class Peer:
         self.name, self.incarnation, self.met_at = name, incarnation, now
         self.chill()
         self.refused = False
+        self.foreign = False
+        """It is in another run, or in none, so its bytes are no sign of anybody's life."""
         self.broken = False
         """Its link has failed since it was last heard."""
         self.deaf_since: float | None = None
@@ -52,6 +56,15 @@ class Peer:
         """The index, size and time of each record fed to it."""
         self.previewed = b""
         """The hash of a record that it was fed as a proposal."""
+
+    def identify(self, name: str, incarnation: int, now: float) -> bool:
+        """Notes who speaks. False for a late word of an incarnation that has been succeeded."""
+        if self.name == name and 0 < self.incarnation - incarnation < _REINCARNATIONS:
+            return False
+        if self.name and (self.name, self.incarnation) != (name, incarnation):
+            self.meet(name, incarnation, now)
+        self.name, self.incarnation = name, incarnation
+        return True
 
     def chill(self) -> None:
         """Its link is a new one."""
@@ -101,6 +114,12 @@ class Peers:
         if peer and (peer.name, peer.incarnation) != (member.name, member.incarnation):
             peer.meet("", 0, self._clock.now)
             peer.watched_since = peer.watched_since and self._clock.now
+
+    def estrange(self, address: str, name: str, incarnation: int) -> None:
+        """Whoever is there now is not in this run, so a member that had the address is gone."""
+        peer = self.table.get(address)
+        if peer and peer.identify(name, incarnation, self._clock.now):
+            peer.foreign = True
 
     def watch(self, addresses: Iterable[str]) -> None:
         """Replaces the set of watched peers."""

@@ -6,35 +6,42 @@ from swarmfill.group.catchup.learner import Follower
 from swarmfill.group.consensus.acceptor import Replica
 from swarmfill.group.context import Context
 from swarmfill.group.membership.failure_detector import BEAT_S, Peer
+from swarmfill.group.membership.neighbors import Neighbors
 from swarmfill.group.messages import ANY_BYTES, NO_BALLOT, Beat, Gossip, Stance
 from swarmfill.group.stalls import Stalls
 
-_SCOUTS = 2
+_SCOUTS, _ASKED_NEIGHBORS = 2, 8
 _SCOUT_S = 1.5
+_TAKING_S = 1.0
 
 
 class Beats:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, neighbors: Neighbors) -> None:
+        self._context, self._neighbors = context, neighbors
         self.stalls = Stalls(context)
 
-    def idle(self, step: int, follower: Follower, known: list[str]) -> None:
+    def idle(self, step: int, follower: Follower, known: list[str], astray: bool) -> None:
         """For a worker with no view, which can only ask for one, and say who it is now.
 
-        It tries the `known` in turn, since a recovered run may be unable to dial it.
+        It tries the `known` in turn, since a recovered run may be unable to dial it. One that is
+        `astray` has lost its run, and found no member to pull from yet.
         """
         self.stalls.end()
         asked = follower.first_sources
-        self._context.peers.watch([*asked, *self._in_turn(known)])
+        neighbors = self._ask_neighbors() if astray else []
+        self._context.peers.watch([*asked, *self._in_turn(known), *neighbors])
         for peer in self._audience():
             asking = peer.address in asked
+            watching = asking or peer.address in neighbors
             self._send(
                 peer,
-                Stance(step=step, watching=asking, feed=asking, whole_bytes=follower.whole_bytes),
+                Stance(step=step, watching=watching, feed=asking, whole_bytes=follower.whole_bytes),
                 None,
             )
 
-    def poll(self, replica: Replica, follower: Follower, caught_up: bool, leaving: bool) -> None:
+    def poll(
+        self, replica: Replica, follower: Follower, caught_up: bool, leaving: bool, delivered: bool
+    ) -> None:
         context = self._context
         view, office, upstream = context.view, replica.office, replica.upstream()
         attached = context.ranked or context.voter
@@ -43,7 +50,8 @@ class Beats:
         quorate = not (lost or context.voter) or context.quorate()
         if lost and quorate and not context.voter:  # The voters may not reach each other.
             quorate = any(context.trusts(n) and context.peer(n).stance.quorate for n in view.voters)
-        self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
+        if view.members or delivered:  # The trainer gets the last step before it hears of the end.
+            self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
         missing = self._missing()
         parent = context.topology.parent(context.me.name)
         orphan = attached and upstream is not None and upstream != parent
@@ -77,6 +85,8 @@ class Beats:
                 plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
                 settled=attempts.settled and (is_up or peer.stance.want),
                 lacks=replica.bare_offer is not None,
+                call=office.roll.number if office and name in office.roll.called else 0,
+                present=peer.stance.call,
             )
             if stance != peer.told or now - peer.told_at >= BEAT_S:
                 self._send(peer, stance, self._gossip(replica, peer, is_up, caught_up))
@@ -102,6 +112,7 @@ class Beats:
             costs=costs,
             turn=self._turn(peer) if replica.office else 0,
             tally=replica.round.attempts.tally(),
+            taking=context.clock.now - peer.bulk_at < _TAKING_S,
         )
 
     def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:
@@ -148,20 +159,25 @@ class Beats:
             names += view.voters
         if replica.office:
             names += replica.office.inquiry.watched
-        if (lost or self.stalls.inquorate_since) and view.members:
+        if astray := (lost or self.stalls.inquorate_since) and view.members:
             # The voters that it knows may all have left since, so it also tries the rest in turn.
             names += self._in_turn(list(view.members))
         members = view.members
         addresses = [members[name].address for name in names if name != me and name in members]
+        if astray and not context.quorate():
+            addresses += self._ask_neighbors()
         outcast = replica.office.inquiry.outcast() if replica.office and view.outcasts else None
         context.peers.watch(
             [*addresses, *follower.suppliers, *filter(None, (follower.source, outcast))]
         )
         return lost
 
-    def _in_turn(self, options: list[str]) -> list[str]:
-        turn = int(self._context.clock.now / _SCOUT_S) * _SCOUTS
-        return [options[(turn + each) % len(options)] for each in range(_SCOUTS) if options]
+    def _ask_neighbors(self) -> list[str]:
+        return self._in_turn(self._neighbors.addresses(), _ASKED_NEIGHBORS)
+
+    def _in_turn(self, options: list[str], count: int = _SCOUTS) -> list[str]:
+        turn = int(self._context.clock.now / _SCOUT_S) * count
+        return [options[(turn + each) % len(options)] for each in range(count) if options]
 
     def _probes(self) -> dict[str, tuple[str, ...]]:
         """A silent proposer's still stand, so its successor need not wait for the same ones."""

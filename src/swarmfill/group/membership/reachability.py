@@ -83,13 +83,12 @@ class Reports:
         self._told_at = dict.fromkeys(map(view.members.__getitem__, view.hidden), context.clock.now)
 
     def untried(self, members: Iterable[Member]) -> set[str]:
-        """The stable members that may yet prove hidden. Left with the votes, they might not reach
-        each other, and could then not hand them back."""
+        """The members that may yet prove hidden. Left with the votes, they might not reach each
+        other, and could then not hand them back."""
         view = self._context.view
-        stable = [each for each in members if each.stable]
-        new = {each.name for each in stable if view.members.get(each.name) != each}
+        new = {each.name for each in members if view.members.get(each.name) != each}
         seated = view.voters if all(view.members[name].stable for name in view.voters) else ()
-        return (new | self._admitted_within(_TRIAL_S if stable else 0.0)) - {*seated}
+        return (new | self._admitted_within(_TRIAL_S)) - {*seated}
 
     def held_back(self) -> set[str]:
         """Newcomers that are to wait for their knocks, in a run that has hidden members already.

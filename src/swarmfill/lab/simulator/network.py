@@ -36,7 +36,9 @@ class Endpoint(Protocol):
     links: dict[str, Link]
 
     def on_message(self, sender: str, send: Send) -> None: ...
-    def on_bytes(self, sender: str) -> None: ...
+    def on_bytes(self, sender: str, bulk: bool) -> None: ...
+    def greeting(self) -> tuple[bytes, int]: ...
+    def on_greeted(self, sender: str, run: bytes, incarnation: int) -> None: ...
     def on_disconnected(self, address: str, refused: bool) -> None: ...
 
 
@@ -185,7 +187,7 @@ class Network:
 
     def _trickle(self, source: Endpoint, peer: Endpoint) -> None:
         if not source.lane.dead and self.passes(source.host.name, peer.host.name):
-            peer.on_bytes(source.host.name)
+            peer.on_bytes(source.host.name, True)
 
     def _dial(self, source: Endpoint, address: str) -> Link:
         name, now = source.host.name, self._timeline.now
@@ -193,11 +195,18 @@ class Network:
         if peer and self.joined(name, address) and self.admits(name, address):
             peer.links[name] = Link(source, now + 2.5 * rtt_s, rtt_s / 2)
             link = source.links[address] = Link(peer, now + 2 * rtt_s, rtt_s / 2)
+            source.lane.later(2 * rtt_s, self._greet, source, peer, link)
+            peer.lane.later(2.5 * rtt_s, self._greet, peer, source, peer.links[name])
             return link
         link = source.links[address] = Link(None, now)
         refused = self.refuses(name, address)
         source.lane.later(rtt_s if refused else _DIAL_S, self._drop, source, address, link, refused)
         return link
+
+    def _greet(self, source: Endpoint, peer: Endpoint, link: Link) -> None:
+        name, address = source.host.name, peer.host.name
+        if source.links.get(address) is link and self.passes(name, address):
+            peer.lane.later(link.delay_s, peer.on_greeted, name, *source.greeting())
 
     def _reset(self, end: Endpoint, address: str, after_s: float, noticed: bool) -> None:
         if noticed:

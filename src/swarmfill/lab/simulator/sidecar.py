@@ -32,6 +32,7 @@ class Sidecar:
         self,
         world: World,
         host: Host,
+        neighbors: tuple[str, ...],
         on_notice: Callable[[events.Notice], None],
         tell_keeper: Callable[[ipc.ToKeeper], None],
     ) -> None:
@@ -42,7 +43,8 @@ class Sidecar:
         self.clock_offset_s = world.chance.uniform(0, 1e4)
         me = Member(host.name, world.chance.getrandbits(56), host.name, host.region, host.stable)
         large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
-        self.node = Node(me, log_bytes=world.job.log_steps * GRADIENT.size, large_bytes=large_bytes)
+        log_bytes = world.job.log_steps * GRADIENT.size
+        self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)
         self.donor = Donor(world, self, tell_keeper)
         self.exchanger = Exchanger(world, self)
         self.deciding_s = 0.0
@@ -79,11 +81,18 @@ class Sidecar:
 
     def on_message(self, sender: str, send: Send) -> None:
         if self.node.receive(sender, sender, send.envelope, send.payload, self.now):
-            self.on_bytes(sender)
             self._poll_soon()
+        self.on_bytes(sender, bool(send.payload))
 
-    def on_bytes(self, sender: str) -> None:
-        self.node.heard(sender, self._network.rtt_s(sender, self.host.name), self.now)
+    def greeting(self) -> tuple[bytes, int]:
+        return self.node.context.run, self.node.context.me.incarnation
+
+    def on_greeted(self, sender: str, run: bytes, incarnation: int) -> None:
+        self.node.greeted(sender, sender, run, incarnation)
+        self.on_bytes(sender, False)
+
+    def on_bytes(self, sender: str, bulk: bool) -> None:
+        self.node.heard(sender, self._network.rtt_s(sender, self.host.name), bulk, self.now)
 
     def on_disconnected(self, address: str, refused: bool) -> None:
         self.node.disconnected(address, refused)

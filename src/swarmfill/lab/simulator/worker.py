@@ -46,7 +46,9 @@ class Worker:
         self._world, self.name, self._host, self.neighbors = world, host.name, host, neighbors
         self.serial = next(world.serials)
         self.lane = Lane(world.timeline)
-        self.sidecar = Sidecar(world, host, self._noticed, lambda each: self.keeper.tell(each))
+        self.sidecar = Sidecar(
+            world, host, neighbors, self._noticed, lambda each: self.keeper.tell(each)
+        )
         self.keeper: Keeper = Keeper(world, self)
         self.life = Life(host.wanted_size, host.name, host.stable)
         self.state: model.Blocks = world.job.first_state if founding_size else ()

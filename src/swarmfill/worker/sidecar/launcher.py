@@ -10,6 +10,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from pathlib import Path
@@ -20,8 +21,9 @@ import msgspec
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.group import events
+from swarmfill.net import address as addresses
 from swarmfill.net import forks, frames, revocation
-from swarmfill.net.advertising import advertised
+from swarmfill.net.advertising import advertised, labelled
 from swarmfill.net.listener import listen, reserve
 from swarmfill.worker import effects
 from swarmfill.worker.sidecar import lifeline, pipe
@@ -48,6 +50,9 @@ class Launcher:
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
         self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
         self._follows = 0
+        self._lingered_at = 0.0
+        self._parted = threading.Event()
+        """The sidecar has ended, or stays on to hand over the last step."""
         self._failures: list[SwarmfillError] = []  # The first is the cause.
         self._sending, self._steering = threading.Lock(), threading.Lock()
         listening = reserve(config.listen)
@@ -85,6 +90,8 @@ class Launcher:
         """Until it has its settings, the sidecar does nothing, and its port refuses callers."""
         with self._port:
             listen(self._port, config.listen)
+        if not config.advertise and addresses.parse(config.listen)[0] in addresses.WILDCARDS:
+            self.address = labelled(self.address, name)
         level = logging.getLogger("swarmfill").getEffectiveLevel()
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
         self.tell(pipe.Start(settings, name, unit, self.address, level, tuple(revocation.restored)))
@@ -154,16 +161,28 @@ class Launcher:
         self._fail(WorkerClosed("This worker was interrupted, and has left the group."))
 
     def close(self) -> None:
-        """Waits while the sidecar leaves the group."""
+        """Waits while the sidecar leaves the group. If that takes long, the program goes on, since
+        it may have a file to save, and only its exit waits."""
         self._port.close()
         _hang_up(self._commands)
+        began = time.monotonic()
+        self._parted.wait(_EXIT_S)
+        if self._lingered_at:
+            with contextlib.suppress(RuntimeError):  # The program is already exiting.
+                name = "swarmfill-leave"
+                threading.Thread(target=self._reap, args=[began], name=name, daemon=False).start()
+                return
+        self._reap(began)
+
+    def _reap(self, began: float) -> None:
         if not self._process.exception():
             process = self._process.result()
-            try:
-                process.wait(_EXIT_S)
-            except subprocess.TimeoutExpired:
-                process.kill()
-                process.wait()
+            while (left_s := max(began, self._lingered_at) + _EXIT_S - time.monotonic()) > 0:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    process.wait(left_s)
+                    break
+            process.kill()
+            process.wait()
         self._watcher.join()
         self._reader.join()
         self._commands.close()
@@ -189,6 +208,7 @@ class Launcher:
             self._fail(failure)
         finally:
             _hang_up(self._notices)  # A fork of this process may hold the far end open.
+            self._parted.set()
 
     @contextlib.contextmanager
     def _guard(self, doing: str) -> Iterator[None]:
@@ -215,6 +235,9 @@ class Launcher:
                 match news:
                     case pipe.Following():
                         follows += 1
+                    case events.Lingering():
+                        self._lingered_at = time.monotonic()
+                        self._parted.set()
                     case pipe.Addresses(members=members):
                         self._addresses.put(members)
                     case pipe.Fingerprints():

@@ -16,6 +16,7 @@ import msgspec
 from swarmfill.group import events
 from swarmfill.group.io.dialing import Dials
 from swarmfill.group.io.service import GroupService
+from swarmfill.group.lifecycle import LEAVE_S
 from swarmfill.group.messages import Fingerprints
 from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials
@@ -25,7 +26,6 @@ from swarmfill.worker.sidecar.loans import MemoryBorrower, MemoryLender
 
 log = logging.getLogger(__name__)
 
-LEAVE_S = 5.0
 _CANCEL_S = 1.0
 _JOIN_FIRST_S = 0.1
 """Loading what serves others would slow an admission that is only a few short round trips away."""
@@ -49,7 +49,8 @@ class Relay:
         self._figures: dict[str, float] = {}
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
-        self._admitted, self._left = asyncio.Event(), asyncio.Event()
+        self._admitted = asyncio.Event()
+        self._parting: asyncio.Queue[events.Lingering | events.Left] = asyncio.Queue()
         self._listener = Listener(listening, credentials)
         self._group = GroupService(
             self._listener,
@@ -59,6 +60,7 @@ class Relay:
             self._noticed,
             take=self._lender.take,
             stable=start.config["stable"],
+            neighbors=start.config["neighbors"],
         )
         self._group.on_fingerprints = self._pass_fingerprints
         self._group.take_over(dials)
@@ -76,8 +78,9 @@ class Relay:
                 self._obey(message)
                 del message
             self._group.submit(events.Leave())
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(self._left.wait(), LEAVE_S)
+            with contextlib.suppress(TimeoutError):  # The node may be stuck.
+                while await asyncio.wait_for(self._parting.get(), 2 * LEAVE_S) != events.Left():
+                    pass
             # `wait_for` can swallow a cancellation, and a task that lives on would keep the port.
             asyncio.get_running_loop().call_later(_CANCEL_S, os._exit, 0)
             for task in running:
@@ -143,8 +146,8 @@ class Relay:
             self._trainer.send(pipe.Fingerprints(theirs.step, theirs.digests, (name,)))
 
     def _noticed(self, notice: events.Notice) -> None:
-        if isinstance(notice, events.Left):
-            self._left.set()
+        if isinstance(notice, events.Lingering | events.Left):
+            self._parting.put_nowait(notice)
         elif isinstance(notice, events.Standing) and notice.member:
             self._admitted.set()
         with contextlib.suppress(ConnectionError):  # The trainer has ended, which `run` hears.

@@ -1,0 +1,130 @@
+"""Links lead to the worker that was meant, whoever else has its address."""
+
+import asyncio
+import socket
+
+import pytest
+import uvloop
+
+from swarmfill.group.io import detours, dialing, step_streams
+from swarmfill.group.io.links import Links
+from swarmfill.net import names
+from swarmfill.net.authority import throwaway_run
+from swarmfill.net.link import Service
+from tests.group.test_links import End, numbered, until
+
+
+class Known(End):
+    """It has a view of who advertises what."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.members, self.refusals, self.introductions, self.greetings = {}, [], [], []
+
+    def advertise(self, address):
+        self.links = Links(self.credentials, address, self)
+        self.listener.handle(Service.GROUP, self.links.accept)
+        return address
+
+    def advertisers(self, address):
+        return [name for name, each in self.members.items() if each == address]
+
+    def on_disconnected(self, address, refused):
+        self.refusals.append((address, refused))
+
+    def on_introduced(self, dialled, advertised):
+        self.introductions.append(advertised)
+
+    def on_greeted(self, address, name, hello):
+        self.greetings.append((name, hello.run, hello.incarnation))
+
+
+@pytest.fixture
+def play(tmp_path, monkeypatch):
+    monkeypatch.setattr(detours, "_advertised", {})
+    monkeypatch.setattr(detours, "_needed", set())
+
+    async def main(story):
+        ends = [Known(folder) for folder in throwaway_run(tmp_path, ["a", "b"]).values()]
+        await story(*ends)
+        for end in ends:
+            end.links.close()
+            end.listener.close()
+
+    return lambda story: uvloop.run(main(story))
+
+
+def test_a_dial_that_another_worker_answers_has_failed_and_costs_that_one_nothing(play):
+    async def story(a, b):
+        a.members["gone"] = former = f"{b.address}#gone"
+        a.links.send(former, numbered(0), b"")
+        await until(lambda: a.refusals or b.got)
+        assert a.refusals == [(former, True)]
+        assert not (a.introductions or b.greetings or b.got)
+
+    play(story)
+
+
+def test_a_dial_has_failed_if_the_member_has_come_back_under_another_address(play):
+    async def story(a, b):
+        a.members["b"] = b.address
+        b.advertise(f"{b.address}#b")
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: a.refusals or a.introductions)
+        assert (a.refusals, a.introductions) == ([(b.address, True)], [])
+
+    play(story)
+
+
+def test_each_end_of_a_new_link_learns_the_others_run_and_incarnation(play):
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: a.greetings and b.greetings)
+        assert (a.greetings, b.greetings) == ([("b", b"run", 1)], [("a", b"run", 1)])
+
+    play(story)
+
+
+def test_a_member_in_a_container_is_dialled_at_the_address_that_it_was_listed_by(play):
+    async def story(a, b):
+        inside = b.advertise(f"{a.address}#b")  # Every container has the same address.
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: a.introductions and b.got)
+        a.members["b"] = inside
+        assert await dialing.knock("b", inside, a.credentials)
+        assert detours.way_to(inside) == b.address
+        a.links.drop(inside)
+        await until(lambda: a.refusals)
+        a.links.send(inside, numbered(1), b"")
+        await until(lambda: len(b.got) == 2 or len(a.refusals) == 2)
+        assert len(b.got) == 2
+
+    play(story)
+
+
+def test_a_services_name_is_not_used_for_a_member_whose_own_address_works(play):
+    async def story(a, b):
+        detours.note(a.address, b.address)
+        assert await dialing.knock("b", b.address, a.credentials)
+        assert detours.way_to(b.address) == b.address
+
+    play(story)
+
+
+@pytest.mark.parametrize("dead_first", [True, False])
+def test_streams_take_only_the_address_of_a_host_that_answers(play, monkeypatch, dead_first):
+    class Dialled(list):
+        def dial(self, host, port, count):
+            self.extend([host] * count)
+
+    async def story(a, b):
+        async def resolve(host, port):
+            hosts = ["127.0.0.2", "127.0.0.1"][:: 1 if dead_first else -1]
+            return [(socket.AF_INET, (each, port)) for each in hosts]
+
+        monkeypatch.setattr(names, "resolve", resolve)
+        step_streams._dial(dialled := Dialled(), f"both:{b.listener.port}", 6)
+        await asyncio.gather(*step_streams._dialing)
+        assert dialled == ["127.0.0.1"] * 6
+
+    play(story)

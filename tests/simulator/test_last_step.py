@@ -1,0 +1,55 @@
+"""A step that was confirmed outlives the workers' leaving."""
+
+from dataclasses import replace
+
+import pytest
+
+from swarmfill.group.lifecycle import LEAVE_S
+from swarmfill.lab.simulator.model import Host
+from tests.simulator.staging import group, hosts, run_briskly_until
+
+
+def leave_after_a_step(world, names):
+    """Each leaves as soon as its own trainer has the step."""
+    step, waiting = max(world.workers[name].step for name in names) + 2, {*names}
+
+    def all_gone():
+        for name in sorted(waiting):
+            if world.workers[name].step >= step:
+                world.leave(name)
+                waiting.remove(name)
+        return not waiting
+
+    run_briskly_until(world, all_gone)
+    return step
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("regions", ["a", "aaa"])
+def test_a_standby_gets_the_last_step_of_workers_that_leave(regions, seed):
+    world = group(regions, seed, update_bytes=4 << 20, sliced=True)
+    spare = world.join(Host("spare", "far", gbps=0.2), standby=True)
+    world.timeline.run(5)
+    step = leave_after_a_step(world, [each.name for each in hosts(regions)])
+    world.timeline.run(8)
+    assert (spare.step, spare.sidecar.status.stall_cause) == (step, "ended")
+    assert all(each.sidecar.lane.dead for each in world.workers.values() if each is not spare)
+
+
+def test_a_leaver_stays_for_as_long_as_the_last_update_is_moving():
+    slow = [replace(each, gbps=0.04) for each in hosts("aa")]
+    world = group(slow, reduction="gather", update_bytes=20_000_000)
+    step = leave_after_a_step(world, ["w0"])
+    world.timeline.run(LEAVE_S + 1)
+    assert not world.workers["w0"].sidecar.lane.dead
+    world.timeline.run(30)
+    assert world.workers["w0"].sidecar.lane.dead
+    assert world.workers["w1"].step > step
+
+
+def test_a_leaver_from_which_nothing_is_taken_goes():
+    world = group("aaa")
+    world.cut(["w0"], world.workers)
+    world.leave("w0")
+    world.timeline.run(LEAVE_S + 0.3)
+    assert world.workers["w0"].sidecar.lane.dead
