@@ -117,9 +117,12 @@ def test_a_checkpoint_of_either_restores_into_the_other(configs, tmp_path, place
         for _ in range(3):
             saved.step(worker)
         checkpoint.pull(configs[1], path := tmp_path / "step.safetensors")
+        own = worker.save(tmp_path / "own.safetensors")
     assert swarmfill.restore(restored.training.state, path) == 3
     assert restored.digest() == saved.digest()
     assert root_of(restored.training.state.capture())
+    assert swarmfill.restore(restored.training.state, own) == 3
+    assert restored.digest() == saved.digest()
 
 
 @pytest.mark.parametrize(
