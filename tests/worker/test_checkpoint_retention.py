@@ -135,6 +135,13 @@ def test_the_pytorch_adapters_seeded_state_is_scanned():
     assert [worst(dtype, memoryview(data)) for dtype, data in found.values()] == [Worst.NAN]
 
 
+def test_a_copy_that_has_changed_at_one_step_takes_the_name_only_with_more_witnesses(shelf):
+    shelf.save("x", 10, 1.0, ALONE)
+    assert "other bytes for the same step" in shelf.save("x", 10, 2.0, ALONE).reason
+    assert shelf.read(shelf.file)[2] == "1.0"
+    assert not shelf.save("x", 10, 3.0).reason
+
+
 def test_a_file_full_of_nan_gives_way_to_an_earlier_step(shelf):
     shelf.save("x", 570, math.nan)
     shelf.save("y", 100)

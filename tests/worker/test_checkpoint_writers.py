@@ -21,6 +21,7 @@ from swarmfill.checkpoint.draft import Draft
 from swarmfill.cli import main
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
+from swarmfill.state import restoring
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saver import Saver
 from tests.ports import free_address
@@ -261,6 +262,21 @@ def test_the_name_is_never_missing_though_the_old_file_cannot_be_linked_or_copie
     monkeypatch.setattr(Path, "rename", lambda *_: pytest.fail("The name went missing."))
     assert swarmfill.restore(noise(1), site.save(2)) == 2
     assert steps_in(site.folder) == [1, 2]
+
+
+def test_a_file_that_is_overwritten_during_a_restore_is_refused(site, monkeypatch):
+    os.utime(site.save(1), (1, 1))
+    real = restoring.restore
+
+    def overwritten(*arguments):
+        with site.path.open("r+b") as file:
+            file.seek(-8, os.SEEK_END)
+            file.write(b"the next")
+        real(*arguments)
+
+    monkeypatch.setattr(restoring, "restore", overwritten)
+    with pytest.raises(swarmfill.SwarmfillError, match="written to while it was restored"):
+        swarmfill.restore(noise(1), site.path)
 
 
 def test_a_damaged_file_does_not_become_an_earlier_one(site):

@@ -295,6 +295,16 @@ def test_public_files_can_be_read_by_the_service_under_a_strict_umask(run):
     }
 
 
+def test_a_neighbor_that_has_expired_is_no_fault_of_the_joiners(run):
+    run.authority.issue(folder := run.keys["a"].with_name("brief"), "brief", days=8 / 86400)
+    credentials = Credentials.load(folder)
+    with Server(credentials, "127.0.0.1:0") as server:
+        server.publish(3, {})
+        wait_until(lambda: time.time() > credentials.identity.expires_at_s + 1)
+        with pytest.raises(swarmfill.JoinRefused, match="has expired"):
+            pull({}, run.keys["b"], [server.address], patience_s=1)
+
+
 def test_a_server_takes_up_a_renewal(run, tmp_path):
     credentials = Credentials.load(run.keys["a"])
     with Server(credentials, "127.0.0.1:0") as server:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint.saving import pull
+from swarmfill.errors import SwarmfillError
 from swarmfill.net import revocation
 from swarmfill.state import restoring
 from swarmfill.state.layout import State
@@ -19,14 +20,23 @@ def restore(state: State, path: Path | str) -> int:
     A truncated or altered file, or one of another layout, raises before anything is loaded.
     Workers that this process starts from now on refuse the names that the checkpoint's run did.
     """
-    contents, saved = read(path, "restore")
+    stored, contents, saved = _open(path, "restore")
     restoring.restore(state, restoring.Saved(contents.description, saved, contents.step))
+    if stored.has_changed():
+        raise SwarmfillError(
+            f"{path} was written to while it was restored. The state may be a mixture: do not "
+            "train on it. Restore it again once the writer has finished."
+        )
     revocation.restored.update(contents.revocations)
     return contents.step
 
 
 def read(path: Path | str, purpose: str) -> tuple[form.Contents, list[memoryview]]:
     """A checkpoint whose every byte has been checked, and each tensor's bytes in its file."""
+    return _open(path, purpose)[1:]
+
+
+def _open(path: Path | str, purpose: str) -> tuple[form.Stored, form.Contents, list[memoryview]]:
     try:
         contents = form.check(stored := form.Stored(path))
         file = stored.map()
@@ -34,4 +44,4 @@ def read(path: Path | str, purpose: str) -> tuple[form.Contents, list[memoryview
         reason = error.strerror if isinstance(error, OSError) else error
         message = f"Cannot {purpose} {path}: {reason}. Nothing was loaded."
         raise form.BadCheckpoint(message) from None
-    return contents, form.views(file, contents.description.tensors)
+    return stored, contents, form.views(file, contents.description.tensors)

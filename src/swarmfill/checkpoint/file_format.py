@@ -116,6 +116,11 @@ class Stored:
         spans = chunks(start, stop)
         return b"".join(os.pread(self._descriptor, at.stop - at.start, at.start) for at in spans)
 
+    def has_changed(self) -> bool:
+        """It was written to since it was opened. A rename over it is no change."""
+        now = os.fstat(self._descriptor)
+        return (now.st_mtime_ns, now.st_size) != (self.stat.st_mtime_ns, self.stat.st_size)
+
     def map(self) -> memoryview:
         return memoryview(mmap.mmap(self._descriptor, 0, access=mmap.ACCESS_READ))
 

@@ -29,7 +29,7 @@ WORKER_NAME = re.compile(r"\w[\w.@:-]{0,63}", re.ASCII)
 LAB_NAME = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
 """Lower case only, because X.509 name constraints ignore case."""
 
-_NOT_YET_VALID, _EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
+_NOT_YET_VALID, EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
 _LOOK_EVERY_S = 0.5
 
 
@@ -196,7 +196,7 @@ class Credentials:
             client.do_handshake()
         except ssl.SSLCertVerificationError as error:
             problem = {
-                _EXPIRED: "has expired. Have a new one signed",
+                EXPIRED: "has expired. Have a new one signed",
                 _NOT_YET_VALID: "is not valid yet. Check this machine's clock",
             }.get(
                 error.verify_code,

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar, cast
 
 from swarmfill.bulk import streams
 from swarmfill.bulk.flow import FAR_S, FEW_STREAMS, JUMP_RATE
-from swarmfill.errors import CredentialsError, JoinRefused, NoRunFound
+from swarmfill.errors import JoinRefused, NoRunFound
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import Shape
 from swarmfill.transfer.fetch.account import Account
@@ -252,7 +252,7 @@ class Join:
             return
         reached = (each for each in roster.members.values() if each.line.rtt_s < math.inf)
         awaited = any(each.promising and not each.opened for each in reached)
-        denied = [isinstance(m.line.error, CredentialsError) for m in roster.members.values()]
+        denied = [roster.is_final(m.line.error) for m in roster.members.values()]
         patience_s = max(self.patience_s, FIRST_ANSWER_S * awaited)
         if all(denied) or (now - roster.served_at > patience_s and not roster.hopeful(now)):
             raise self._refusal("no member can serve")
