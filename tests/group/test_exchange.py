@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import types
 import weakref
 from collections import Counter
 
@@ -16,6 +17,8 @@ from swarmfill.group.io import exchanger, step_streams
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import StripePlan
 from swarmfill.group.reduce import stripes, tree
+from swarmfill.group.status import Traffic
+from swarmfill.net.frames import allocate
 from swarmfill.worker import quantized
 from tests.group.rig import Group
 
@@ -291,5 +294,23 @@ def test_a_member_whose_total_differs_gets_the_leaders(tmp_path, monkeypatch):
         monkeypatch.setattr(exchanger.Exchanger, "_report", spoil)
         await group.until(lambda: len({*spoiled}) > 2)
         await group.train(workers)
+
+    play(tmp_path, story)
+
+
+def test_a_member_that_comes_back_does_not_write_into_its_former_streams(tmp_path):
+    async def story(group, workers):
+        sender = workers[3].service._exchanger
+        await group.until(lambda: sender._exchange)
+        exchange = sender._exchange
+        host = types.SimpleNamespace(announce=lambda *_: None)
+        again = exchanger.Exchanger(host, allocate, allocate, Traffic())
+        again.pursue(exchange)
+        former = {*again._outbound.values()}
+        again.pursue(None)
+        me = msgspec.structs.replace(exchange.me, incarnation=exchange.me.incarnation + 1)
+        again.pursue(exchange._replace(me=me))
+        assert former and not former & {*again._outbound.values()}
+        again.close()
 
     play(tmp_path, story)

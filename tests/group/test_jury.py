@@ -252,3 +252,10 @@ def test_means_that_do_not_fit_together_drop_the_rarest_and_blame_nobody(monkeyp
     ruling = ruled("BAA", with_root, audited=True, length=8)
     assert (letters("BAA", ruling.used), letters("BAA", ruling.outvoted)) == ("AA", "B")
     assert not ruling.rejected
+
+
+@pytest.mark.parametrize(("donor", "root"), [("w0", b"a"), ("w7", None)])
+def test_a_copy_seconds_its_donor_against_one_that_has_matched_that_donor_since(donor, root):
+    remarks = {1: Remark(0.0, Lineage(5, 4, "w0", compared=False))}
+    remarks[2] = Remark(0.0, Lineage(5, 7, donor, compared=False))
+    assert ruled("AAB", with_root, remarks=remarks, audited=True, length=8).verdict.root == root

@@ -7,7 +7,14 @@ from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch import rolling, whole
 from swarmfill.transfer.fetch.account import Account
-from tests.simulator.staging import gaps_s, group, run_briskly_until, take_steps, tight_group
+from tests.simulator.staging import (
+    gaps_s,
+    group,
+    listen,
+    run_briskly_until,
+    take_steps,
+    tight_group,
+)
 
 PARTS = (1 << 16,) * 16
 KINDS = pytest.mark.parametrize("parts", [(), PARTS], ids=["whole", "in parts"])
@@ -28,14 +35,26 @@ def test_a_crowd_shares_an_opaque_state_that_only_all_pools_together_can_hold():
     assert all(each.life.pulls == 1 for each in joiners) and max(gaps_s(world, since)) < 0.5
 
 
-def test_a_join_that_fits_no_pools_is_refused_and_holds_nobody_up():
-    world, lines = tight_group(2, Job().state_bytes // 4), []
+def test_a_join_that_fits_no_pools_holds_up_one_step_for_no_longer_than_its_pull():
+    world, lines = tight_group(2, Job().state_bytes // 4, transfer_s=1.0), []
     world._tracer, since = lines.append, len(world.checker.step_times)
     world.fault("j0", "is too large")
-    crowd(world, 1)
+    (joiner,) = crowd(world, 1)
     world.timeline.run(5)
-    assert any("j0: fails" in line and "snapshot_budget_bytes" in line for line in lines)
-    assert max(gaps_s(world, since)) < 0.5
+    assert joiner.training and not any("j0: fails" in line for line in lines)
+    *others, longest = sorted(gaps_s(world, since))
+    assert max(others) < 0.5 < longest < 2
+
+
+def test_a_worker_joins_while_training_waits_for_a_checkpoint():
+    world = group("aab", part_bytes=PARTS, usual_shards=2, transfer_s=60.0)
+    take_steps(world, 3)
+    checkpoint = Checkpoint(world, "a", ("w0",))
+    world.fault("the checkpoint", "is slow")
+    run_briskly_until(world, lambda: world.workers["w0"].keeper.stays)
+    said, joiner = listen(world), world.join(Host("j0"))
+    world.run_until(lambda: checkpoint.pulled and joiner.training, "the join did not end")
+    assert not said("fails")
 
 
 @KINDS

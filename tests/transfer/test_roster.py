@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from swarmfill.bulk.streams import Counters
-from swarmfill.errors import JoinRefused
+from swarmfill.errors import CredentialsError, JoinRefused
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, Shape, whole_root
 from swarmfill.transfer.fetch import check, vote
@@ -328,3 +328,18 @@ def test_a_stopped_run_is_taken_if_no_other_answers_and_given_up_once_one_does()
     roster.run = b"former"
     answer(roster, "live")
     assert roster.replaced
+
+
+@pytest.mark.parametrize("salvage", [False, True])
+def test_jurors_whose_certificates_have_ended_are_not_waited_for(salvage):
+    def dial(address):
+        line = Line(address)
+        if address != "a":
+            line.name, line.error = "", CredentialsError("its certificate has ended")
+        return line
+
+    poll(roster := Roster(terms("a", salvage=salvage), dial, 0))
+    answer(roster, "a", members=("b", "c"), seniors=(("a", "a"),))
+    for tenth in range(60):
+        poll(roster, tenth / 10)
+    assert not vote.shortage(roster, 6)

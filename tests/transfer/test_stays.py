@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import threading
+import types
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -13,7 +14,8 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Server, root_of, standalone, wire
 from swarmfill.transfer.fetch import join
 from swarmfill.transfer.fetch.join import Join
-from swarmfill.transfer.serve import pool
+from swarmfill.transfer.serve import ipc, pool
+from swarmfill.transfer.serve.agenda import Agenda, Window
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, resident_bytes, same, stamp, training
 from tests.transfer.streams import wait_until
@@ -43,6 +45,29 @@ def test_a_checkpoint_takes_no_more_memory_than_a_join_and_says_if_training_wait
     assert ("training waits for this checkpoint" in caplog.text) == waits
     for member in members:
         assert resident_bytes(member.server.keeper._layouts.latest._memory) < SIZE // 5
+
+
+def test_training_does_not_wait_for_a_checkpoint_that_free_memory_can_hold(
+    rig, monkeypatch, caplog
+):
+    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 6)
+    members = rig.start(*[STATE] * 3)
+    for member in members:
+        member.server._donor._free_bytes = lambda: SIZE
+    with training(members, 0.05):
+        wait_until(lambda: members[-1].state["step"] > 7)
+        save(rig, members, blank(STATE))
+    assert "waits" not in caplog.text
+
+
+def test_a_step_that_a_trainer_stays_at_is_still_hashed_for_a_joiner():
+    agenda = Agenda()
+    agenda.open(window := Window(types.SimpleNamespace(step=5), ending=True))
+    agenda.hear(ipc.Reads((watch := ipc.Watch(1, b"join", 0, False, b"layout", (0, 1)),)))
+    assert not agenda.next_watched(window)
+    agenda.hear(ipc.Stay((5,)))
+    assert agenda.next_watched(window) == {watch: [0, 1]}
 
 
 @pytest.mark.parametrize("stepping", [False, True])

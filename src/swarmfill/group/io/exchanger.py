@@ -162,6 +162,7 @@ class Exchanger:
         """Both give the memory for an update. `ready` has its pages touched meanwhile."""
         self._host, self._take, self._ready, self._traffic = host, take, ready, traffic
         self._exchange: Exchange | None = None
+        self._me: Member | None = None
         self._job: _Job | None = None
         self._staging = memoryview(bytearray())
         """Kept, since a fresh page can cost more than the bytes that it receives."""
@@ -199,8 +200,9 @@ class Exchanger:
             self._host.on_failure(error)
 
     def _begin(self, exchange: Exchange) -> None:
-        if exchange.plan.fresh:
+        if exchange.plan.fresh or exchange.me != self._me:  # Peers close an evicted one's streams.
             self._outbound.clear()
+        self._me = exchange.me
         update, self._readied, length = self._readied, None, exchange.plan.length
         update = update if update and len(update) == length else self._take(length)
         job = self._job = _Job(exchange, update, self._staging)

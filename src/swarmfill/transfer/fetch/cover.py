@@ -1,7 +1,7 @@
 """The step of a pull that takes the state whole, and who is to hold which shards of it. Pure.
 
 The donors hold the step in stripes, as large as their pools allow. If even those cannot cover it,
-only a checkpoint may ask them to stay at the step.
+a checkpoint or a worker may ask them to stay at the step.
 """
 
 from __future__ import annotations
@@ -137,7 +137,10 @@ class Cover:
         enough_known = needed <= len(roster.members) > len(wanted)
         if not (roster.terms.salvage or self.compares):
             unheard = any(not (each.opened or each.failure) for each in roster.members.values())
-            return Wait(reason, self.patience_s * (enough_known or unheard))
+            patience_s = self.patience_s * (enough_known or unheard)
+            # A group that has shrunk could otherwise never grow back, or repair a member.
+            if not (roster.terms.address and most and waited_s >= patience_s):
+                return Wait(reason, patience_s)
         if enough_known and waited_s < _LAG_S:
             return crowded
         if self.compares:

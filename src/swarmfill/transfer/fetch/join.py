@@ -254,7 +254,9 @@ class Join:
         awaited = any(each.promising and not each.opened for each in reached)
         denied = [roster.is_final(m.line.error) for m in roster.members.values()]
         patience_s = max(self.patience_s, FIRST_ANSWER_S * awaited)
-        if all(denied) or (now - roster.served_at > patience_s and not roster.hopeful(now)):
+        if (denied and all(denied)) or (
+            now - roster.served_at > patience_s and not roster.hopeful(now)
+        ):
             raise self._refusal("no member can serve")
         crowded = any(each.position and each.position.kept for each in roster.donors)
         blocked = self._copied and not self._ledger.used

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Collection
 from typing import NamedTuple
 
@@ -24,13 +25,14 @@ class Position(NamedTuple):
     lacking: frozenset[int] | None = None
     deep_queue: bool = False
     apply_s: float = 0.0
+    stride: int = 1
 
     @classmethod
     def of(cls, reached: wire.Reached, now: float, rtt_s: float) -> Position:
         lacking = None if reached.lacking is None else shards_of(reached.lacking)
         began_at = now - rtt_s - reached.age_s
         rest = reached.room, reached.kept, lacking, reached.deep_queue, reached.apply_s
-        return cls(reached.step, began_at, reached.period_s, *rest)
+        return cls(reached.step, began_at, reached.period_s, *rest, reached.stride)
 
     def is_stepping(self, now: float) -> bool:
         """A donor that is still joining takes its steps by fits."""
@@ -42,7 +44,7 @@ class Position(NamedTuple):
         if not self.is_stepping(now):
             return self.step
         age_s = min(now - self.began_at, self.period_s)
-        return self.step + int((age_s + margin_s) / self.period_s)
+        return self.step + self.stride * int((age_s + margin_s) / self.period_s)
 
     def lasts(self, now: float, for_s: float) -> bool:
         """Whether an order that is sent so much later should still be copied at its step."""
@@ -57,7 +59,8 @@ class Position(NamedTuple):
         """How long an order for that step would wait. The later it is, the more it is doubted."""
         if step <= self.step:
             return 0.0
-        due_s = self.began_at + (step - self.step) * self.period_s - now
+        periods = math.ceil((step - self.step) / (self.stride or 1))
+        due_s = self.began_at + periods * self.period_s - now
         return max(due_s, -due_s - self.period_s / 2, 0.0)
 
 

@@ -297,7 +297,8 @@ class Whole(Join):
             if before < 0 < left and stepping:
                 log.warning(
                     "The donors' spare memory cannot hold the state, so training waits for this "
-                    "checkpoint. More members, or a larger `snapshot_budget_bytes`, avoid that."
+                    "%s. More members, or a larger `snapshot_budget_bytes`, avoid that.",
+                    "checkpoint" if self.roster.terms.salvage else "pull",
                 )
             self._stayed = self.now, left
             for member in donors:

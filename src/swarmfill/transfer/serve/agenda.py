@@ -112,7 +112,7 @@ class Agenda:
     def next_watched(self, window: Window) -> dict[ipc.Watch, list[int]]:
         """What each watch of one layout has yet to get of this step. They share the hashing."""
         wanted: dict[ipc.Watch, list[int]] = {}
-        for watch in () if window.ending else (read.terms for read in self.reads.values()):
+        for watch in (read.terms for read in self.reads.values()) if self._lasts(window) else ():
             if isinstance(watch, ipc.Watch) and watch.layout == next(iter(wanted), watch).layout:
                 done = window.watched.setdefault((watch.serial, watch.layout), set())
                 if bundles := [each for each in watch.bundles if each not in done]:
@@ -120,10 +120,13 @@ class Agenda:
                     wanted[watch] = bundles
         return wanted
 
+    def _lasts(self, window: Window) -> bool:
+        return not window.ending or window.reader.step in self.stay
+
     def _ready(self) -> Iterator[tuple[Window, _Read]]:
         """The reads that can be done now, with those of the oldest step in front."""
         yield from sorted(self.due(), key=lambda each: each[0].reader.step)
-        if (window := self.window) and (not window.ending or window.reader.step in self.stay):
+        if (window := self.window) and self._lasts(window):
             step, others = window.reader.step, (r for r in self.reads.values() if not r.due)
             for read in sorted(others, key=lambda each: not each.terms.exact):
                 if read.terms.step == step or (read.terms.step < step and not read.terms.exact):

@@ -31,11 +31,18 @@ class _Cadence:
     step: int | None = None
     began_at: float = 0.0
     lengths_s: deque[float] = field(default_factory=lambda: deque(maxlen=5))
+    strides: deque[int] = field(default_factory=lambda: deque(maxlen=5))
+
+    @property
+    def stride(self) -> int:
+        usual = statistics.mode(self.strides or [1])
+        return usual if 2 * self.strides.count(usual) >= len(self.strides) else 0
 
     def observe(self, step: int, now: float) -> None:
         if step != self.step:
             if self.step is not None:
                 self.lengths_s.append(now - self.began_at)
+                self.strides.append(max(step - self.step, 0))
             self.step, self.began_at = step, now
 
 
@@ -52,6 +59,8 @@ class Desk:
         """It is too slow for all its joiners, so they are to serve each other."""
         self.most_rate = math.inf
         """The highest pace that it grants a joiner."""
+        self.free_bytes = 0
+        """The host's free memory when the last checkpoint came."""
         self.arriving = 0
         """Joiners that are still in their handshakes."""
         self._published: ipc.Published | None = None
@@ -100,7 +109,7 @@ class Desk:
                 self._inquiries.ask(visit, question, self.visits)
             case wire.Reserve(shards=shards):
                 visit.reserved = shards
-            case wire.Stay(step=step) if visit.request.salvage or visit.drifted:
+            case wire.Stay(step=step) if visit.may_stay:
                 visit.stay, visit.stay_until = step, now + wire.STAY_S
                 self._tell_stay(now)  # Ahead of the reads that count on it.
 
@@ -198,7 +207,10 @@ class Desk:
         return self._membership.objection(request.run, following, partly) or self._trouble
 
     def _most(self, pool: Pool, visit: Visit) -> int:
-        return pool.made.spare if visit.request.salvage else pool.made.most
+        """Training waits for a checkpoint only if its stripe would take half of what is free."""
+        made = pool.made
+        affordable = made.usual + self.free_bytes // 2 // made.slot_bytes
+        return min(made.most, max(made.spare, affordable)) if visit.request.salvage else made.most
 
     def _room(self, pool: Pool, visit: Visit) -> int:
         holds = visit.account.holds.values() if visit.account else ()
@@ -227,7 +239,7 @@ class Desk:
             elif pool and published:
                 position = published.step, age_s, period_s, self._room(pool, visit)
                 more = kept, published.lacking, visit.throttle.is_deep, published.apply_s
-                reached = wire.Reached(visit.number, *position, *more)
+                reached = wire.Reached(visit.number, *position, *more, cadence.stride)
                 if not visit.reached or _gist(visit.reached) != _gist(reached):
                     visit.reached = reached
                     visit.send(reached)

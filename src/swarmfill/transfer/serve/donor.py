@@ -9,7 +9,7 @@ import select
 import socket
 import time
 from collections import deque
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 
 import msgspec
@@ -67,8 +67,13 @@ class _Session:
 
 class Donor:
     def __init__(
-        self, channel: socket.socket, listener: Listener, group: Directory | None = None
+        self,
+        channel: socket.socket,
+        listener: Listener,
+        group: Directory | None = None,
+        free_bytes: Callable[[], int] = int,
     ) -> None:
+        self._free_bytes = free_bytes
         self._channel, self._listener, self._group = channel, listener, group
         self._membership = Membership(group)
         self._outbox: deque[ipc.ToKeeper] = deque()
@@ -167,6 +172,8 @@ class Donor:
             return
         if link.unsent_bytes > session.allowance_bytes:
             raise ProtocolError("it asks faster than it reads")
+        if isinstance(request, wire.Open) and request.salvage:
+            self._desk.free_bytes = self._free_bytes()
         if isinstance(request, wire.Open | wire.Close):
             self._end_visit(session)
         if isinstance(request, wire.Open):

@@ -154,8 +154,8 @@ class Keeper:
             return
         if stays():
             log.warning(
-                "Training waits for a checkpoint that the donors' spare memory cannot hold, or "
-                "for a joiner to catch a layout that changes at every step."
+                "Training waits for a checkpoint or a joiner whose copy the donors' spare memory "
+                "cannot hold, or for a joiner to catch a layout that changes at every step."
             )
         self._on_freezing(True)
         while not ends_within(1.0):
@@ -230,11 +230,15 @@ class Keeper:
         if asked := agenda.next_question(ipc.Hash):
             return _answering(*asked)
         if (now := agenda.window) and (wanted := agenda.next_watched(now)):
-            return _Job(now, next(iter(wanted)).join, (), lambda: self._witness(now.reader, wanted))
+            return _Job(now, next(iter(wanted)).join, (), lambda: self._witness(now, wanted))
         return None
 
-    def _witness(self, reader: Reader, wanted: dict[ipc.Watch, list[int]]) -> None:
-        done = reader.witness(wanted, yields := self._interruptions < _INTERRUPTIONS)
+    def _witness(self, window: Window, wanted: dict[ipc.Watch, list[int]]) -> None:
+        """A trainer that has been asked to stay is not given way to, since it waits anyway."""
+        yields = (
+            self._interruptions < _INTERRUPTIONS and window.reader.step not in self._agenda.stay
+        )
+        done = window.reader.witness(wanted, yields)
         self._interruptions = self._interruptions * yields + (not done)
 
 

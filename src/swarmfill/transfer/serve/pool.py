@@ -26,6 +26,11 @@ class Sizes(NamedTuple):
     spare: int
     most: int
 
+    def within(self, size_bytes: float) -> Sizes:
+        """The pool has addresses for `most` from the start, which `ulimit -v` counts."""
+        most = max(1, int(min(self.most, size_bytes / self.slot_bytes)))
+        return Sizes(self.slot_bytes, min(self.usual, most), min(self.spare, most), most)
+
 
 def sizes(
     state_bytes: int, shards: int, parted: bool, budget_bytes: int | None, on_device: bool = False

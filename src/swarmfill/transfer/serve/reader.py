@@ -52,6 +52,7 @@ class Layout:
         shape = self.whole.shape  # The common state fills none of the parts' shards.
         shards = max(len(each.shape.sizes) for each in self.divisions.values())
         sizes = pool.sizes(shape.nbytes, shards, not obstacle, budget_bytes, on_device)
+        sizes = sizes.within(shared.spare_addresses())
         self._slot_bytes = each = sizes.slot_bytes
         made = ipc.PoolMade(self.serial, shape.layout, shape.nbytes, *sizes, obstacle)
         memory, serial = shared.share(channel, made, sizes.most * each), self.serial

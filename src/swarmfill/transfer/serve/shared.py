@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import io
+import math
 import mmap
 import os
+import resource
 import socket
 import threading
 import time
@@ -59,6 +61,14 @@ def share(
         memory[size_bytes : size_bytes + len(tail)] = tail
         send(channel, message, [file.fileno()])
     return memory
+
+
+def spare_addresses() -> float:
+    """How many bytes a pool may map. It leaves the trainer half of what `ulimit -v` allows it."""
+    if (most := resource.getrlimit(resource.RLIMIT_AS)[0]) == resource.RLIM_INFINITY:
+        return math.inf
+    with open("/proc/self/statm") as statm:
+        return (most - int(statm.read().split()[0]) * mmap.PAGESIZE) / 2
 
 
 def _map(fd: int, access: int) -> mmap.mmap:

@@ -43,6 +43,11 @@ class Visit:
     def number(self) -> int:
         return self.request.visit
 
+    @property
+    def may_stay(self) -> bool:
+        """Training waits for a checkpoint or a worker that nothing else can serve."""
+        return self.request.salvage or bool(self.request.address) or self.drifted
+
     def steer(self, steering: Steering) -> None:
         """At the rate that the joiner asks for, or at the throttle's if that is lower."""
         self.steering = steering

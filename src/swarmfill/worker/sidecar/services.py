@@ -13,6 +13,7 @@ from swarmfill.net.listener import Listener
 from swarmfill.ops import trust
 from swarmfill.ops.desk import Admin
 from swarmfill.transfer.serve.donor import Donor
+from swarmfill.worker import headroom
 from swarmfill.worker.sidecar import pipe
 
 
@@ -24,7 +25,7 @@ async def run(
     keeper: socket.socket,
     figures: Callable[[], dict[str, float]],
 ) -> None:
-    donor = Donor(keeper, listener, group)
+    donor = Donor(keeper, listener, group, headroom.free_memory_bytes)
     admin = Admin(listener, credentials, Config(**start.config), group, donor, figures, start.unit)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
