@@ -245,3 +245,19 @@ def test_a_member_whose_copy_crawls_is_not_waited_for():
         assert contributors(world, step + 1) == EVERYBODY - {"w4"}
 
     assert_needs_its_rule(story, context, "_COPY_S", math.inf)
+
+
+def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(caplog):
+    world = group("aaaa", striped=True, update_bytes=100 << 20)
+    take_steps(world, 8)
+    world.job = dataclasses.replace(world.job, step_s=130.0)
+    take_steps(world, 1)
+    world.timeline.run(1)
+    slow_down(world, "w2", 0.01)
+    take_steps(world, 1)
+    assert "goes without w2" in caplog.text
+    slow_down(world, "w2", 25)
+    take_steps(world, 2)
+    world.timeline.run(1)
+    plan = world.workers["w0"].sidecar.node.exchange.plan
+    assert [bool(share) for share in plan.shares] == [name != "w2" for name in view(world).slots]

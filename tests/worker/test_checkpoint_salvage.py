@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 import swarmfill
-from swarmfill.checkpoint import salvage
+from swarmfill.checkpoint import salvage, saving
 from swarmfill.group.consensus.recovery import Survivor
 from swarmfill.group.status import GroupStatus, Traffic
 from swarmfill.ops import survey as surveying
@@ -118,3 +118,11 @@ def test_one_workers_word_is_weighed_if_the_group_has_stopped_since(donor, monke
     address = donor.server.address
     plans(monkeypatch, salvage.Plan([address]), holding(address, 1, noise(1)))
     assert donor.pull(1, noise(1))[0].witnesses == ("donor", "other")
+
+
+@pytest.mark.parametrize(
+    ("witnesses", "outvoted", "doubted"), [("a", "s", True), ("a", "", False), ("ab", "s", False)]
+)
+def test_one_word_that_another_contradicts_is_in_doubt(witnesses, outvoted, doubted):
+    pulled = SimpleNamespace(witnesses=tuple(witnesses), outvoted=tuple(outvoted))
+    assert bool(saving._doubt(pulled)) == doubted

@@ -38,6 +38,7 @@ from swarmfill.worker.differences import Differences
 from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.pulls import Pulls
+from swarmfill.worker.reseeding import Reseeder
 from swarmfill.worker.results import JoinReport, Means, Statistics, Update
 from swarmfill.worker.saver import Saver
 from swarmfill.worker.sidecar import pipe
@@ -115,6 +116,7 @@ class Engine:
                 self._parts,
             )
             stack.callback(self._keeper.close)
+            self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
             self._exit = stack.pop_all()
@@ -317,7 +319,11 @@ class Engine:
 
     def _publish(self, step: int, spot: events.Spot) -> None:
         capture = self._state.capture()
-        self._keeper.publish(step, capture)
+        if self.life.standing_by:
+            self._keeper.publish(step, self._reseeder.over(capture, step))
+        else:
+            self._reseeder.close()
+            self._keeper.publish(step, capture)
         self._saver.publish(step, capture)
         self._published_step, self._repairing = step, False
         self._hasher.published(capture, spot)
@@ -359,6 +365,7 @@ class Engine:
 
     def _pinned(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         self._account.mark("pin")
+        self._reseeder.close()
         self._withdraw()
         self._follow(run, step, sources, state_bytes)
         self._backup.before_write(self._state)
@@ -397,7 +404,8 @@ class Engine:
             known = dict.fromkeys([*sources, *(self.sidecar.members() or self._sources)])
             known.pop(self.sidecar.address, None)
             best = sorted(known, key=lambda each: (each not in sources[:1], each not in neighbors))
-            neighbors = best[:_REPAIR_DONORS] or neighbors
+            # A founder may know nobody. It is then refused in the usual way, and keeps its state.
+            neighbors = best[:_REPAIR_DONORS] or neighbors or [self.sidecar.address]
         return neighbors
 
     def _open_puller(self, run: bytes | None, neighbors: list[str]) -> Puller:
@@ -412,6 +420,10 @@ class Engine:
             dialer=self._take_dialer() or preparation.dialer_for(self._config, self.credentials),
             wall=self._wall,
         )
+
+    def _open_asker(self) -> Puller:
+        self.credentials.renew()
+        return Puller(self.credentials, self._neighbors(self.life.run, ())[:2], run=self.life.run)
 
     def _take_dialer(self) -> Dialer | None:
         """The links that `prepare` opened are for the first pull."""

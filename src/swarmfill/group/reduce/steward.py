@@ -7,6 +7,7 @@ go through the leader, and then the gradients that do not reach it are left out.
 
 from __future__ import annotations
 
+import logging
 import math
 import statistics
 from collections import Counter
@@ -20,10 +21,17 @@ from swarmfill.group.reduce import stripes
 from swarmfill.group.reduce.round import Round
 from swarmfill.group.reduce.tree import FAN_OUT
 
+log = logging.getLogger(__name__)
+
+_SLOW_LINK = (
+    "Step %d goes without %s, whose link has become far slower than the others'. If it stays so, "
+    "later steps wait for it: mend the link, or stop that worker."
+)
 _STILL_S = 1.0
 """Beyond the time to answer over a new link. A death is noticed sooner, and so is not a stall."""
 _OVERDUE, _OVERDUE_S = 1.5, 0.5
-_REMEMBERED_S = 120.0
+_REMEMBERED_S, _REMEMBERED_STEPS = 120.0, 16
+"""A slow member is remembered for both, since one step may take longer than that time."""
 _HUB_STALLS = 2
 _GUEST_TIME = 1.5
 """Of the others' time. A guest that needs longer fetches the update as a learner does."""
@@ -55,8 +63,9 @@ class Steward:
         self._rates: dict[str, float] = {}
         self._sums = 0
         """Since it last knew the rates of too few."""
-        self._unfit: dict[str, float] = {}
-        """Until when each owns no stripe. It is then known to be slow, and is waited for."""
+        self._unfit: dict[str, tuple[float, int]] = {}
+        """The time and the step until which each owns no stripe. It is then known to be slow, and
+        is waited for."""
 
     def foresee(self, round: Round, given_up: Iterable[str], ballot: Ballot) -> None:
         """Plans for those who gave the last step a gradient, so that each can start at once.
@@ -135,7 +144,11 @@ class Steward:
         attempt = context.view.index, by, earlier.attempt[2] + 1 if earlier else 0
         if earlier and attempt < earlier.attempt:
             return  # Another leader is ahead of this one.
-        self._unfit = {name: until for name, until in self._unfit.items() if until > now}
+        self._unfit = {
+            name: until
+            for name, until in self._unfit.items()
+            if until[0] > now or until[1] > context.view.step
+        }
         owners = {*stripes.names_in(context.view, bits.pack(contributors))} - {*self._unfit}
         shares = stripes.shares(context.view, owners, self._rates)
         self._plan = StripePlan(
@@ -226,12 +239,15 @@ class Steward:
             return 0
         if {name for edge in edges for name in edge} - {*context.view.hidden} == {culprit}:
             return 0  # It may be behind the voters' NAT, and then only its stripes have to move.
+        log.warning(_SLOW_LINK, context.view.step + 1, culprit)
         self._demote([culprit])
         self._cut |= (mask := self._mask([culprit]))
         return mask
 
     def _demote(self, names: Iterable[str]) -> None:
-        self._unfit |= dict.fromkeys(names, self._context.clock.now + _REMEMBERED_S)
+        context = self._context
+        until = context.clock.now + _REMEMBERED_S, context.view.step + _REMEMBERED_STEPS
+        self._unfit |= dict.fromkeys(names, until)
 
     def _clogged(self, round: Round) -> set[frozenset[str]]:
         return {frozenset(edge) for tally in self._tallies(round) for edge in tally.clogged}

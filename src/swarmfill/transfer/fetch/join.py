@@ -283,7 +283,7 @@ class Join:
                 self._describe and member in self._describers and member.opened
             ):
                 wanted, size = self._describe, answer.description_bytes
-                fits = answer.step == wanted.step if wanted.whole else answer.step >= wanted.step
+                fits = answer.step == wanted.step if wanted.exact else answer.step >= wanted.step
                 if fits and not self._outline:
                     found = answer.step, answer.layout, payload[:size], payload[size:]
                     self._outline = Outline(member.opened.run, *found, member.name)

@@ -23,7 +23,7 @@ from swarmfill.transfer.fetch.roster import Line, Terms
 from swarmfill.transfer.fetch.target import StateTarget
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.fetch.whole import Whole
-from swarmfill.transfer.fetch.witness import Witnessing
+from swarmfill.transfer.fetch.witness import Describing, Witnessing
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.keeper import Keeper
 from swarmfill.transfer.ticks import Coalesced
@@ -197,6 +197,10 @@ class Puller:
             return drive.run(drive.join.roots(count))
         finally:
             self.end()
+
+    def describe(self, min_step: int) -> Describing:
+        """Does not wait. Its `outline` comes by itself, until `end`."""
+        return self._start(Describing, None, Calls(), min_step).join
 
     def _dial(self, address: str) -> Line:
         return self._dialer.dial(address, single=address == self._terms.authority)

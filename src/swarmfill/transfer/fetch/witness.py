@@ -1,4 +1,4 @@
-"""Asks members for their roots of one step, to compare a state that was replayed with. Pure."""
+"""Asks members about a step and takes none of its tensors: its roots, or its description. Pure."""
 
 from __future__ import annotations
 
@@ -8,7 +8,7 @@ from collections.abc import Callable
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.fetch.check import LAST_VOTE_S, VOTE_WAIT_S
-from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, Calls, Join, Target, Task
+from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, Calls, Join, Outline, Target, Task
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Line, Member, Terms
 
 _KEPT_STEPS = 64
@@ -55,3 +55,27 @@ class Witnessing(Join):
             return
         if answer.roots.keys() == {COMMON, WHOLE} and len(self._roots) < _KEPT_STEPS:
             self._roots.setdefault(answer.step, {})[member.name] = whole_root(answer.roots)
+
+
+class Describing(Join):
+    """Asks a juror for its description. It needs only ticks, so that nobody waits for it."""
+
+    def __init__(
+        self, terms: Terms, dial: Callable[[str], Line], target: Target, calls: Calls, now: float
+    ) -> None:
+        super().__init__(terms, dial, target, calls, now)
+        self.roster.wanted_donors = -1
+        self._want_outline(wire.Describe(terms.min_step, True, later=True))
+
+    @property
+    def outline(self) -> Outline | None:
+        return self._outline
+
+    def tick(self, now: float) -> None:
+        if self._outline:
+            self.close()
+        else:
+            super().tick(now)
+
+    def _may_describe(self, member: Member) -> bool:
+        return member.name in self.roster.jurors

@@ -32,7 +32,7 @@ class Inquiries:
         asked = [read for asker, read in self._questions.values() if asker is visit]
         read: ipc.Describe | ipc.Hash | ipc.Watch
         if isinstance(question, wire.Describe):
-            read = ipc.Describe(serial, join, question.step, question.whole, question.whole)
+            read = ipc.Describe(serial, join, question.step, question.exact, question.whole)
         elif question.step is not None:
             read = ipc.Hash(serial, join, question.step, True)
         else:

@@ -1,0 +1,45 @@
+"""A standby computes nothing, and serves seeded state that is as recent as its weights."""
+
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+import swarmfill
+from swarmfill.net.authority import throwaway_run
+from swarmfill.state.tree import Tree
+from swarmfill.transfer import Puller
+from tests.transfer.streams import wait_until
+
+
+def test_a_standby_serves_a_members_recent_seeded_state(tmp_path):
+    keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
+
+    def terms(name, *neighbors):
+        config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
+        return {"w": np.ones(1000, np.float32)}, id, config
+
+    def train():
+        while not stop.wait(0.02):
+            seeded["batches"] += 1
+            founder.commit(np.ones(4))
+
+    def served():
+        at, found = spare.address, {"batches": 0}
+        with Puller(keys["operator"], [at], authority=at, salvage=True) as puller:
+            puller.pull(Tree({"w": np.zeros(1000, np.float32)}, found))
+        return found["batches"]
+
+    seeded, own = {"batches": 0}, {"batches": 0}
+    with swarmfill.found(*terms("a"), seeded=seeded) as founder, ThreadPoolExecutor(2) as threads:
+        threads.submit(train)
+        try:
+            spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
+            waiting, first = threads.submit(spare.wait), own["batches"]
+            try:
+                wait_until(lambda: served() > first + 20)
+            finally:
+                spare.promote()
+                waiting.result().close()
+        finally:
+            stop.set()
