@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import threading
+import types
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -55,6 +56,65 @@ def test_the_chosen_source_wins_even_against_a_majority(transports, differing):
         transport.send_checkpoint([3], 5, state, TIMEOUT)
     got = transports[3].recv_checkpoint(0, transports[0].metadata(), 5, TIMEOUT)
     torch.testing.assert_close(got, states[0], rtol=0, atol=0)
+
+
+def test_a_buffer_that_differs_costs_none_of_the_other_replicas_blocks(transports):
+    weights = torch.rand(40, 100_000)
+    for index, transport in enumerate(transports[:3]):
+        state = {f"{at}": (each, torch.full((3,), index)) for at, each in enumerate(weights)}
+        transport.send_checkpoint([3], 5, state, TIMEOUT)
+    with contextlib.closing(Proxy(transports[0].metadata(), rate=20e6)) as slow:
+        transports[3].peers = [each.address for each in transports[1:3]]
+        got = transports[3].recv_checkpoint(0, slow.address, 5, TIMEOUT)
+    assert not any(buffer.any() for _, buffer in got.values())
+    assert transports[3].pulled.bytes_by_source["r0"] < 0.9 * weights.nbytes
+
+
+@pytest.mark.parametrize("size", [3, 1_000_000], ids=["a buffer", "the weights"])
+def test_a_source_that_trains_on_heals_another(transports, size):
+    state, healed = {"frozen": torch.rand(4_000_000), "live": torch.zeros(size)}, threading.Event()
+
+    def train():
+        while not healed.is_set():
+            (state["live"].data if size == 3 else state["live"]).add_(1)
+
+    transports[0].send_checkpoint([1], 1, state, TIMEOUT)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(train)
+        try:
+            got = transports[1].recv_checkpoint(0, transports[0].metadata(), 1, TIMEOUT)
+        finally:
+            healed.set()
+    assert got["frozen"].equal(state["frozen"])
+
+
+def test_the_state_is_not_read_while_nobody_heals(transports):
+    transport, reads = transports[0], []
+    transport._manager = types.SimpleNamespace(
+        current_step=lambda: step, _manager_state_dict=lambda: reads.append(step) or torch.ones(3)
+    )
+    for step in range(20):  # noqa: B007
+        transport.metadata()
+        wait_until(lambda: reads)
+        transport._server.statistics()  # The keeper's thread gets its turn.
+        transport.disallow_checkpoint()
+    assert reads == [0]
+
+
+def test_a_replica_whose_state_has_grown_unread_still_helps(transports):
+    source, helper, healer, _ = transports
+    states, reads = [{}, {"w": torch.rand(4_000_000)}], []
+    helper._manager = types.SimpleNamespace(
+        current_step=lambda: step, _manager_state_dict=lambda: reads.append(step) or states[step]
+    )
+    for step in range(2):  # noqa: B007
+        helper.metadata()
+        wait_until(lambda: reads)
+    source.send_checkpoint([2], 1, states[1], TIMEOUT)
+    healer.peers = [helper.address]
+    with contextlib.closing(Proxy(source.address, rate=10e6)) as slow:
+        healer.recv_checkpoint(0, slow.address, 1, TIMEOUT)
+    assert healer.pulled.bytes_by_source.get("r1")
 
 
 def test_a_source_at_another_step_is_refused(transports):

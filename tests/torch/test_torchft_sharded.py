@@ -83,6 +83,24 @@ def replica(index, credentials, addresses, lighthouse_port):
     return end, threads, transport.pulled and transport.pulled.step
 
 
+def healed_slice():
+    from torch.distributed.tensor import Shard, distribute_tensor
+
+    from swarmfill.torch import tensors, torchft
+
+    mesh = dist.init_device_mesh("cpu", (2, 1, 2), mesh_dim_names=("pp", "cp", "dp"))
+    for names in "pp", "dp", ("cp", "dp"):
+        placements = [Shard(0)] * mesh[names].ndim
+        sent = distribute_tensor(torch.arange(6.0), mesh[names], placements)
+        flat = torchft._flat(sent)
+        got = tensors.rebuild(flat.values, flat.tensors.get, torchft._rebuild_sharded)
+        assert torch.zeros_like(sent).copy_(got).full_tensor().tolist() == [0, 1, 2, 3, 4, 5]
+
+
+def test_a_shard_on_a_slice_of_a_mesh_loads_into_the_healers_own(lab):
+    lab.results(lab.start(4, healed_slice))
+
+
 def test_a_late_replica_heals_its_uneven_shards_and_nothing_reshards_off_the_main_thread(lab):
     port, addresses = lab.folder / "port", [[free_address() for _ in "abc"] for _ in range(2)]
     lab.start(1, lighthouse, port)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import functools
 import logging
 import threading
@@ -31,6 +32,7 @@ from swarmfill.transfer import Progress, Pulled, Server, pull
 
 log = logging.getLogger(__name__)
 
+_SMALL_BYTES = 1 << 20
 _PLACEMENTS: dict[str, Any] = {kind.__name__: kind for kind in (Shard, Replicate, Partial)}
 
 
@@ -51,6 +53,7 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
     ) -> None:
         self._credentials = Credentials.load(credentials)
         self._server = Server(self._credentials, listen)
+        self._server.keeper.watches_size = False  # The program's callback may be slow.
         self.address = advertise or self._server.address
         self.peers = peers
         self.pulled: Pulled | None = None
@@ -68,16 +71,42 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
 
     def metadata(self) -> str:
         """torchft calls it before each quorum, and the optimizer will not step before the next."""
-        if self._manager:
-            self._offer(self._manager.current_step(), self._manager._manager_state_dict)
+        if manager := self._manager:
+            step, read = manager.current_step(), manager._manager_state_dict
+            with self._lock:
+                if step != self._offered:
+                    self._publish(step, _Offered(lambda: _flat(read())))
         return self.address
 
     def send_checkpoint(
         self, dst_ranks: list[int], step: int, state_dict: Any, timeout: timedelta
     ) -> None:
-        offered = self._offer(step, lambda: state_dict)
-        offered.capture().describe()  # An unsupported value is raised here, where torchft sees it.
-        self._sending_until = time.monotonic() + timeout.total_seconds()
+        """The source trains on meanwhile, so it serves copies of what may change.
+
+        Those are the small tensors, such as BatchNorm's statistics, and all of them once a large
+        one has been seen to change.
+        """
+        live = _flat(state_dict)  # An unsupported value is raised here, where torchft sees it.
+        large = [each for each in live.tensors.values() if not _is_small(each)]
+        versions = _versions(large)
+        offered = _Offered(functools.partial(_copied, live, _is_small))
+        offered.capture().describe()
+        with self._lock:
+            self._publish(step, offered)
+        self._sending_until = until = time.monotonic() + timeout.total_seconds()
+
+        def watch() -> None:
+            while self._sending_until == until > time.monotonic():
+                if _versions(large) != versions:
+                    whole = _Offered(functools.partial(_copied, live, torch.is_tensor))
+                    whole.capture().describe()
+                    with self._lock:
+                        if self._sending_until == until:
+                            self._publish(step, whole)
+                    return
+                time.sleep(0.01)
+
+        threading.Thread(target=watch, name="swarmfill-watch", daemon=True).start()
 
     def disallow_checkpoint(self) -> None:
         """The chosen source waits for the heals under way. The other replicas are only help."""
@@ -135,17 +164,42 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
         return received.state_dict
 
     def shutdown(self, wait: bool = True) -> None:
-        self._sending_until = 0.0
+        with self._lock:
+            self._sending_until = 0.0
         self._server.close()
 
-    def _offer(self, step: int, state_dict: Callable[[], Any]) -> _Offered:
-        offered = _Offered(state_dict)
-        with self._lock:
-            if self._offered not in (None, step):
-                self._server.withdraw()
-            self._offered = step
-            self._server.publish(step, offered)
-        return offered
+    def _publish(self, step: int, offered: _Offered) -> None:
+        if self._offered is not None:
+            self._server.withdraw()
+        self._offered = step
+        self._server.publish(step, offered)
+
+
+def _flat(state_dict: Any) -> tensors.Flat:
+    return tensors.Flat(reduce=_reduce_sharded).of(state_dict)
+
+
+def _is_small(tensor: torch.Tensor) -> bool:
+    return tensor.untyped_storage().nbytes() <= _SMALL_BYTES
+
+
+def _versions(live: Sequence[torch.Tensor]) -> list[int]:
+    return [each._version for each in live if not each.is_inference()]
+
+
+def _copied(live: tensors.Flat, chosen: Callable[[torch.Tensor], bool]) -> tensors.Flat:
+    """With copies in the host's memory of the chosen tensors, which lie and overlap as those do."""
+    flat, copies = copy.copy(live), {}
+    flat.tensors = dict(live.tensors)
+    for name, tensor in live.tensors.items():
+        if chosen(tensor) and not (tensor.is_conj() or tensor.is_neg()):
+            storage = tensor.untyped_storage()
+            if (key := (storage.device, storage.data_ptr())) not in copies:
+                copies[key] = torch.UntypedStorage(storage.nbytes(), device="cpu").copy_(storage)
+            place = tensor.storage_offset(), tensor.shape, tensor.stride()
+            empty = torch.empty(0, dtype=tensor.dtype, device="cpu")
+            flat.tensors[name] = empty.set_(copies[key], *place)
+    return flat
 
 
 def _read_shards_between_steps(manager: Manager) -> None:
@@ -170,10 +224,10 @@ def _read_shards_between_steps(manager: Manager) -> None:
 class _Offered:
     """A state dict that is only read, and is not even asked for until it is needed."""
 
-    def __init__(self, state_dict: Callable[[], Any]) -> None:
+    def __init__(self, read: Callable[[], tensors.Flat]) -> None:
         in_use = torch.cuda.is_initialized()  # type: ignore[no-untyped-call]
         gpus = [devices.at(torch.device("cuda", torch.cuda.current_device()))] if in_use else []
-        flatten = functools.cache(lambda: tensors.Flat(reduce=_reduce_sharded).of(state_dict()))
+        flatten = functools.cache(read)
         self._capture = TensorCapture(
             flatten, lambda: Placement(b"", places.places_of(flatten())).encode(), gpus
         )
@@ -191,7 +245,7 @@ class _Received:
     state_dict: Any = None
 
     def capture(self) -> Capture:
-        return _Offered(lambda: self.state_dict).capture()
+        return _Offered(lambda: _flat(self.state_dict)).capture()
 
     def load(self, description: Description) -> Load:
         made = {spec.name: tensors.allocate(spec) for spec in description.tensors}
@@ -219,7 +273,10 @@ def _reduce_sharded(value: Any, path: str) -> Any:
         given = [getattr(placement, key) for key in ("dim", "reduce_op") if hasattr(placement, key)]
         placements.append((kind, given))
     mesh = value.device_mesh
+    axes = getattr(getattr(mesh, "_layout", None), "axes", None)
     return {
+        # A slice of a mesh equals only one that lies in the same way among its root's ranks.
+        "layout": axes and (mesh._rank_map.tolist(), [(at.shape, at.stride) for at in axes]),
         "local": value._local_tensor,
         "mesh": (mesh.device_type, mesh.mesh.tolist(), mesh.mesh_dim_names),
         "groups": getattr(mesh, "_dim_group_names", None),
@@ -232,6 +289,17 @@ def _reduce_sharded(value: Any, path: str) -> Any:
 def _rebuild_sharded(plain: dict[str, Any]) -> DTensor:
     device_type, ranks, names = plain["mesh"]
     mesh = DeviceMesh(device_type, ranks, mesh_dim_names=names, _init_backend=False)
+    if plain.get("layout"):
+        root, axes = plain["layout"]
+        layout: Any = type(mesh._layout)
+        axis = type(mesh._layout[0])
+        mesh = DeviceMesh(
+            device_type,
+            mesh_dim_names=names,
+            _init_backend=False,
+            _layout=layout([axis(shape or (1,), stride or (0,)) for shape, stride in axes]),
+            _rank_map=torch.tensor(root, dtype=torch.int, device="cpu"),
+        )
     if plain["groups"] is not None:  # Every replica makes its groups alike, so under these names.
         mesh._dim_group_names = plain["groups"]
     placements = tuple(_PLACEMENTS[kind](*given) for kind, given in plain["placements"])

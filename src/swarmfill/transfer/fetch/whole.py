@@ -44,6 +44,7 @@ class Whole(Join):
         """Those that it has tried."""
         self._described: dict[Member, bytes] = {}
         """The layout that each has last described."""
+        self._refreshed: set[tuple[Member, int]] = set()
         self._reuse = self._thorough = False
         self._own: tuple[bytes, dict[int, bytes]] | None = None
         """A layout, and the hashes of the state's own blocks, while nothing has been written."""
@@ -194,8 +195,7 @@ class Whole(Join):
         # With `reuse`, a wrong donor may also have called our wrong blocks right.
         wrong = [n for n, given in ledger.given.items() if not {s for s, _ in given} <= sound]
         if wrong and self._ours[WHOLE] != vote.roots[WHOLE]:
-            shards = wrong if self._reuse else []
-            planner.theirs = yield from outside(lambda: self._target.own_hashes(shards))
+            planner.theirs = yield from outside(lambda: self._target.own_hashes(wrong))
             self._unfit |= planner.donors.keys() - {*vote.backers}
             planner.bind(ledger.redo(WHOLE, wrong), {}, bool(self._choice and self._choice.holds))
         if not (yield from self._matches(outline, vote)):
@@ -269,6 +269,13 @@ class Whole(Join):
     def _is_alike(self, member: Member) -> bool:
         return bool(member.opened and member.opened.layout == self._ledger.shape.layout)
 
+    def _refresh_layouts(self, step: int) -> None:
+        """A donor that reads its state only when it is asked may announce an earlier layout."""
+        for member in self.roster.open:
+            if not self._is_alike(member) and (member, step) not in self._refreshed:
+                self._refreshed.add((member, step))
+                member.line.send(wire.Describe(step, True))
+
     def _hear(self, member: Member, answer: wire.Answer, payload: bytes) -> None:
         super()._hear(member, answer, payload)
         if isinstance(answer, wire.Passed):
@@ -279,6 +286,8 @@ class Whole(Join):
             self._vote.hear(member, answer, self.now)
 
     def _fetch(self, planner: Planner) -> None:
+        if self._choice and self.roster.terms.authority:
+            self._refresh_layouts(self._choice.step)
         super()._fetch(planner)
         if self._choice and self._choice.stay:
             self._renew_stay(self._choice.step)

@@ -52,6 +52,8 @@ class Keeper:
         self._channel, self._on_freezing = channel, on_freezing
         self._layouts = Layouts(channel, parts, budget_bytes)
         self._lock, self._agenda = threading.Condition(), Agenda()
+        self.watches_size = True
+        """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
         self._publications = self._interruptions = 0
         self._apply_s = 0.0
         self._pauses_s: dict[bytes, float] = {}
@@ -80,7 +82,8 @@ class Keeper:
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
             self._publications += 1
-            self._sized = bool(self._layouts.latest) and self._publications.bit_count() > 1
+            looks = self.watches_size and self._publications.bit_count() == 1
+            self._sized = bool(self._layouts.latest) and not looks
             agenda.open(Window(Reader(step, capture, self._layouts)))
             self._lock.notify_all()
 
