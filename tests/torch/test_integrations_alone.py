@@ -4,12 +4,17 @@ import functools
 import math
 import os
 import shutil
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 import torch
 
 from swarmfill import ConfigError
+from swarmfill.net import revocation
+from swarmfill.net.authority import Authority
 from tests.torch import job
 from tests.torch.test_integrations import (
     DATA,
@@ -177,6 +182,95 @@ def test_a_schedule_ends_with_the_data_after_a_resume_with_other_steps(group, ac
         12 // accumulate,
     )
     assert rates == pytest.approx([5e-3 * (1 - at / steps) for at in range(steps)])
+
+
+def test_a_schedule_ends_with_the_data_after_a_resume_with_another_length(group):
+    options = {"num_train_epochs": 2, "warmup_steps": 0, "logging_steps": 1}
+    trainer_of(group(), save_strategy="epoch", **options).train()
+    (resumed := trainer_of(group(), "resumed", DATA[:20], **options)).train("out/checkpoint-6")
+    rates = [row["learning_rate"] for row in resumed.state.log_history[6:-1]]
+    assert rates == pytest.approx([5e-3, 4e-3, 3e-3, 2e-3, 1e-3])
+
+
+class Staged(list):
+    """Notes the `epoch` and the `stage` under which each sample is read."""
+
+    def __init__(self):
+        super().__init__(DATA)
+        self.epoch, self.stage, self.reads = None, 0, []
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __getitem__(self, index):
+        self.reads.append((self.epoch, self.stage))
+        return super().__getitem__(index)
+
+
+def test_samples_are_read_under_the_groups_epoch_and_after_the_epochs_callbacks(group):
+    class Curriculum(transformers.TrainerCallback):
+        def on_epoch_begin(self, args, state, control, **_):
+            data.stage = int(state.epoch)
+
+    trainer_of(group(), num_train_epochs=3, save_strategy="epoch").train()
+    resumed = trainer_of(group(), "resumed", data := Staged(), num_train_epochs=3)
+    resumed.add_callback(Curriculum)
+    resumed.train("out/checkpoint-6")
+    assert data.reads == [(1, 1)] * 24 + [(2, 2)] * 24
+
+
+def test_an_outage_between_two_epochs_is_waited_out(group, monkeypatch):
+    class Mounted(list):
+        away = False
+
+        def __getitem__(self, index):
+            if self.away:
+                raise FileNotFoundError(index)
+            return super().__getitem__(index)
+
+    def turn(loop, batch):
+        loop.usual(batch)
+        data.away = loop.group.step == 6
+
+    data = Mounted(torch.ones(12, 2))
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: setattr(data, "away", False))
+    monkeypatch.setattr("swarmfill.torch.loader.time", clock)
+    (loop := Loop(group(), data)).run(turn)
+    assert (loop.group.step, loop.group.replica.sampler.skipped) == (12, 0)
+
+
+class Normalizing(torch.utils.data.DataLoader):
+    def __iter__(self):
+        yield from super().__iter__()
+
+
+class Even(torch.utils.data.RandomSampler):
+    def __iter__(self):
+        return (index // 2 * 2 for index in super().__iter__())
+
+
+@pytest.mark.parametrize(
+    ("loader", "name"),
+    [
+        (loader_of(sampler=torch.utils.data.SequentialSampler(range(20))), "SequentialSampler"),
+        (loader_of(sampler=Even(DATA)), "Even"),
+        (Normalizing(DATA, 2), "Normalizing"),
+    ],
+)
+def test_a_loader_that_chooses_or_changes_its_samples_is_refused(group, loader, name):
+    with pytest.raises(ConfigError, match=name):
+        fit(group(), loader=loader)
+
+
+def test_a_tools_checkpoint_carries_the_revocations(group, configs, tmp_path, monkeypatch):
+    monkeypatch.setattr(revocation, "restored", set())
+    entry = Authority.load(tmp_path / "run/authority").revoke("w2")
+    listed = Path(configs[0].credentials, revocation.REVOKED_FILE)
+    listed.write_bytes(msgspec.json.encode([entry]))
+    trainer_of(group(), max_steps=1).train()
+    listed.unlink()
+    trainer_of(group(), max_steps=2).train("out/checkpoint-1")
+    assert revocation.read(listed) == [entry]
 
 
 class Steps:

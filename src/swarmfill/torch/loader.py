@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import functools
 import logging
 import random
@@ -40,11 +41,35 @@ class _Failure(NamedTuple):
     error: Exception
 
 
+@dataclasses.dataclass
+class Seen:
+    """What a worker knows of its data set. It outlasts a `Loader`, which may serve one epoch."""
+
+    dataset: Any = None
+    last_read: Batch | None = None
+    tried: int = 0
+    bad: int = 0
+    """How many samples it has been given, and how many of them were unreadable."""
+    least_bad_share: float = 0.0
+    """What was still unreadable after the longest wait, and so is the data's own fault."""
+
+    def turn_to(self, dataset: Any) -> None:
+        if dataset is not self.dataset:
+            vars(self).update(vars(Seen(dataset)))
+
+
 class Loader:
     """Loads ahead as if nothing will change in the group, and starts again when something has."""
 
     def __init__(
-        self, sampler: Sampler, dataset: Any, options: dict[str, Any], part: int = 0, parts: int = 1
+        self,
+        sampler: Sampler,
+        dataset: Any,
+        options: dict[str, Any],
+        part: int = 0,
+        parts: int = 1,
+        *,
+        seen: Seen | None = None,
     ) -> None:
         """It loads one of so many `parts` of each batch."""
         if taken := _OWN_OPTIONS & options.keys():
@@ -61,11 +86,8 @@ class Loader:
         self._options |= {"collate_fn": collated, "worker_init_fn": self._reader.start}
         self._batches: Iterator[Any] = iter(())
         self._loader = self._new_loader()
-        self._last_read: Batch | None = None
-        self._tried = self._bad = 0
-        """How many samples it has been given, and how many of them were unreadable."""
-        self._least_bad_share = 0.0
-        """What was still unreadable after the longest wait, and so is the data's own fault."""
+        self._seen = seen or Seen()
+        self._seen.turn_to(dataset)
         self._dice = random.Random(0)
 
     def load(self, rank: int, size: int, inner_step: int) -> Any:
@@ -78,26 +100,29 @@ class Loader:
             log.warning("Loading failed, and is tried again: %s", _said(loaded.error))
             loaded = self._load_again(batch)
         if not isinstance(loaded, Unreadable):
-            self._last_read = batch
-            self._tried += len(batch)
+            self._seen.last_read = batch
+            self._seen.tried += len(batch)
         return loaded
 
     def _load_again(self, batch: Batch) -> Any:
         """With no prefetching, since a process may have died on a later batch."""
-        give_up_at, pause_s = time.monotonic() + (OUTAGE_S if self._last_read else 0), 0.1
+        give_up_at, pause_s = time.monotonic() + (OUTAGE_S if self._seen.last_read else 0), 0.1
         while True:
             # These come first, or an outage that ends would blame the batch.
             works = self._reads_others(batch)
-            failing = self._failing_share(batch) if works and self._last_read else 0.0
+            failing = self._failing_share(batch) if works and self._seen.last_read else 0.0
             many_fail = failing > _USUAL_TIMES * self._bad_share + _CHANCE_SHARE
             if not isinstance(loaded := self._alone(batch), _Failure):
                 return loaded
             bad = [index for index in batch if self._fails(batch.like([index]))]
             works = works and (time.monotonic() >= give_up_at or not many_fail)
-            if works or (not self._last_read and 0 < len(bad) < len(batch)):
+            if works or (not self._seen.last_read and 0 < len(bad) < len(batch)):
                 log.warning("Cannot load samples %s: %s", bad or batch, _said(loaded.error))
-                self._tried, self._bad = self._tried + len(batch), self._bad + max(len(bad), 1)
-                self._least_bad_share = failing if many_fail else self._least_bad_share
+                self._seen.tried, self._seen.bad = (
+                    self._seen.tried + len(batch),
+                    self._seen.bad + max(len(bad), 1),
+                )
+                self._seen.least_bad_share = failing if many_fail else self._seen.least_bad_share
                 return Unreadable(bad)
             if time.monotonic() >= give_up_at:
                 raise loaded.error
@@ -107,13 +132,13 @@ class Loader:
     def _reads_others(self, batch: Batch) -> bool:
         """Otherwise the fault is the program's or the storage's, and no sample may be blamed."""
         dice, length = random.Random(batch.seed), self._sampler.length
-        controls: list[Sequence[int]] = [self._last_read] if self._last_read else []
+        controls: list[Sequence[int]] = [self._seen.last_read] if self._seen.last_read else []
         controls += (dice.sample(range(length), len(batch)) for _ in range(_CONTROLS))
         return not all(self._fails(batch.like(indices)) for indices in controls)
 
     @property
     def _bad_share(self) -> float:
-        return max((self._bad + 1) / (self._tried + 1), self._least_bad_share)
+        return max((self._seen.bad + 1) / (self._seen.tried + 1), self._seen.least_bad_share)
 
     def _failing_share(self, batch: Batch) -> float:
         """Of other samples, drawn at random. A cache keeps some readable through an outage."""

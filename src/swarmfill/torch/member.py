@@ -21,7 +21,7 @@ from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
-from swarmfill.torch.loader import Loader, Unreadable
+from swarmfill.torch.loader import Loader, Seen, Unreadable
 from swarmfill.torch.state import TorchState
 from swarmfill.worker import api
 from swarmfill.worker.gradients import require_room
@@ -175,6 +175,7 @@ class Worker:
         self._training, self.core = training, core
         self._closed = self._gave_up = False
         self._commits = 0
+        self._seen = Seen()
         self._dealt_for: object = None
         self._in_hand: Batch | None = None
         self._exit = _entered(training, core)
@@ -218,7 +219,8 @@ class Worker:
         `options` are those of `DataLoader`, such as `num_workers` and `collate_fn`.
         """
         sampler = require_sampler(self._training)
-        return self._batches(sampler, Loader(sampler, dataset, options).load)
+        loader = Loader(sampler, dataset, options, seen=self._seen)
+        return self._batches(sampler, loader.load)
 
     def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
         while not self._training.finished():

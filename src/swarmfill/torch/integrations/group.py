@@ -187,7 +187,7 @@ class Group:
 
     def save(self) -> Saved:
         """What a tool's checkpoint lacks: the used samples, the average and `extra` objects."""
-        return Saved.of(self.step, self.replica, self._objects())
+        return Saved.of(self.worker.core, self.replica, self._objects())
 
     def end(self) -> None:
         """Leaves a run that has ended, or that the program has asked to stop."""
@@ -302,6 +302,11 @@ def _dataset_of(loader: Any) -> Any:
             "The group hands out samples by index, so it needs one DataLoader over a data set that "
             "has a length and indices. Nothing was started."
         )
+    if not _iterates_as_usual(loader):
+        raise ConfigError(
+            f"The group loads the batches itself, and cannot follow the __iter__ of "
+            f"{type(loader).__name__}. Nothing was started. Do its work in a collate_fn."
+        )
     return loader.dataset
 
 
@@ -313,10 +318,15 @@ def _size_of(loader: Any) -> int:
 
 def _shuffles(loader: Any) -> bool:
     order = loader.batch_sampler.sampler
-    whole = isinstance(order, data.RandomSampler) and len(order) == len(loader.dataset)
-    if not ((whole and not order.replacement) or isinstance(order, data.SequentialSampler)):
+    shuffles = isinstance(order, data.RandomSampler) and not order.replacement
+    known = shuffles or isinstance(order, data.SequentialSampler)
+    if not (known and _iterates_as_usual(order) and len(order) == len(loader.dataset)):
         raise _unknown_order(order)
-    return whole
+    return shuffles
+
+
+def _iterates_as_usual(source: Any) -> bool:
+    return type(source).__iter__.__module__.partition(".")[0] in ("torch", "accelerate")
 
 
 def _unknown_order(order: object) -> ConfigError:

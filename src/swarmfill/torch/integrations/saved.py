@@ -2,14 +2,22 @@
 
 from __future__ import annotations
 
+import contextlib
+import logging
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-from swarmfill.errors import ConfigError
+import msgspec
+
+from swarmfill.errors import ConfigError, CredentialsError
+from swarmfill.net import revocation
 from swarmfill.state import codec, restoring
 from swarmfill.torch import tensors
 from swarmfill.torch.integrations.planned import PlannedReplica
+from swarmfill.worker import api
 from swarmfill.worker.sampler import Sampler
+
+log = logging.getLogger(__name__)
 
 
 class _Counts(NamedTuple):
@@ -20,8 +28,7 @@ class _Counts(NamedTuple):
     sampler: dict[str, Any]
     founded_ns: int = 0
     paces: list[tuple[bool, str]] | None = None
-    keeps_epoch: bool = False
-    """Another data set goes on at this epoch, and not at the first."""
+    revocations: bytes = b"[]"
 
 
 class Saved(NamedTuple):
@@ -31,9 +38,13 @@ class Saved(NamedTuple):
     """The average and the program's own objects, in a form that `weights_only` loads."""
 
     @classmethod
-    def of(cls, step: int, replica: PlannedReplica, objects: Mapping[str, Any]) -> Saved:
+    def of(cls, core: api.Worker, replica: PlannedReplica, objects: Mapping[str, Any]) -> Saved:
         notes, sampler = replica.state.notes, replica.sampler.state_dict()
-        counts = _Counts(step, replica.epoch_step, sampler, notes["founded_ns"], notes["paces"])
+        revoked = core._engine.credentials.revocations
+        with contextlib.suppress(OSError, CredentialsError):
+            revoked.reread()
+        later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
+        counts = _Counts(core.step, replica.epoch_step, sampler, *later)
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():
             states["ema"] = average
@@ -47,14 +58,17 @@ class Saved(NamedTuple):
 
     def with_new_schedules(self) -> Saved:
         """For a second `fit`, which keeps Lightning's counts and makes the schedulers again."""
-        return self._replace(text=_text(self._counts()._replace(paces=[], keeps_epoch=True)))
+        return self._replace(text=_text(self._counts()._replace(paces=[])))
 
     def load(self, sampler: Sampler, objects: Mapping[str, Any]) -> None:
         counts, states = self._counts(), self._states()
-        state = {**sampler.resumed(counts.sampler), "steps": counts.step}
-        if counts.keeps_epoch and counts.sampler["length"] != sampler.length:
-            state["next"] = counts.sampler["next"] // counts.sampler["length"] * sampler.length
-        sampler.load_state_dict(state)
+        if counts.sampler["length"] == sampler.length:
+            state = sampler.resumed(counts.sampler)
+        else:
+            state = _as_far_as(counts.sampler, sampler)
+        sampler.load_state_dict({**state, "steps": counts.step})
+        entries = msgspec.json.decode(counts.revocations, type=list[revocation.Revocation])
+        revocation.restored.update(entries)
         for name, each in objects.items():
             if name in states:
                 each.load_state_dict(states[name])
@@ -86,6 +100,14 @@ def require_saved(text: str | None, where: object) -> str:
             "Nothing was started. Load its weights into the model, and found a new run."
         )
     return text
+
+
+def _as_far_as(saved: Mapping[str, Any], sampler: Sampler) -> dict[str, Any]:
+    """Another data set goes on at the same share of its epochs, since the schedule does."""
+    state = sampler.state_dict()
+    epoch, place = divmod(saved["next"] * sampler.length // saved["length"], sampler.length)
+    log.warning("The data set is another one. It goes on at the same point of epoch %d.", epoch)
+    return state | {"next": epoch * sampler.length + place - place % state["batch_size"]}
 
 
 def _text(counts: _Counts) -> str:

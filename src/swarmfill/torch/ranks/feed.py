@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.loader import Loader, Unreadable
+from swarmfill.torch.loader import Loader, Seen, Unreadable
 from swarmfill.torch.ranks.node import Node
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.sampler import Sampler
@@ -28,6 +28,7 @@ class Feed:
         """This rank's samples of the last batch that was loaded."""
         self.repeats = 1
         """On rank 0: how many ranks have each of them."""
+        self._seen = Seen()
 
     def new_loader(self, dataset: Any, options: dict[str, Any]) -> Loader:
         assert self._mirror
@@ -36,7 +37,9 @@ class Feed:
                 f"A batch of {size} cannot be divided among {self._node.size} ranks. The sampler's "
                 "batch_size is a whole worker's."
             )
-        return Loader(self._mirror, dataset, options, self._node.rank, self._node.size)
+        return Loader(
+            self._mirror, dataset, options, self._node.rank, self._node.size, seen=self._seen
+        )
 
     def hand_out(self) -> None:
         if sampler := self._sampler:
