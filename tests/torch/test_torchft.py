@@ -68,6 +68,7 @@ def test_a_buffer_that_differs_costs_none_of_the_other_replicas_blocks(transport
         got = transports[3].recv_checkpoint(0, slow.address, 5, TIMEOUT)
     assert not any(buffer.any() for _, buffer in got.values())
     assert transports[3].pulled.bytes_by_source["r0"] < 0.9 * weights.nbytes
+    assert sum(transports[3].pulled.bytes_by_source.values()) == transports[3].pulled.state_bytes
 
 
 @pytest.mark.parametrize("size", [3, 1_000_000], ids=["a buffer", "the weights"])

@@ -195,7 +195,8 @@ def _copied(live: tensors.Flat, chosen: Callable[[torch.Tensor], bool]) -> tenso
         if chosen(tensor) and not (tensor.is_conj() or tensor.is_neg()):
             storage = tensor.untyped_storage()
             if (key := (storage.device, storage.data_ptr())) not in copies:
-                copies[key] = torch.UntypedStorage(storage.nbytes(), device="cpu").copy_(storage)
+                room = torch.empty(storage.nbytes(), dtype=torch.uint8, device="cpu")
+                copies[key] = room.untyped_storage().copy_(storage)
             place = tensor.storage_offset(), tensor.shape, tensor.stride()
             empty = torch.empty(0, dtype=tensor.dtype, device="cpu")
             flat.tensors[name] = empty.set_(copies[key], *place)

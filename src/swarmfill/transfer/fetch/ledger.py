@@ -10,7 +10,7 @@ from __future__ import annotations
 import itertools
 from array import array
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -119,6 +119,13 @@ class Ledger:
         """Some shards of a bundle that is held were wrong, and are to come again at its step."""
         self._forget(shards)
         return self._draft(bundle, shards, self.held.pop(bundle), "")
+
+    def credit_kept(self, sources: Mapping[int, int]) -> None:
+        """What `redo` found right in these shards had come from these sources."""
+        for shard, source in sources.items():
+            kept = sum(size for each, size in self.given.get(shard, ()) if not each)
+            self.used[0] -= kept
+            self.used[source] += kept
 
     def discard(self, bundle: int) -> None:
         """Gives up whatever is held or on order of it."""

@@ -194,12 +194,17 @@ class Whole(Join):
         sound = {self.account.source(name) for name in vote.backers}
         # With `reuse`, a wrong donor may also have called our wrong blocks right.
         wrong = [n for n, given in ledger.given.items() if not {s for s, _ in given} <= sound]
+        first = {n: max(ledger.given[n], key=lambda each: each[1])[0] for n in wrong}
         if wrong and self._ours[WHOLE] != vote.roots[WHOLE]:
-            planner.theirs = yield from outside(lambda: self._target.own_hashes(wrong))
+            # An authority's helpers are not suspects: their states differ in a few buffers.
+            shards = wrong if self._reuse or self.roster.terms.authority else []
+            planner.theirs = yield from outside(lambda: self._target.own_hashes(shards))
             self._unfit |= planner.donors.keys() - {*vote.backers}
             planner.bind(ledger.redo(WHOLE, wrong), {}, bool(self._choice and self._choice.holds))
         if not (yield from self._matches(outline, vote)):
             raise Restart(f"what came of step {ledger.step} is not what its witnesses hold")
+        if not self._reuse:
+            ledger.credit_kept(first)
         return outline
 
     def _give_up(self, choice: Choice, restart: Restart) -> Task[None]:
