@@ -1,14 +1,17 @@
 """`swarmfill recover` acts on what is so when the operator has answered."""
 
 import asyncio
+import itertools
 import os
 import signal
 
 import click
+import msgspec
 import pytest
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.consensus.recovery import Origin
+from swarmfill.group.status import GroupStatus, Traffic
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import survey
 from tests.cli.site import eventually
@@ -61,3 +64,20 @@ def test_survivors_that_train_again_when_they_are_reserved_end_the_recovery(site
     found = asyncio.run(survey.survey([site.addresses["c"]], credentials))
     with pytest.raises(SwarmfillError, match="The run is alive"):
         asyncio.run(survey.reserve(found, credentials, Origin("c", ("c",), ())))
+
+
+def test_a_survivor_that_is_between_two_runs_is_waited_for(site, monkeypatch):
+    async def between_runs_at_first(*arguments):
+        answers, errors = await ask_all(*arguments)
+        if next(calls) < 4:
+            for address, each in answers.items():
+                blank = GroupStatus(each.name, Traffic())
+                answers[address] = msgspec.structs.replace(each, group=blank)
+        return answers, errors
+
+    three_workers(site)
+    site.kill("a", "b")
+    eventually(lambda: site.run("status", "c").exit_code == 3)
+    ask_all, calls = survey.ask_all, itertools.count()
+    monkeypatch.setattr(survey, "ask_all", between_runs_at_first)
+    assert "starts from c" in site.run("recover", "c", "--yes").stdout

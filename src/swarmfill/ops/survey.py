@@ -8,6 +8,7 @@ import logging
 import time
 from collections.abc import Mapping, Sequence
 
+from swarmfill.errors import SwarmfillError
 from swarmfill.group.consensus import recovery
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import covers
@@ -17,6 +18,7 @@ log = logging.getLogger(__name__)
 
 _LEAST_S, _SLOWER = 15.0, 20
 """One that takes this long, and this many times as long as the first, has a trainer that hangs."""
+_SEARCH_S, _LOOK_S = 60.0, 0.5
 _EXAMINATION_S = 300.0
 """Hashing a large state on a slow device takes this long at the very most."""
 
@@ -51,11 +53,33 @@ async def choose_origin(
 
     It also gives the survivors. A worker that was restarted has neither a place nor a state.
     """
-    require_stopped(found)
-    examined = await examine(found, credentials)
+    while True:
+        require_stopped(found)
+        found = await _examined(found, credentials)
+        if not (astray := [at for at, each in found.items() if each.held and not each.group.run]):
+            break
+        await _await_runs({at: found[at].name for at in astray}, credentials)
+        found = await survey(list(found), credentials)
+    examined = _survivors(found)
     names = {each.name for each in examined if each.member or each.held}
     survivors = {address: each for address, each in found.items() if each.name in names}
     return recovery.choose(examined, wanted), survivors
+
+
+async def _await_runs(astray: Mapping[str, str], credentials: Credentials) -> None:
+    """A worker whose sources have just died holds a copy that no run can start from yet."""
+    names = ", ".join(sorted({*astray.values()}))
+    log.warning("Waiting for %s, which holds a state and is still looking for its run.", names)
+    give_up_at = time.monotonic() + _SEARCH_S
+    while time.monotonic() < give_up_at:
+        await asyncio.sleep(_LOOK_S)
+        answers, _ = await ask_all(astray, credentials, AskStatus(), Status)
+        if all(each.group.run for each in answers.values()):
+            return
+    raise SwarmfillError(
+        f"{names} holds a state, and is still looking for its run. Do not restart it: try again, "
+        "or save its copy with `swarmfill pull`. Nothing was changed."
+    )
 
 
 def require_stopped(found: Mapping[str, Status]) -> None:
@@ -64,6 +88,10 @@ def require_stopped(found: Mapping[str, Status]) -> None:
 
 async def examine(found: Mapping[str, Status], credentials: Credentials) -> list[recovery.Survivor]:
     """Each of them, with the root of its state as it is now."""
+    return _survivors(await _examined(found, credentials))
+
+
+async def _examined(found: Mapping[str, Status], credentials: Credentials) -> dict[str, Status]:
     question, began = AskStatus(examine=True), time.monotonic()
     examined: dict[str, Status] = {}
 
@@ -80,7 +108,7 @@ async def examine(found: Mapping[str, Status], credentials: Credentials) -> list
             await asyncio.gather(*map(ask_one, found))
     if silent := sorted({found[address].name for address in found.keys() - examined.keys()}):
         log.warning("The state of %s is left out: it was not hashed in time.", ", ".join(silent))
-    return _survivors({**found, **examined})
+    return {**found, **examined}
 
 
 async def reserve(
