@@ -8,7 +8,7 @@ import logging
 import socket
 import threading
 from collections.abc import Callable, Iterator
-from socketserver import BaseServer, ThreadingMixIn
+from socketserver import BaseServer, TCPServer, ThreadingMixIn
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 
@@ -47,6 +47,12 @@ class _Server(ThreadingMixIn, WSGIServer):
         self._changed = threading.Condition()
         super().__init__(addresses.parse(address), _Handler)
 
+    def server_bind(self) -> None:
+        """Without the lookup of its own name, which waits for a name server that may be silent."""
+        TCPServer.server_bind(self)
+        self.server_name, self.server_port = self.socket.getsockname()[:2]
+        self.setup_environ()
+
     def process_request(self, request: Any, client_address: Any) -> None:
         with self._changed:
             while len(self._open) >= MAX_CONNECTIONS:
@@ -80,7 +86,7 @@ async def serve(address: str, status: Callable[[], Status]) -> None:
     registry = CollectorRegistry()
     registry.register(Scrape())
     ProcessCollector(registry=registry)
-    server = _Server(address)
+    server = await asyncio.to_thread(_Server, address)  # The address may be a name.
     server.set_app(make_wsgi_app(registry))
     threading.Thread(target=server.serve_forever, name="swarmfill-metrics", daemon=True).start()
     try:
