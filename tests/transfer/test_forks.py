@@ -1,5 +1,6 @@
 """A trainer's forked children neither suffer from what they inherit, nor hold or harm it."""
 
+import concurrent.futures
 import contextlib
 import gc
 import mmap
@@ -8,6 +9,7 @@ import random
 import signal
 import socket
 import ssl
+import stat
 import subprocess
 import sys
 import time
@@ -17,11 +19,12 @@ from pathlib import Path
 import pytest
 
 from swarmfill.errors import WorkerClosed
-from swarmfill.net import forks
+from swarmfill.net import forks, listener
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.shared import receive, share
+from swarmfill.worker.sidecar import pipe
 from tests.transfer.rig import blank, make_state, same
 from tests.transfer.streams import Port, carry, counters, ship, wait_until
 
@@ -212,3 +215,23 @@ def test_children_of_a_joiner_and_its_donor_can_exit_in_the_ordinary_way(tmp_pat
     keys = throwaway_run(tmp_path / "run", ["a", "b"])
     program = Path(__file__).with_name("forking_trainer.py")
     subprocess.run([sys.executable, program, *keys.values()], check=True, timeout=120)
+
+
+@pytest.mark.parametrize("make", [lambda: listener.reserve("127.0.0.1:0"), lambda: pipe.pair()[0]])
+def test_a_socket_that_is_made_during_another_threads_fork_does_not_reach_the_child(
+    make, monkeypatch
+):
+    def forking_meanwhile(sock, *arguments, **options):
+        usual(sock, *arguments, **options)
+
+        def check():
+            assert not stat.S_ISSOCK(os.fstat(sock.fileno()).st_mode)
+
+        if not children:
+            children.append(pool.submit(in_child, check))
+            concurrent.futures.wait(children, 0.3)
+
+    usual, children = socket.socket.__init__, []
+    monkeypatch.setattr(socket.socket, "__init__", forking_meanwhile)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool, make():
+        children[0].result()

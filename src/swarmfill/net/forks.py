@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import socket
 import threading
 import weakref
 from typing import Protocol, TypeVar
@@ -47,6 +48,18 @@ def private(file: F) -> F:
     with gate:
         _private.add(file)
     return file
+
+
+def new_socket(family: socket.AddressFamily) -> socket.socket:
+    """A private one, which no fork sees before it is."""
+    with gate:
+        return private(socket.socket(family))
+
+
+def socket_pair(kind: socket.SocketKind) -> tuple[socket.socket, socket.socket]:
+    with gate:
+        one, other = socket.socketpair(type=kind)
+        return private(one), private(other)
 
 
 def _disown() -> None:

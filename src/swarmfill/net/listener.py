@@ -39,7 +39,7 @@ def reserve(address: str) -> socket.socket:
     host, port = addresses.parse(address)
     with _blaming(address), contextlib.ExitStack() as stack:
         family, *_, where = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        sock = stack.enter_context(forks.private(socket.socket(family)))
+        sock = stack.enter_context(forks.new_socket(family))
         tcp.prefer(sock, socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         if family == socket.AF_INET6:
             sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, host != "::")
@@ -140,7 +140,8 @@ class Listener:
         # Each handshake takes milliseconds, and a step's messages wait for the loop's next turn.
         for _ in range(3):
             try:
-                sock, _peer = self._socket.accept()
+                with forks.gate:
+                    sock = forks.private(self._socket.accept()[0])
             except (BlockingIOError, ConnectionError):
                 return
             except OSError as error:
@@ -148,7 +149,7 @@ class Listener:
                 loop.remove_reader(self._socket)
                 loop.call_later(1.0, self._resume)
                 return
-            forks.private(sock).setblocking(False)
+            sock.setblocking(False)
             if tcp.window_segments(sock) >= tuning.FIRST_WINDOW_SEGMENTS:
                 tcp.pace(sock, tuning.START_BYTES_PER_S)
             if len(self._strangers) >= self._max_strangers:

@@ -56,7 +56,8 @@ class Launcher:
         self._failures: list[SwarmfillError] = []  # The first is the cause.
         self._sending, self._steering = threading.Lock(), threading.Lock()
         listening = reserve(config.listen)
-        self._port = forks.private(listening.dup())
+        with forks.gate:
+            self._port = forks.private(listening.dup())
         port = listening.getsockname()[1]
         self.address = config.advertise or advertised(config.listen, port, config.neighbors)
         self._commands, far_commands = pipe.pair()

@@ -95,10 +95,10 @@ _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30
 
 
 def pair(kind: socket.SocketKind = socket.SOCK_STREAM) -> tuple[socket.socket, socket.socket]:
-    ends = socket.socketpair(type=kind)
+    ends = forks.socket_pair(kind)
     for end in ends:
         end.setblocking(True)  # Whatever the program has given to `socket.setdefaulttimeout`.
-        tcp.prefer(forks.private(end), socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * _LARGE_BYTES)
+        tcp.prefer(end, socket.SOL_SOCKET, socket.SO_SNDBUF, 4 * _LARGE_BYTES)
     return ends
 
 
