@@ -2,11 +2,12 @@
 
 import asyncio
 import socket
+import time
 
 import pytest
 import uvloop
 
-from swarmfill.group.io import detours, dialing, step_streams
+from swarmfill.group.io import detours, dialing, links, step_streams
 from swarmfill.group.io.links import Links
 from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
@@ -126,5 +127,25 @@ def test_streams_take_only_the_address_of_a_host_that_answers(play, monkeypatch,
         step_streams._dial(dialled := Dialled(), f"both:{b.listener.port}", 6)
         await asyncio.gather(*step_streams._dialing)
         assert dialled == ["127.0.0.1"] * 6
+
+    play(story)
+
+
+@pytest.mark.parametrize("ending", [True, False])
+def test_an_idle_link_is_kept_only_if_a_certificate_is_about_to_end(play, monkeypatch, ending):
+    monkeypatch.setattr(links, "_ENDING_S", 1e9 * ending)
+    monkeypatch.setattr(links, "_KEEP_S", 0.0)
+    monkeypatch.setattr(links, "_KEPT_S", 60.0)
+
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: b.got and a.greetings)
+        link, before = a.links._open[b.address][0].link, time.monotonic()
+        b.links.keep_alive()
+        await until(lambda: link.last_heard > before or not ending)
+        a.links.release(b.address)
+        a.links.send(b.address, numbered(1), b"")
+        await until(lambda: len(b.got) == 2 or a.refusals)
+        assert link.closed != ending
 
     play(story)

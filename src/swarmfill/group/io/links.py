@@ -32,6 +32,9 @@ _WAITING_MESSAGES = 64
 _CROSSED_S = 2.0
 """Two links made within this time of each other were dialled from both ends at once."""
 _IDLE_S = 20.0
+_ENDING_S = 6 * 3600.0
+"""So long before a certificate ends, its links are kept. It is longer than any step."""
+_KEEP_S, _KEPT_S = 1.0, 2.5
 _SPARE_S = 3.0
 """So long the native streams wait for another connection to their peer."""
 _KNOCK_S, _KNOCK_PATIENCE_S = 0.25, 1.0
@@ -83,6 +86,7 @@ class Links:
         self._tasks: set[asyncio.Task[None]] = set()
         self._turned_away: deque[str] = deque(maxlen=_REMEMBERED_REFUSALS)
         self._closed = False
+        self._kept_at = 0.0
         self.traffic = Traffic()
 
     def send(self, address: str, envelope: Envelope, payload: Payload) -> None:
@@ -105,6 +109,25 @@ class Links:
         """Lets every peer hear this worker."""
         for connections in self._open.values():
             connections[0].pulse()
+
+    def keep_alive(self) -> None:
+        """A link that could soon not be made again must not be closed for being idle."""
+        if (now := time.monotonic()) - self._kept_at > _KEEP_S:
+            self._kept_at = now
+            for connections in self._open.values():
+                if self._is_last(connections[0].link):
+                    connections[0].pulse()
+
+    def release(self, address: str) -> None:
+        """The node has no more use for the link, or wants a new one."""
+        links = (each.link for each in self._open.get(address, ()))
+        now = time.monotonic()
+        if not any(self._is_last(link) and now - link.last_heard < _KEPT_S for link in links):
+            self.drop(address)
+
+    def _is_last(self, link: Link) -> bool:
+        ends_at_s = min(link.peer.expires_at_s, self._credentials.identity.expires_at_s)
+        return time.time() > ends_at_s - _ENDING_S
 
     def rate(self, address: str) -> float:
         """Bytes a second that the link has been seen to carry. 0 if there is none."""
