@@ -173,3 +173,20 @@ def test_a_repaired_member_that_trails_the_head_is_waited_for_again(play):
         await group.until(lambda: not watch.repairing)
 
     play(story)
+
+
+def test_of_two_workers_with_one_name_one_is_told_however_slowly_they_take_turns(play):
+    async def story(group):
+        workers = await group.found(3)
+        group.keys["w4"] = group.keys["w3"]
+        twins = [workers[2], group.add()]
+        twins[1].follow(workers[0])
+        for turn in range(1, 6):
+            coming, going = twins[turn % 2], twins[1 - turn % 2]
+            assert not going.got(events.Twinned)
+            coming.service.submit(events.Admit())
+            await group.until(lambda: coming.standing and coming.standing.member)  # noqa: B023
+            await group.until(lambda: not going.standing.member)  # noqa: B023
+        assert twins[0].got(events.Twinned) and not twins[1].got(events.Twinned)
+
+    play(story)

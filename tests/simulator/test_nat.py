@@ -4,7 +4,6 @@ from dataclasses import replace
 
 import pytest
 
-from swarmfill.errors import CredentialsError
 from swarmfill.group.consensus import voters
 from swarmfill.group.log.records import Member
 from swarmfill.group.membership.eviction import Inquiry
@@ -240,10 +239,9 @@ def test_a_newcomer_with_no_link_to_the_proposer_is_not_evicted_before_it_can_sa
         last = view(world).voters[-1]  # The proposer asks the first two about the silent.
         world.network.hosts[last] = replace(world.network.hosts[last], forwarded=True)
         joiner = world.join(Host("far", nat="B", rejects=True), [last])
-        try:
-            world.timeline.run(25)
-        except CredentialsError as error:  # It takes so many evictions for a namesake's doing.
-            raise AssertionError from error
+        world.timeline.run(25)
+        views = world.checker.runs[view(world).run].views.values()
+        assert len({each.members["far"] for each in views if "far" in each.members}) <= 2
         assert joiner.training
         assert view(world).proposer == last
 

@@ -139,3 +139,19 @@ def test_when_seats_are_given_up_most_of_the_next_voters_are_no_suspects():
         heard = {*chosen} - {*suspects}
         assert len(chosen) % 2
         assert 2 * len(heard) > len(chosen) or len(suspects) == size
+
+
+def test_members_that_give_no_gradient_yet_have_their_votes(monkeypatch):
+    """As in a round of DiLoCo, whose roll calls are steps with no gradient."""
+    world = group("a")
+    monkeypatch.setattr(
+        "swarmfill.lab.simulator.model.contribution",
+        lambda serial, step, *_: events.Contribute(step, 1.0, b"", events.Flaw.DECLARED),
+    )
+    world.fault("everybody", "gives no gradient")
+    for host in hosts("aaaa", first=1):
+        world.join(host)
+    take_steps(world, 12)
+    assert len(view(world).voters) == 5
+    world.kill("w0", silent=True)
+    take_steps(world, 3)

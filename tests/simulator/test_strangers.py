@@ -1,6 +1,7 @@
 """Only the very worker counts as a member, whoever else has its address."""
 
 import logging
+from dataclasses import replace
 
 import pytest
 
@@ -85,3 +86,18 @@ def test_a_trainer_that_wakes_when_its_members_have_all_left_asks_its_neighbors(
     replace_the_founders(world)
     world.timeline.run(45)
     assert late.training and late.step >= view(world).step - 1
+
+
+def test_a_member_whose_address_lapses_is_found_hidden_and_the_lead_stays_with_another():
+    world = group("aaaaa")
+    world.timeline.run(5)
+    network, lapsed = world.network, world.workers["w1"].sidecar
+    world.fault("w1", "loses its address")
+    network.hosts["w1"] = replace(network.hosts["w1"], nat="gone")
+    for address in list(lapsed.links):
+        network.disconnect(lapsed, address)
+    world.timeline.run(8)
+    assert view(world).hidden == ("w1",)
+    world.kill("w0")
+    take_steps(world, 5)
+    assert view(world).proposer != "w1"

@@ -575,9 +575,40 @@ def test_a_copy_proves_nothing_until_an_update_was_applied_to_it():
 def test_a_namesake_is_named():
     world, life = member()
     with pytest.raises(CredentialsError, match="share a certificate"):
-        for _ in range(10):
-            world.news.append(standing(world.head, member=False))
-            world.run(commit(life, b""))
+        world.news += [events.Twinned(), standing(world.head, member=False)]
+        world.run(commit(life, b""))
+
+
+def test_a_worker_that_is_dropped_again_and_again_is_not_taken_for_a_twin():
+    world, life = member()
+    for _ in range(10):
+        world.news.append(standing(world.head, member=False))
+        world.run(commit(life, b""))
+    assert life.member
+
+
+def test_a_poll_of_a_dropped_worker_asks_to_come_back_and_does_not_wait():
+    world, life = member()
+    world.news.append(standing(world.head, member=False))
+    world.seen.clear()
+    assert world.run(life.poll()) and not life.member and world.told(events.Admit)
+    waits = [each for each in world.seen if isinstance(each, effects.Receive | effects.Witness)]
+    assert waits == [effects.Receive(0)]
+    for _ in range(2):
+        world.run(life.poll())
+    assert life.rank is not None
+
+
+def test_a_search_for_a_witness_that_is_refused_at_once_does_not_spin():
+    world, life = member()
+    world.news.append(standing(world.head, member=False))
+    world.head += 1
+    world.news.append(stepped(world.head))
+    answers = iter([JoinRefused("nobody to ask", False), (world.head, [root(world.head)])])
+    world.witness = lambda _: next(answers)
+    world.run(commit(life, b""))
+    refused = next(at for at, each in enumerate(world.seen) if isinstance(each, effects.Witness))
+    assert world.seen[refused + 1].timeout_s > 0
 
 
 def test_a_promotion_outlasts_the_repair_that_it_meets():

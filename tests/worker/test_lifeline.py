@@ -6,6 +6,7 @@ import logging
 import mmap
 import os
 import resource
+import signal
 import socket
 import subprocess
 import sys
@@ -22,6 +23,8 @@ from swarmfill.group.events import STRIPED_BYTES, Lingering
 from swarmfill.net import frames
 from swarmfill.net.authority import throwaway_run
 from swarmfill.ops import wire
+from swarmfill.state.tree import Tree
+from swarmfill.worker.engine import Engine
 from swarmfill.worker.sidecar import launcher, lifeline
 from swarmfill.worker.sidecar.process import _LogToTrainer
 
@@ -265,3 +268,28 @@ def test_a_sidecar_ends_although_a_task_swallows_its_cancellation(found, monkeyp
     worker, _ = found()
     worker.close()  # It would kill one that stays, as a dead trainer cannot.
     assert [each.returncode for each in started] == [0]
+
+
+def test_an_interrupt_ends_a_whole_pull(keys):
+    def config(name, **settings):
+        return swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", **settings)
+
+    def interrupt(progress):
+        reports.append(progress)
+        joiner.sidecar.interrupt()
+
+    state, reports = {"w": np.random.default_rng(0).random(1 << 20)}, []
+    with swarmfill.found(state, id, config("a")) as founder:
+        blank = Tree({"w": np.zeros_like(state["w"])})
+        joiner = Engine(blank, id, config("b", neighbors=[founder.address]), interrupt)
+        with pytest.raises(swarmfill.WorkerClosed, match="interrupted"):
+            joiner.run(joiner.life.join())
+    assert len(reports) == 1
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGUSR2, signal.SIGTERM])
+def test_a_schedulers_notice_to_the_whole_job_is_the_trainers_alone(found, number):
+    worker, sidecar = found()
+    with worker:
+        sidecar.send_signal(number)
+        assert worker.commit(LARGE).used

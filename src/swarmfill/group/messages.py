@@ -141,6 +141,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     costs: tuple[Cost, ...] = ()
     turn: Count = 0
     """The receiver's place among the leader's learners."""
+    wanted_size: Count = 0
+    """A learner enters a group that is smaller than this."""
     tally: Tally | None = None
     taking: bool = False
     """A payload of the receiver's is on its way here, and has moved lately."""

@@ -377,6 +377,7 @@ class Engine:
         self.sidecar.tell(events.Follow(run, step, self._sources, backlog_bytes))
 
     def _progressed(self, progress: Progress) -> None:
+        self.sidecar.require_alive()
         total = self._account.progressed(progress)
         self.sidecar.tell(events.Pulling(dict(progress.bytes_by_source)))
         moved, self._wire_bytes = total.wire_bytes > self._wire_bytes, total.wire_bytes

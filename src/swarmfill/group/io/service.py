@@ -71,10 +71,11 @@ class GroupService:
         take: Callable[[int], memoryview] = allocate,
         stable: bool = False,
         neighbors: Sequence[str] = (),
+        wanted_size: int = 0,
     ) -> None:
         """`take` gives the memory for an update that is summed in stripes."""
         incarnation = int.from_bytes(os.urandom(7))
-        me = Member(credentials.name, incarnation, address, region, stable)
+        me = Member(credentials.name, incarnation, address, region, stable, False, wanted_size)
         self._node = Node(me, agreement, neighbors=neighbors)
         self._node.context.take = self._take_touched
         self._touchers = ThreadPoolExecutor(_TOUCHERS, "swarmfill-pages")
@@ -253,6 +254,7 @@ class GroupService:
             self._turns.take(functools.partial(self._node.heard, *heard))
         if not self._turns.busy:
             self._prepare_to_sum()
+            self._links.keep_alive()
         elif self._turns.busy_s < _LEAST_BUSY_S + self._step_bytes / _LEAST_BYTES_PER_S:
             self._links.pulse()
         self._poll_soon()
@@ -288,7 +290,7 @@ class GroupService:
             if isinstance(output, Send):
                 self._send(output)
             elif isinstance(output, Disconnect):
-                self._links.drop(output.address)
+                self._links.release(output.address)
             elif isinstance(output, Knock):
                 self._knocks.add(task := asyncio.create_task(self._knock(output.member)))
                 task.add_done_callback(self._knocks.discard)

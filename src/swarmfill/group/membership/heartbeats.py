@@ -13,12 +13,15 @@ from swarmfill.group.stalls import Stalls
 _SCOUTS, _ASKED_NEIGHBORS = 2, 8
 _SCOUT_S = 1.5
 _TAKING_S = 1.0
+_ANY_SIZE = 1 << 32
 
 
 class Beats:
     def __init__(self, context: Context, neighbors: Neighbors) -> None:
         self._context, self._neighbors = context, neighbors
         self.stalls = Stalls(context)
+        self.entering = False
+        """This worker has asked to be admitted, whatever the group's size."""
 
     def idle(self, step: int, follower: Follower, known: list[str], astray: bool) -> None:
         """For a worker with no view, which can only ask for one, and say who it is now.
@@ -111,6 +114,7 @@ class Beats:
             survey=replica.survey.index if costs else -1,
             costs=costs,
             turn=self._turn(peer) if replica.office else 0,
+            wanted_size=_ANY_SIZE if self.entering else context.me.wanted_size,
             tally=replica.round.attempts.tally(),
             taking=context.clock.now - peer.bulk_at < _TAKING_S,
         )
@@ -201,19 +205,23 @@ class Beats:
                 missing.append(child)
         return tuple(dict.fromkeys(missing))
 
-    def ready_learners(self) -> int:
-        return sum(bool(peer.gossip.ready) for peer in self._context.learners())
+    def ready_learners(self, wanted_size: int) -> int:
+        return sum(bool(peer.gossip.ready) for peer in self._rivals(wanted_size))
+
+    def _rivals(self, wanted_size: int) -> list[Peer]:
+        """The learners that would fill any vacancy which a standby with this setting sees."""
+        return [peer for peer in self._context.learners() if peer.gossip.wanted_size >= wanted_size]
 
     def _turn(self, learner: Peer) -> int:
         """Learners that have caught up come first, and then the longest known.
 
         Stable standbys come after those that have, since those are often not meant to train.
         """
-        context = self._context
+        context, wanted_size = self._context, learner.gossip.wanted_size
         if context.is_member(learner):
-            return 0 if learner.name in context.view.ranked else self.ready_learners()
+            return 0 if learner.name in context.view.ranked else self.ready_learners(wanted_size)
         place = (not learner.gossip.ready, learner.met_at)
-        return sum((not p.gossip.ready, p.met_at) < place for p in context.learners())
+        return sum((not p.gossip.ready, p.met_at) < place for p in self._rivals(wanted_size))
 
     def _informant(self, upstream: str | None, attached: bool, follower: Follower) -> Peer | None:
         context = self._context

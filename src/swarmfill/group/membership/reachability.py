@@ -1,8 +1,8 @@
 """Finds the members that cannot be dialled, such as those behind NAT. They are called hidden.
 
 A link that works shows nothing, since the other end may have dialled it. So every member knocks
-once at each voter, and every voter once at each member. Until a knock fails, a member is taken to
-be reachable, and a wrong guess either way costs only time.
+once at each voter, and every voter once at each member, and again when their link is replaced.
+Until a knock fails, a member is taken to be reachable, and a wrong guess costs only time.
 """
 
 from __future__ import annotations
@@ -31,6 +31,7 @@ class _Door:
     """When it was last answered. Infinite during a knock, and once the member has been reached."""
     knocked_at: float = 0.0
     failed: bool = False
+    reached: bool = False
 
 
 class Knocker:
@@ -58,6 +59,12 @@ class Knocker:
             door.since, door.knocked_at = math.inf, now
             context.outputs.append(Knock(member))
 
+    def relinked(self, address: str) -> None:
+        """Its link was replaced, perhaps because its address has lapsed."""
+        for member, door in self._doors.items():
+            if door.reached and member.address == address:
+                self._doors[member] = _Door(self._context.clock.now)
+
     def answered(self, member: Member, reached: bool | None) -> bool:
         """Whether to tell the leader. None: its host answered, and it did not."""
         context, door = self._context, self._doors.get(member)
@@ -65,6 +72,7 @@ class Knocker:
             return False
         hidden = member.name in context.view.hidden
         if reached:
+            door.reached = True
             return hidden and door.failed
         door.since = context.clock.now
         if reached is None or (context.peers.returned_at >= door.knocked_at and not hidden):

@@ -41,7 +41,8 @@ class Sidecar:
         self.lane = Lane(world.timeline)
         self.links: dict[str, Link] = {}
         self.clock_offset_s = world.chance.uniform(0, 1e4)
-        me = Member(host.name, world.chance.getrandbits(56), host.name, host.region, host.stable)
+        incarnation, wanted_size = world.chance.getrandbits(56), host.wanted_size or 0
+        me = Member(host.name, incarnation, host.name, host.region, host.stable, False, wanted_size)
         large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
         log_bytes = world.job.log_steps * GRADIENT.size
         self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)

@@ -45,6 +45,8 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         sliced=True,
         striped=seed % 3 == 0,
     )
+    if kind == "storm" and random.Random(f"log {seed}").random() < 0.1:
+        job = dataclasses.replace(job, log_steps=1)
     if seed % 2 == 0:
         job = _with_parts(job, chance)
     world = World(seed, job, tracer)
@@ -117,7 +119,12 @@ class _Story:
         steps, silent = len(world.checker.step_times), chance.random() < 0.8
         for name in order[: chance.randint(1, view.majority - 1)]:
             world.kill(name, silent)
+        if chance.random() < 0.3:  # As when some machines are reclaimed with a notice.
+            world.timeline.run(chance.uniform(0, 1))
+            world.leave(chance.choice(world.live()).name)
         world.settle()
+        if world.checker.recoveries:
+            raise Violation("a minority of the voters died, and the run needed an operator")
         times = world.checker.step_times[steps - 1 :]
         gap_s = max(later - earlier for earlier, later in itertools.pairwise(times))
         if gap_s > (_GAP_S if silent else _GAP_S / 2):

@@ -118,7 +118,7 @@ def _first(error: BaseException) -> BaseException:
 
 def main() -> None:
     # A signal to the whole process group is the trainer's to act on.
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1):
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2):
         signal.signal(number, signal.SIG_IGN)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     with contextlib.suppress(OSError, ValueError):  # Python reports a refusal as the latter.

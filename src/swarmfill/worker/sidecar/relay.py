@@ -61,6 +61,7 @@ class Relay:
             take=self._lender.take,
             stable=start.config["stable"],
             neighbors=start.config["neighbors"],
+            wanted_size=start.config["wanted_size"] or 0,
         )
         self._group.on_fingerprints = self._pass_fingerprints
         self._group.take_over(dials)

@@ -1,0 +1,59 @@
+"""Open bugs of the group. Each test asserts what should happen."""
+
+import pytest
+
+from swarmfill.errors import JoinRefused
+from swarmfill.group import events
+from swarmfill.lab.simulator.model import Host
+from swarmfill.worker import effects
+from tests.simulator.staging import group, view
+from tests.worker.test_life import RUN, member, standing, stepped
+
+
+def known(reason):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
+
+
+@known("`poll` tries for as long as a pull is refused")
+def test_poll_returns_although_no_member_can_be_pulled_from():
+    def refuse(_):
+        assert sum(isinstance(each, effects.Pull) for each in world.seen) < 20
+        return JoinRefused("nobody answers", False)
+
+    world, life = member()
+    world.pull = refuse
+    world.news.append(events.Behind("it is too far behind", RUN, ()))
+    world.run(life.poll())
+
+
+@known("nothing is sent for a step that has passed")
+def test_the_note_of_a_late_gradient_reaches_the_others():
+    world, life = member()
+    world.head += 1
+    world.news += [standing(world.head, rank=1), stepped(world.head)]
+    world.run(life.commit(events.Contribute(life.step, 1.0, b"late", note=b"important")))
+    world.run(life.commit(events.Contribute(life.step, 1.0, b"on time")))
+    assert any("important" in repr(each) for each in world.told(events.Event))
+
+
+@known("neither side can tell a partition from deaths")
+def test_two_operators_on_two_sides_of_a_partition_start_one_run():
+    world = group("aaa")
+    world.kill("w0")
+    world.cut(["w1"], ["w2"])
+    world.timeline.run(5)
+    for name in ("w1", "w2"):
+        world.recover([world.workers[name]])
+        world.timeline.run(1)
+    world.heal()
+    world.timeline.run(15)
+    assert len({each.life.run for each in world.live()}) == 1
+
+
+@known("founders are seated before they are tried")
+def test_the_founder_may_die_before_two_other_founders_are_found_hidden():
+    world = group([Host("w0"), Host("w1"), Host("h", "h", nat="h"), Host("i", "i", nat="i")])
+    world.kill("w0")
+    step = view(world).step
+    world.timeline.run(10)
+    assert view(world).step > step + 3
