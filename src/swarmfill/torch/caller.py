@@ -35,6 +35,7 @@ class Offer(NamedTuple):
     weight: float = 0.0
     spoiled: bool = False
     report: Report = Report()
+    size: float = 0.0
 
 
 class End(NamedTuple):
@@ -84,6 +85,8 @@ class Caller(Delegate):
             timetable.stepped(now := time.monotonic(), timed=not resting)
             last = self.over or not timetable.fits(now, left)
             wanted = not self.over and (last or timetable.may_overrun(now))
+            if wanted:  # The next offer is written over the last.
+                self._offer = Offer()
             if self._end is None:
                 self._left, self._resting = left, resting
                 self._changed.notify_all()
@@ -178,6 +181,7 @@ class Caller(Delegate):
                 weight=offer.weight,
                 spoiled=offer.spoiled,
                 report=offer.report,
+                size=offer.size,
             )
         values = offer.values
         if closing and values is None and not offer.spoiled:

@@ -16,20 +16,19 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError
 from swarmfill.torch import optim
 from swarmfill.torch.caller import Caller, Offer, Round
 from swarmfill.torch.components import Stateful
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
+from swarmfill.torch.local import outliers
 from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.training import LocalState, LocalTraining
-from swarmfill.torch.member import Worker, sampler_entries
+from swarmfill.torch.member import Worker, require_whole, sampler_entries
 from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
-from swarmfill.torch.scaling import may_be_overflow
 from swarmfill.torch.vector import Vector
 from swarmfill.worker import api
 from swarmfill.worker.results import Commit, Update
@@ -38,6 +37,7 @@ from swarmfill.worker.sampler import Sampler
 log = logging.getLogger(__name__)
 
 NESTEROV = functools.partial(optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
+_USUAL = "the usual size of an offer"
 
 
 class _Tally(NamedTuple):
@@ -74,14 +74,12 @@ class DiLoCo(LocalTraining[Caller]):
         after_load: Callable[[], object] | None = None,
         probe: bool = True,
     ) -> None:
-        if not isinstance(inner_steps, int) or inner_steps < 1:
-            raise ConfigError(f"inner_steps must be a whole number above 0, not {inner_steps}")
-        self._inner_steps = inner_steps
+        self._inner_steps = inner_steps = require_whole("inner_steps", inner_steps, 1)
         samplers, settings = sampler_entries(sampler, inner_steps)
         super().__init__(sampler, after_load)
         weights, self.team = open_model(model, constant_buffers, local_buffers, device)
         self._inner = self._spread(
-            weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm)
+            weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm, inner_steps)
         )
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
@@ -103,6 +101,7 @@ class DiLoCo(LocalTraining[Caller]):
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
         """For the masters and the vector, which the trainer and its delegate share."""
+        self._outliers = outliers.Outliers()
         self._idle = self._failed = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
@@ -134,16 +133,13 @@ class DiLoCo(LocalTraining[Caller]):
         assert self._delegate
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
-        faulty = not may_be_overflow(self._inner.scaler, loss)
-        if used := self._inner.step(self._step, core.name, self._idle):
+        if used := self._step_inner(core, loss, self._idle):
             self._weight += weight
             if loss is not None and math.isfinite(loss):
                 self._losses += weight * loss
                 self._losses_weight += weight
         else:
             self._failed = True
-            self.put_back(core, faulty)
-        self._borrower.step()
         return self._finish_step(self._delegate, used)
 
     def sit_out(self, core: api.Worker) -> Commit:
@@ -162,6 +158,7 @@ class DiLoCo(LocalTraining[Caller]):
             self._end_round(update, answers)
         if not (self._delegate or self._joining or update.partial):
             self._restart()  # A standby is ready at any moment.
+            self._wind(self._step)
 
     # The replicated side.
 
@@ -194,6 +191,9 @@ class DiLoCo(LocalTraining[Caller]):
         if spoiled := [name for name in update.nonfinite if name not in excused]:
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
+        if sizes := {n: answers[n].size for n in update.contributors if n in answers}:
+            self._outliers.name(sizes, self.state.notes.get(_USUAL, 0.0))
+            self.state.notes[_USUAL] = outliers.usual(sizes)
         applied = self._step_outer(update)
         if not applied and (spoiled or update.contributors):
             log.warning("Skipped round %d: the group has no finite update.", tally.rounds + 1)
@@ -260,7 +260,7 @@ class DiLoCo(LocalTraining[Caller]):
             reloaded = self._next_round(caller)
             return Commit(self._step, used and end.used, end.contributors, reloaded)
         self._step, self._share = self._step + 1, caller.share
-        self._inner.wind_schedulers(self._step)
+        self._wind(self._step)
         return Commit(self._step, used, (), False)
 
     def _offer(self) -> Offer:
@@ -274,16 +274,18 @@ class DiLoCo(LocalTraining[Caller]):
             vector.fill(list(self._params.values()), loss)
             for master, view in zip(vector.params, vector.views, strict=True):
                 torch.sub(master, view, out=view)
-            finite = vector.finite()
-        return Offer(vector.whole() if finite else None, self._weight, not finite, report)
+            if not vector.finite():
+                return Offer(None, self._weight, True, report)
+            size = float(torch.linalg.vector_norm(vector.values))
+            weight = self._weight * outliers.share(size, self.state.notes.get(_USUAL, 0.0))
+        return Offer(vector.whole(), weight, False, report, size)
 
     def _next_round(self, caller: Caller) -> bool:
         """Whether the state was reloaded."""
         reloaded = False
         while True:
             round, end = caller.next_round()
-            if reloaded := reloaded or end.reloaded:
-                self._inner.reset()  # The state that it has learned from may have been wrong.
+            reloaded |= end.reloaded
             if self._outdated:
                 self._take_load()
             elif self._held != round.steps:
@@ -293,17 +295,23 @@ class DiLoCo(LocalTraining[Caller]):
             self._weight = self._losses = self._losses_weight = 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)
-            self._inner.wind_schedulers(self._step)
+            self._wind(self._step)
             if caller.begin():
                 return reloaded
 
+    def _group_steps(self) -> int:
+        return self._tally.steps
+
     def _restart(self) -> None:
-        if self._done:
-            self._inner.reset_if_spoiled()
+        spoiled = self._done and self._inner.reset_if_spoiled()
+        self._inner.begin_write()
         with self._lock:
             for master, param in zip(self._vector.params, self._params.values(), strict=True):
                 param.detach().copy_(master)
             self._held = self._step = self._tally.steps
         if self.team:
             self.team.scatter()
+        self._inner.end_write()
+        if spoiled:
+            self._inner.reset()
         self._inner.keep_scale()

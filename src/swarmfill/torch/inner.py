@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
-import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -13,13 +13,17 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch import stepping
 from swarmfill.torch.finite import all_finite
 from swarmfill.torch.gradients import GradientWatch
+from swarmfill.torch.local.optimizer import InnerOptimizer
+from swarmfill.torch.local.schedules import Schedules
 from swarmfill.torch.member import named, require_clip_norm
-from swarmfill.torch.scaling import expects_overflow, unscale, update_scale
+from swarmfill.torch.ranks.sharding import local
+from swarmfill.torch.scaling import expects_overflow, undo_backoffs, unscale, update_scale
 from swarmfill.torch.streaming.live import mute_gradients
 from swarmfill.torch.weights import Weights
-from swarmfill.torch.wrappers import bare
+from swarmfill.torch.wrappers import bare, within
 
 log = logging.getLogger(__name__)
 
@@ -34,15 +38,14 @@ class Inner:
         scheduler: LRScheduler | Sequence[LRScheduler] | None,
         scaler: GradScaler | None,
         clip_norm: float | None,
+        inner_steps: int,
     ) -> None:
         optimizer, scheduler, scaler = bare(optimizer, scheduler, scaler)
         self._optimizers = list(named("optimizer", optimizer, Optimizer).values())
-        self._schedulers = list(named("scheduler", scheduler, LRScheduler).values())
-        if any(isinstance(each, ReduceLROnPlateau) for each in self._schedulers):
+        schedulers = list(named("scheduler", scheduler, LRScheduler).values())
+        if any(isinstance(each, ReduceLROnPlateau) for each in schedulers):
             raise ConfigError("DiLoCo needs a scheduler that depends on the step alone")
         self.scaler = scaler if scaler and scaler.is_enabled() else None
-        self._lazy = [not optimizer.state for optimizer in self._optimizers]
-        """Whether it makes its state in its first step. Adagrad has it from the start."""
         self._clip_norm = require_clip_norm(clip_norm)
         self.params = self._trained(weights)
         states = [list(each.state.values()) for each in self._optimizers]
@@ -52,17 +55,25 @@ class Inner:
                 "to_empty() on the model before making this optimizer."
             )
         self._watch = GradientWatch()
-        self._scheduled = 0
+        self._own = list(map(InnerOptimizer, self._optimizers))
+        self._schedules = Schedules(schedulers, inner_steps)
+        self._stepping = self._stepped = False
         self.agree: Callable[[bool], bool] = bool
         """Whether a verdict holds on all of the worker's ranks."""
         self.keep_scale()
 
     def step(
-        self, step: int, name: str, group_is_idle: bool, muted: Sequence[Sequence[int]] = ()
+        self,
+        step: int,
+        name: str,
+        group_is_idle: bool,
+        backs_off: bool,
+        muted: Sequence[Sequence[int]],
     ) -> bool:
         """False if the gradient is not finite. The weights and the optimizer never see that one.
 
-        It does not count in the `muted` ranges of the parameters' values, laid end to end.
+        It does not count in the `muted` ranges of the parameters' values, laid end to end. The
+        loss scale falls for one that is not finite only if it `backs_off`.
         """
         self._watch.check(self.params, group_is_idle)
         self.wind_schedulers(step)
@@ -76,15 +87,14 @@ class Inner:
                 torch.nn.utils.clip_grad_norm_(self.params.values(), self._clip_norm)
             if muted:
                 mute_gradients(self.params.values(), muted)
-            for optimizer in self._optimizers:
-                optimizer.step()
+            self._step_optimizers()
         else:
             log.log(
-                logging.DEBUG if expects_overflow(scaler) else logging.WARNING,
+                logging.DEBUG if backs_off and expects_overflow(scaler) else logging.WARNING,
                 "Skipped step %d on %s: the gradient is not finite.",
                 *(step + 1, name),
             )
-        update_scale(scaler, finite, gradients[0].device)
+        update_scale(scaler, finite or not backs_off, gradients[0].device)
         return finite
 
     def zero_grad(self) -> None:
@@ -93,11 +103,13 @@ class Inner:
             optimizer.zero_grad()
 
     def wind_schedulers(self, step: int) -> None:
-        with warnings.catch_warnings(action="ignore"):  # "called before optimizer.step()"
-            for scheduler in self._schedulers:
-                for _ in range(getattr(scheduler, "last_epoch", self._scheduled), step):
-                    scheduler.step()
-        self._scheduled = max(self._scheduled, step)
+        self._schedules.wind(step)
+
+    def shared_schedules(self) -> bytes:
+        return self._schedules.shared
+
+    def undo_backoffs(self, count: int) -> None:
+        undo_backoffs(self.scaler, count)
 
     def keep_scale(self) -> None:
         """Takes the scaler's present state as good."""
@@ -105,7 +117,7 @@ class Inner:
 
     def reset_if_spoiled(self) -> bool:
         """A finite gradient can still overflow the optimizer, which would spoil every round."""
-        states = [list(optimizer.state.values()) for optimizer in self._optimizers]
+        states = [list(layer.state.values()) for each in self._optimizers for layer in within(each)]
         if self.agree(all_finite([*self.params.values(), *pytree.tree_leaves(states)])):
             return False
         log.warning("Reset the inner optimizer: it or the weights were not finite.")
@@ -115,12 +127,59 @@ class Inner:
         return True
 
     def reset(self) -> None:
-        for optimizer, lazy in zip(self._optimizers, self._lazy, strict=True):
-            if lazy:
-                optimizer.state.clear()
-            for value in pytree.tree_leaves(list(optimizer.state.values())):
-                if isinstance(value, torch.Tensor):
-                    value.zero_()
+        """Its own copies of the weights are the model's afterwards."""
+        for each in self._own:
+            each.reset()
+        self._stepped = False
+
+    def load(self, step: int, schedules: bytes) -> None:
+        """The model has been given the weights of this step, which may be an earlier one.
+
+        What the program has put in an optimizer that has yet to step here is left to it.
+        """
+        if self._stepped:
+            self.reset()
+        for each in self._own:
+            each.take_weights()
+        self._schedules.load(step, schedules)
+
+    def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
+        """This rank's rows of the optimizers' own copies of a parameter."""
+        return [copy for each in self._own for copy in each.copies(param)]
+
+    def begin_write(self) -> None:
+        """Between this and `end_write`, the parameters are written, and their copies follow."""
+        for param in self.params.values():
+            for each in self.copies(param):
+                each.sub_(local(param).to(each.device))
+
+    def end_write(self) -> None:
+        for param in self.params.values():
+            for each in self.copies(param):
+                each.add_(local(param).to(each.device))
+
+    @contextlib.contextmanager
+    def guarded(self) -> Iterator[None]:
+        """Meanwhile only `step` may step the optimizers."""
+
+        def check(*_: object) -> None:
+            if not self._stepping:
+                stepping.refuse_own_step()
+
+        with contextlib.ExitStack() as hooks:
+            for optimizer in self._optimizers:
+                # Some wrappers are `Optimizer`s that never ran its `__init__`.
+                if hasattr(optimizer, "_optimizer_step_pre_hooks"):
+                    hooks.enter_context(optimizer.register_step_pre_hook(check))
+            yield
+
+    def _step_optimizers(self) -> None:
+        self._stepping = self._stepped = True
+        try:
+            for optimizer in self._optimizers:
+                optimizer.step()
+        finally:
+            self._stepping = False
 
     def _trained(self, weights: Weights) -> dict[str, torch.Tensor]:
         groups = [group for each in self._optimizers for group in each.param_groups]

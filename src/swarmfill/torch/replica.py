@@ -324,10 +324,7 @@ class Replica(Training):
 
     def _refuse_own_step(self, *_: object) -> None:
         if not self._applying:
-            raise NotReproducible(
-                "The optimizer was stepped outside commit(), which steps it with the group's "
-                "gradient. Nothing has changed. Take optimizer.step() out of the loop."
-            )
+            stepping.refuse_own_step()
 
     def _needs_loss(self) -> bool:
         return any(isinstance(each, ReduceLROnPlateau) for each in self._schedulers.values())

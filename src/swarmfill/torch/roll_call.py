@@ -41,6 +41,8 @@ class Answer(NamedTuple):
     spoiled: bool = False
     """It has no offer because its training was not finite."""
     report: Report = Report()
+    size: float = 0.0
+    """The norm of its offer."""
 
 
 def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:

@@ -15,6 +15,7 @@ from swarmfill.worker.results import Update
 MIN_SCALE = 1.0
 """A gradient that is not finite at this scale is taken for a fault, and not for an overflow."""
 _FIRST_SCALE = 2.0**16
+_MOST_BACKOFFS = 64
 _FAULTS_WHEN_BROKEN = 8
 """A bad batch moves from worker to worker, so none fails this often in a row for its sake."""
 _FAILING = "failing"
@@ -46,7 +47,8 @@ def undo_backoffs(scaler: GradScaler | None, count: int) -> None:
     """It would take thousands of steps to grow back from each, and underflow meanwhile."""
     if scaler and count:
         state = scaler.state_dict()
-        _raise_scale(scaler, min(state["scale"] / state["backoff_factor"] ** count, _FIRST_SCALE))
+        factor = state["backoff_factor"] ** min(count, _MOST_BACKOFFS)
+        _raise_scale(scaler, min(max(state["scale"], MIN_SCALE) / factor, _FIRST_SCALE))
 
 
 def update_scale(scaler: GradScaler | None, finite: bool, device: torch.device) -> None:

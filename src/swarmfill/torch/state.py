@@ -366,14 +366,17 @@ class TorchState:
             tensor.requires_grad, tensor.grad = bool(trained), None
         for component in self._components:
             (component.load if whole else component.begin)(theirs[component.name], targets)
+        self._take_seeded(seeded)
+        if self._after_values:
+            self._after_values()
+
+    def _take_seeded(self, seeded: dict[str, Any]) -> None:
         self._weights.load_seeded(seeded)
         for name, live in self._statistics().items():
             if (values := seeded.get("statistics", {}).get(name)) is not None:
                 live.detach().copy_(values)
         for component in self._seeded:
             component.target.load_state_dict(seeded["objects"][component.name])
-        if self._after_values:
-            self._after_values()
 
 
 @contextlib.contextmanager

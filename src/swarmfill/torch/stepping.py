@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import math
+from typing import NoReturn
 
 import torch
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, OneCycleLR, ReduceLROnPlateau
 
+from swarmfill.errors import NotReproducible
 from swarmfill.torch.reading import seeded
 from swarmfill.torch.wrappers import layers
 
@@ -26,13 +28,38 @@ def step(optimizer: Optimizer, seed: int) -> None:
 
 
 def step_scheduler(scheduler: LRScheduler, loss: float) -> None:
+    """A schedule that has run out holds its last rate, since any fault makes a run longer."""
     if optimizer := getattr(scheduler, "optimizer", None):
         # It would warn of the wrong order after a skipped step, or if it was made for a wrapper.
         optimizer._opt_called = True
+    groups = optimizer.param_groups if optimizer else []
+    rates = [group.get("lr") for group in groups]
+    cycles = (each for each in phases(scheduler) if isinstance(each, OneCycleLR))
+    overruns = {each: max(each.last_epoch + 2 - each.total_steps, 0) for each in cycles}
+    for cycle, steps in overruns.items():
+        cycle.last_epoch -= steps
     if not isinstance(scheduler, ReduceLROnPlateau):
         scheduler.step()
     elif not math.isnan(loss):  # Nobody gave one, which is no sign of a plateau.
         scheduler.step(loss)
+    for cycle, steps in overruns.items():
+        cycle.last_epoch += steps
+    for group, rate in zip(groups, rates, strict=True):
+        if isinstance(rate, int | float) and group["lr"] < 0 <= rate:  # A line goes on through 0.
+            group["lr"] = rate
+
+
+def phases(scheduler: LRScheduler) -> list[LRScheduler]:
+    """The scheduler, and all those within it."""
+    inner = getattr(scheduler, "_schedulers", ())
+    return [scheduler, *(phase for each in inner for phase in phases(each))]
+
+
+def refuse_own_step() -> NoReturn:
+    raise NotReproducible(
+        "The optimizer was stepped outside commit(), which steps it itself. Nothing has changed. "
+        "Take optimizer.step() out of the loop."
+    )
 
 
 def params_of(optimizer: Optimizer) -> list[torch.Tensor]:

@@ -30,6 +30,16 @@ def layers(optimizer: Any) -> list[Any]:
     return [optimizer, *(layer for each in inner for layer in layers(each))]
 
 
+def within(optimizer: Any) -> list[Any]:
+    """Its `layers`, and any optimizers among which it divides its parameters."""
+    found = layers(optimizer)
+    for holder in found:  # It grows meanwhile.
+        for value in vars(holder).values():
+            held = value if isinstance(value, list | tuple) else [value]
+            found += [each for each in held if isinstance(each, Optimizer) and each not in found]
+    return found
+
+
 class Adapted(Optimizer):
     """Gives the base class and its hooks to a wrapper that lacks them, as `schedulefree`'s does."""
 

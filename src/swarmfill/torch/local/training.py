@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import atexit
 import contextlib
+import math
 from abc import abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, Generic, TypeVar
@@ -14,6 +15,7 @@ from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import Training, Worker
 from swarmfill.torch.ranks.spread import spread_inner
+from swarmfill.torch.scaling import may_be_overflow
 from swarmfill.torch.state import TorchState
 from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
@@ -29,6 +31,8 @@ class LocalState(TorchState):
     unit = "group step"
     """For operators. Some of the group's steps only compare timings, and change no weight."""
     before_load: Callable[[], None] | None = None
+    schedules = b""
+    """Seeded: where the inner schedulers were lately."""
 
     def load(self, description: Description) -> Load:
         if self.before_load:
@@ -37,14 +41,22 @@ class LocalState(TorchState):
 
     def keep_seeded(self) -> None:
         """Called between two forward passes."""
-        self._kept = super()._copy_seeded()
+        self._kept = self._read_seeded()
 
     def _copy_seeded(self) -> dict[str, Any]:
-        return self._kept if self.before_load else super()._copy_seeded()
+        return self._kept if self.before_load else self._read_seeded()
+
+    def _read_seeded(self) -> dict[str, Any]:
+        return {**super()._copy_seeded(), "schedules": self.schedules}
+
+    def _take_seeded(self, seeded: dict[str, Any]) -> None:
+        super()._take_seeded(seeded)
+        self.schedules = seeded.get("schedules", b"")
 
 
 class LocalTraining(Training, Generic[D]):
     state: LocalState
+    _inner: Inner
 
     def __init__(self, sampler: Sampler | None, after_load: Callable[[], object] | None) -> None:
         self.sampler, self._after_load = sampler, after_load
@@ -55,6 +67,7 @@ class LocalTraining(Training, Generic[D]):
         self._joining = self._outdated = self._finished = False
         self._step = 0
         self._share = 0, 1
+        self._retry_backoffs = self._skipped = 0
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._joining = True
@@ -76,8 +89,9 @@ class LocalTraining(Training, Generic[D]):
         delegate.start()
         atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
-            self._begin(delegate)
-            yield
+            with self._inner.guarded():
+                self._begin(delegate)
+                yield
         finally:
             atexit.unregister(delegate.close)
             delegate.close()
@@ -104,6 +118,29 @@ class LocalTraining(Training, Generic[D]):
     def put_back(self, core: api.Worker, faulty: bool, samples: Sequence[int] = ()) -> None:
         self._borrower.put_back(faulty, samples)
 
+    def _step_inner(
+        self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
+    ) -> bool:
+        """Trains on the batch in hand, or puts it back if its gradient is not finite.
+
+        A bad batch is tried many times, which must not cost the loss scale a halving each.
+        """
+        inner, case = self._inner, self._borrower.in_hand
+        overflows, retried = may_be_overflow(inner.scaler, loss), bool(case and case["workers"])
+        backs_off = overflows if retried else loss is None or math.isfinite(loss)
+        if not (used := inner.step(self._step, core.name, idle, backs_off, muted)):
+            self.put_back(core, faulty=not overflows)
+            self._retry_backoffs += backs_off and retried
+        if self.sampler and self._skipped != (skipped := self.sampler.skipped):
+            inner.undo_backoffs(self._retry_backoffs)
+            self._retry_backoffs, self._skipped = 0, skipped
+        self._borrower.step()
+        return used
+
+    def _wind(self, step: int) -> None:
+        self._inner.wind_schedulers(step)
+        self.state.schedules = self._inner.shared_schedules()
+
     def _spread(self, weights: Weights, inner: Callable[[Weights], Inner]) -> Inner:
         """With several ranks, each has an inner optimizer for its own rows."""
         if not (team := self.team):
@@ -120,6 +157,8 @@ class LocalTraining(Training, Generic[D]):
     def _take_load(self) -> None:
         self._outdated = False
         self._restart()
+        self._inner.load(self._group_steps(), self.state.schedules)
+        self.state.schedules = self._inner.shared_schedules()
         if self._after_load:
             self._after_load()
         self.seeded.keep()
@@ -131,6 +170,10 @@ class LocalTraining(Training, Generic[D]):
     @abstractmethod
     def _begin(self, delegate: D) -> None:
         """Gets the trainer ready for its first step."""
+
+    @abstractmethod
+    def _group_steps(self) -> int:
+        """The inner step that the group's weights are of."""
 
     @abstractmethod
     def _restart(self) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 from collections.abc import Callable, Iterable
 from typing import Any, cast
@@ -11,15 +12,20 @@ import torch
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.ranks.node import name_of
 from swarmfill.torch.ranks.team import Team
-from swarmfill.torch.streaming.live import Live
+from swarmfill.torch.streaming.live import Copies, Live
 
-_ON_EVERY_RANK = ("step", "zero_grad", "wind_schedulers", "keep_scale", "reset_if_spoiled", "reset")
+_ON_EVERY_RANK = (
+    *("step", "zero_grad", "wind_schedulers", "keep_scale", "undo_backoffs"),
+    *("reset_if_spoiled", "reset", "load", "begin_write", "end_write"),
+)
 
 
 class _SpreadInner:
     def __init__(self, team: Team, inner: Inner) -> None:
         self.params, self.scaler = inner.params, inner.scaler
-        inner.agree = team.node.all
+        self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
+        self.guarded = contextlib.nullcontext
+        team.guard, inner.agree = inner.guarded, team.node.all
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))
 
@@ -36,8 +42,10 @@ def spread_inner(team: Team, inner: Inner) -> Inner:
 class SpreadLive(Live):
     """A part passes through shared memory, where each rank reads or writes its own rows."""
 
-    def __init__(self, team: Team, params: Iterable[torch.Tensor], parts: int) -> None:
-        super().__init__(params, parts, team.node.rank)
+    def __init__(
+        self, team: Team, params: Iterable[torch.Tensor], parts: int, copies: Copies
+    ) -> None:
+        super().__init__(params, parts, copies, team.node.rank)
         self._team = team
         self._move = team.node.task(self._move_own)
 

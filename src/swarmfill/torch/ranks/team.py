@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import TYPE_CHECKING, Any, TypeVar
 
 import torch
@@ -58,6 +59,8 @@ class Team:
         sharding.leave_alone(self._constant_buffers().values())
         self.training: Training
         self.feed: Feed
+        self.guard: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Spans each life of the worker, on every rank."""
         self._optimizers: list[Optimizer] = []
         self._stepped: dict[str, Stateful] = {}
         self._extra: Mapping[str, Stateful] = {}

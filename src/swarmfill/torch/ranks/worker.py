@@ -12,7 +12,7 @@ import msgspec
 import torch
 
 from swarmfill.errors import SwarmfillError, WorkerClosed
-from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
+from swarmfill.torch.member import Standby, Worker, as_number, require_sampler, require_weight
 from swarmfill.worker import api
 from swarmfill.worker.notice import Notice
 from swarmfill.worker.promotion import PromotionSignal
@@ -44,6 +44,7 @@ class Life:
     def __init__(self, team: Team) -> None:
         self.team, self.closed = team, False
         self.stack = contextlib.ExitStack()
+        self.stack.enter_context(team.guard())
         team.node.begin_life()
 
     def call(self, name: str, lead: Callable[[list[Any]], T], given: Any = None) -> T:
@@ -111,8 +112,7 @@ class RankWorker(Worker):
         team.give_gradients()
         if not team.node.leads:
             team.training.seeded.repair()
-        number = loss.item() if isinstance(loss, torch.Tensor) else loss
-        given = [None if each is None else float(each) for each in (number, weight)]
+        given = [None if each is None else as_number(each) for each in (loss, weight)]
         result: Commit = self._call("commit", lead, Commit, given)
         team.wholes.drop_gradients()
         team.feed.repeats = 1

@@ -19,11 +19,10 @@ from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.training import LocalState, LocalTraining
-from swarmfill.torch.member import Worker, sampler_entries
+from swarmfill.torch.member import Worker, require_whole, sampler_entries
 from swarmfill.torch.names import accept_plain_names
 from swarmfill.torch.ranks.spread import SpreadLive
 from swarmfill.torch.ranks.team import open_model
-from swarmfill.torch.scaling import may_be_overflow
 from swarmfill.torch.streaming.dealer import Dealer
 from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.live import Live
@@ -81,15 +80,16 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if precision not in _PRECISIONS:
             raise ConfigError(f"precision is torch.bfloat16 or torch.float32, not {precision}")
         rule = Rule(bits, outer_rate, outer_momentum)
+        inner_steps = require_whole("inner_steps", inner_steps, 1)
         weights, team = open_model(model, constant_buffers, local_buffers, device)
         self.team = team
         self._inner = self._spread(
-            weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm)
+            weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm, inner_steps)
         )
         params = self._inner.params
         values = sum(map(torch.numel, params.values()))
         self._schedule = schedule = Schedule.of(inner_steps, parts, overlap, values)
-        cut = params.values(), schedule.parts
+        cut = params.values(), schedule.parts, self._inner.copies
         self._live = SpreadLive(team, *cut) if team else Live(*cut)
         self._synced = Synced(self._live.lengths, precision, rule, outer_device)
         lender = self._lender
@@ -102,7 +102,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             {"outer": self._synced, **samplers},
             masters=self._synced.tensors,
             settings={
-                "bits": bits,
+                "bits": rule.quantizer.bits,
                 "outer_rate": rule.rate,
                 "outer_momentum": rule.momentum,
                 **settings,
@@ -168,17 +168,11 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if syncer.lease and not self._borrower.holds(syncer.lease):
             return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
         idle = all(param.grad is None for param in inner.params.values())
-        faulty = not may_be_overflow(inner.scaler, loss)
         case = self._borrower.in_hand
         carried = syncer.carried.get(case["start"], 0) if case else 0
-        if used := inner.step(
-            self._step, core.name, self._group_is_idle, self._live.spans(carried)
-        ):
+        if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
             for part, work in enumerate(self._work):
                 self._work[part] = work if carried >> part & 1 else work.plus(Work(1, weight))
-        else:
-            self.put_back(core, faulty)
-        self._borrower.step()
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
         return self._finish_step(syncer, header, used)
 
@@ -199,6 +193,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._delegate.applied(outcome, finished)
         elif outcome.sync is not None and not (update.partial or self._joining):
             self._reset(self._schedule.part(outcome.sync))  # A standby is ready at any moment.
+            self._wind(self._group_steps())
 
     def _new_delegate(self, core: api.Worker) -> Syncer:
         dealer = self._dealer
@@ -244,6 +239,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             syncer.give_up_lease(ruined=True)
             syncer.cancel()
             self._restart()
+            self._inner.reset()
         elif finite:
             self._inner.keep_scale()
 
@@ -276,8 +272,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _merge(self, syncer: Syncer) -> News:
         news = syncer.collect()
         self._synced.meet()
-        if news.reloaded:  # The state that the optimizer has learned from may have been wrong.
-            self._inner.reset()
+        if news.reloaded:
             self._step = 0
         if self._outdated:
             self._take_load()
@@ -297,9 +292,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if lease := syncer.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:
-                self._inner.reset_if_spoiled()
                 syncer.cancel()  # What it has yet to send is of batches that are dealt again.
                 self._restart()
+                self._inner.reset_if_spoiled()
             self._borrower.take(lease, anew=news.reloaded)
         self._syncs, self._share = news.syncs, syncer.share
         self._finished |= news.finished
@@ -307,12 +302,15 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         return news
 
     def _resume(self, syncer: Syncer) -> None:
-        self._inner.wind_schedulers(self._step)
+        self._wind(self._step)
         syncer.resume(self._step)
 
     def _take_live(self) -> None:
         for part in range(self._schedule.parts):
             self._live.read_changed(part, self._synced.weights(part))
+
+    def _group_steps(self) -> int:
+        return self._schedule.step_after(self._synced.syncs)
 
     def _restart(self) -> None:
         for part in range(self._schedule.parts):

@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 import bisect
+import contextlib
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
 
 from swarmfill.torch.ranks.sharding import first_value, local, speaks_for
+
+Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
+"""For a parameter, this rank's rows of an optimizer's own copies. They move as it does."""
 
 
 def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]]) -> None:
@@ -22,12 +26,10 @@ def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]
                 param.grad = None
                 continue
             rows, first = local(grad.to_dense() if grad.is_sparse else grad), first_value(param)
-            in_order = rows.contiguous()
-            in_order.view(-1)[max(start - begins - first, 0) : max(end - begins - first, 0)] = 0
+            with _flat(rows) as values:
+                values[max(start - begins - first, 0) : max(end - begins - first, 0)] = 0
             if grad.is_sparse:
-                param.grad = in_order.to_sparse(grad.sparse_dim())
-            elif in_order is not rows:
-                rows.copy_(in_order)
+                param.grad = rows.to_sparse(grad.sparse_dim())
         begins += param.numel()
 
 
@@ -37,8 +39,14 @@ class Live:
     Of sharded parameters, it reads and writes only the rows of this `rank`.
     """
 
-    def __init__(self, params: Iterable[torch.Tensor], parts: int, rank: int = 0) -> None:
-        self._params = list(params)
+    def __init__(
+        self,
+        params: Iterable[torch.Tensor],
+        parts: int,
+        copies: Copies = lambda _: (),
+        rank: int = 0,
+    ) -> None:
+        self._params, self._copies = list(params), copies
         self._firsts = list(map(first_value, self._params))
         self._reads = all(speaks_for(param, rank) for param in self._params)
         self._starts = list(itertools.accumulate(map(torch.numel, self._params), initial=0))
@@ -46,20 +54,31 @@ class Live:
         self.lengths = [end - start for start, end in itertools.pairwise(self._edges)]
 
     def read(self, part: int, out: torch.Tensor) -> None:
-        for param, own, flat in self._pieces(part) if self._reads else ():
+        for _, param, own, flat in self._pieces(part) if self._reads else ():
             out[flat] = param.reshape(-1)[own]
 
     def read_changed(self, part: int, out: torch.Tensor) -> None:
         """Leaves what the parameters were written from, which may have more precision."""
-        for param, own, flat in self._pieces(part) if self._reads else ():
+        for _, param, own, flat in self._pieces(part) if self._reads else ():
             if not torch.equal(out[flat].to(param), values := param.reshape(-1)[own]):
                 out[flat] = values
 
     def write(self, part: int, values: torch.Tensor) -> None:
-        self._change(part, values, torch.Tensor.copy_)
+        for param, rows, own, flat in self._pieces(part):
+            for each in self._copies(param):
+                with _flat(each) as copy:
+                    before, after = (
+                        t.to(copy.device) for t in (rows.reshape(-1)[own], values[flat])
+                    )
+                    copy[own].sub_(before).add_(after)
+            with _flat(rows) as weights:
+                weights[own].copy_(values[flat])
 
     def add(self, part: int, values: torch.Tensor) -> None:
-        self._change(part, values, lambda piece, more: piece.add_(more.to(piece.device)))
+        for param, rows, own, flat in self._pieces(part):
+            for each in (rows, *self._copies(param)):
+                with _flat(each) as weights:
+                    weights[own].add_(values[flat].to(weights.device))
 
     def spans(self, mask: int) -> list[tuple[int, int]]:
         """The ranges of values that the parts in a mask cover, with neighbors joined."""
@@ -67,21 +86,22 @@ class Live:
         covered = (list(parts) for is_set, parts in runs if is_set)
         return [(self._edges[parts[0]], self._edges[parts[-1] + 1]) for parts in covered]
 
-    def _change(
-        self, part: int, values: torch.Tensor, how: Callable[[torch.Tensor, torch.Tensor], object]
-    ) -> None:
-        for param, own, flat in self._pieces(part):
-            in_order = param.contiguous()
-            how(in_order.view(-1)[own], values[flat])
-            if in_order is not param:
-                param.copy_(in_order)
-
-    def _pieces(self, part: int) -> Iterator[tuple[torch.Tensor, slice, slice]]:
-        """Each parameter in the part, with the range that they share, as each of them counts it."""
+    def _pieces(self, part: int) -> Iterator[tuple[torch.Tensor, torch.Tensor, slice, slice]]:
+        """Each parameter in the part, its rows, and the shared range as each counts it."""
         start, end = self._edges[part : part + 2]
         first = bisect.bisect(self._starts, start) - 1
         for at in range(first, bisect.bisect_left(self._starts, end)):
             rows, begins = local(self._params[at]), self._starts[at] + self._firsts[at]
             low, high = max(start, begins), min(end, begins + rows.numel())
             if low < high:
-                yield rows, slice(low - begins, high - begins), slice(low - start, high - start)
+                own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
+                yield self._params[at], rows, own, flat
+
+
+@contextlib.contextmanager
+def _flat(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
+    """Its values in logical order, for writing."""
+    in_order = tensor.contiguous()
+    yield in_order.view(-1)
+    if in_order is not tensor:
+        tensor.copy_(in_order)

@@ -6,6 +6,7 @@ import math
 from dataclasses import dataclass
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch.member import require_whole
 
 
 @dataclass(frozen=True)
@@ -22,14 +23,11 @@ class Schedule:
         """Checks the settings for a model of so many trained `values`, and fills in the rest."""
         if not values:
             raise ConfigError("the optimizer holds no parameter that requires a gradient")
-        _require_whole("inner_steps", inner_steps, 1, 1 << 31)
         parts = inner_steps if parts is None else parts
-        _require_whole("parts", parts, 1, inner_steps)
-        parts = min(parts, values)
+        parts = min(require_whole("parts", parts, 1, inner_steps), values)
         if overlap is None:
             overlap = min(max(inner_steps // 10, 2 * inner_steps // parts), inner_steps // 2)
-        _require_whole("overlap", overlap, 0, inner_steps - 1)
-        return cls(inner_steps, parts, overlap)
+        return cls(inner_steps, parts, require_whole("overlap", overlap, 0, inner_steps - 1))
 
     @property
     def stride(self) -> float:
@@ -51,8 +49,3 @@ class Schedule:
     def syncs_by(self, step: int) -> int:
         """How many are due by this step."""
         return max(step, 0) * self.parts // self.inner_steps
-
-
-def _require_whole(name: str, value: int, least: int, most: int) -> None:
-    if not isinstance(value, int) or not least <= value <= most:
-        raise ConfigError(f"{name} must be a whole number from {least} to {most}, not {value!r}")

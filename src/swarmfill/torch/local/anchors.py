@@ -1,0 +1,161 @@
+"""An inner optimizer's own copies of the weights, such as master weights or Lookahead's slow ones.
+
+It would pull the model back to them after every sync, so they move with the model.
+"""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+from torch.optim import Optimizer
+from torch.utils import _pytree as pytree
+
+from swarmfill.errors import UnsupportedValue
+from swarmfill.torch import stepping, trial
+from swarmfill.torch.ranks.sharding import local
+from swarmfill.torch.wrappers import layers
+
+log = logging.getLogger(__name__)
+
+Key = tuple[int, Any]
+"""A layer of the optimizer, and a key in the state that it has for each parameter."""
+
+_KNOWN = ("torch.", "swarmfill.")
+_STEPS = 12
+_REMEDY = "Nothing was started. Use one that keeps them in its state, or train in float32."
+
+
+class Habits(NamedTuple):
+    copies: frozenset[Key] = frozenset()
+    counters: frozenset[str] = frozenset()
+    """The keys of its groups that a step changes."""
+
+
+def habits_of(optimizer: Optimizer) -> Habits:
+    """Tries a third party's on tiny parameters. Raises if it would undo a sync all the same."""
+    if all(type(each).__module__.startswith(_KNOWN) for each in layers(optimizer)):
+        return Habits()
+    _require_no_copies_aside(optimizer)
+    if _holds_the_model(optimizer):  # A copy of it would take as much memory again.
+        return Habits()
+    try:
+        with torch.enable_grad():
+            still = _Trial(optimizer, 0)
+            habits = still.habits()
+            there, moved = _Trial(optimizer, 1), _Trial(optimizer, 0)
+            moved.move(habits.copies)
+            ends = [each.end() for each in (still, there, moved)]
+    except Exception:  # It may need real shapes, a process group or a closure.
+        log.debug("The inner optimizer cannot be tried on tiny parameters.", exc_info=True)
+        return Habits()
+    undone, followed = (float((ends[2] - each).norm()) for each in ends[:2])
+    if 2 * undone < 3 * followed and undone < float((ends[1] - ends[0]).norm()) * 0.75:
+        reason = (
+            f"it moves the weights back to values of its own, and so undoes each sync. {_REMEDY}"
+        )
+        raise UnsupportedValue(type(optimizer).__name__, reason)
+    return habits
+
+
+def copies_in(
+    optimizer: Optimizer, keys: frozenset[Key], param: torch.Tensor
+) -> list[torch.Tensor]:
+    """This rank's rows of each. Most are made in the optimizer's first step."""
+    if not keys:
+        return []
+    states, rows = [layer.state.get(param, {}) for layer in layers(optimizer)], local(param)
+    found = {id(each): each for at, key in keys if torch.is_tensor(each := states[at].get(key))}
+    owns = (local(each) for each in found.values() if local(each).numel() == rows.numel())
+    return [each.view(rows.shape) for each in owns if each.data_ptr() != rows.data_ptr()]
+
+
+class _Trial:
+    """A copy of the optimizer, after one step from weights that are so `far` from the usual."""
+
+    def __init__(self, optimizer: Optimizer, far: int) -> None:
+        self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
+        self._params, self._shifts = list[torch.Tensor](), list[torch.Tensor]()
+        for group, real in zip(groups, optimizer.param_groups, strict=True):
+            for like in real["params"][:1]:
+                values, shift = (self._noise(like) * 64 for _ in range(2))
+                group["params"] = [trial.parameter(values + far * shift, like)]
+                self._params += group["params"]
+                self._shifts.append(shift)
+        self._optimizer = trial.copy_of(optimizer, groups)
+        self._groups = [_plain(group) for group in self._optimizer.param_groups]
+        self._step()
+
+    def habits(self) -> Habits:
+        pairs = zip(self._groups, map(_plain, self._optimizer.param_groups), strict=True)
+        return Habits(
+            frozenset(
+                (at, key)
+                for at, layer in enumerate(layers(self._optimizer))
+                for param in self._params
+                for key, value in layer.state.get(param, {}).items()
+                if _resembles(value, param)
+            ),
+            frozenset(k for old, new in pairs for k in new if old.get(k) != new[k] and k != "lr"),
+        )
+
+    def move(self, keys: frozenset[Key]) -> None:
+        for param, shift in zip(self._params, self._shifts, strict=True):
+            for each in (param.detach(), *copies_in(self._optimizer, keys, param)):
+                each.add_(shift.to(each.device))
+
+    def end(self) -> torch.Tensor:
+        for _ in range(_STEPS):
+            self._step()
+        return torch.cat([each.detach().flatten().float().cpu() for each in self._params])
+
+    def _step(self) -> None:
+        self._steps += 1
+        for param in self._params:
+            trial.give_gradient(param, self._noise(param))
+        stepping.step(self._optimizer, self._steps)
+
+    def _noise(self, like: torch.Tensor) -> torch.Tensor:
+        return trial.noise(self._bits, [4] * max(like.ndim, 1), like.dtype, like.device)
+
+
+def _plain(group: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in group.items() if type(value) in (int, float)}
+
+
+def _resembles(value: object, param: torch.Tensor) -> bool:
+    if not (torch.is_tensor(value) and value.is_floating_point()):
+        return False
+    ours, theirs = local(param), local(value)
+    if ours.numel() != theirs.numel() or ours.data_ptr() == theirs.data_ptr():
+        return False
+    ours, theirs = (each.flatten().float().cpu() for each in (ours, theirs))
+    return bool((ours - theirs).norm() <= ours.norm() / 10)
+
+
+def _aside(optimizer: Optimizer) -> Iterator[tuple[str, Any]]:
+    """What it holds outside its state and its groups, with the attribute's name."""
+    for layer in layers(optimizer):
+        for name, value in vars(layer).items():
+            if value is not layer.state and value is not layer.param_groups:
+                yield from ((name, leaf) for leaf in pytree.tree_leaves(value))
+
+
+def _holds_the_model(optimizer: Optimizer) -> bool:
+    known, kinds = set(map(id, layers(optimizer))), (torch.nn.Module, torch.nn.Parameter, Optimizer)
+    return any(isinstance(each, kinds) and id(each) not in known for _, each in _aside(optimizer))
+
+
+def _require_no_copies_aside(optimizer: Optimizer) -> None:
+    """Nothing says which parameter such a copy belongs to."""
+    params = {id(each): each for each in stepping.params_of(optimizer)}
+    largest = max(params.values(), key=torch.numel, default=None)
+    if largest is None or largest.is_meta or not local(largest).any():
+        return
+    for name, each in _aside(optimizer):
+        if id(each) not in params and _resembles(each, largest):
+            reason = f"it keeps its own weights in {name!r}, where no sync reaches. {_REMEDY}"
+            raise UnsupportedValue(type(optimizer).__name__, reason)

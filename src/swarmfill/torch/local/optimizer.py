@@ -1,0 +1,88 @@
+"""One inner optimizer, and how to make it as it was before its first step."""
+
+from __future__ import annotations
+
+import copy
+from typing import Any, NamedTuple
+
+import torch
+from torch.optim import Optimizer
+from torch.utils import _pytree as pytree
+
+from swarmfill.torch import stepping
+from swarmfill.torch.local.anchors import copies_in, habits_of
+from swarmfill.torch.ranks.sharding import local
+from swarmfill.torch.wrappers import within
+
+
+class _First:
+    """A tensor that an optimizer had from the start, and its values then, which are mostly one."""
+
+    def __init__(self, tensor: torch.Tensor, known: bool) -> None:
+        self._tensor, rows = tensor, local(tensor)
+        self._values = torch.zeros((), dtype=rows.dtype, device="cpu")
+        if known and rows.numel():
+            one = rows.flatten()[0]
+            self._values = (one if bool((rows == one).all()) else rows).to("cpu", copy=True)
+
+    def again(self) -> torch.Tensor:
+        local(self._tensor).copy_(self._values)
+        return self._tensor
+
+
+class _Layer(NamedTuple):
+    optimizer: Any
+    states: dict[Any, Any]
+
+
+class InnerOptimizer:
+    def __init__(self, optimizer: Optimizer) -> None:
+        self.optimizer, self._habits = optimizer, habits_of(optimizer)
+        self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
+        self._counters = [
+            {key: group[key] for key in self._habits.counters if key in group}
+            for group in optimizer.param_groups
+        ]
+
+    def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
+        """This rank's rows of the optimizer's own copies of a parameter."""
+        return copies_in(self.optimizer, self._habits.copies, param)
+
+    def reset(self) -> None:
+        for layer, _ in self._layers:
+            layer.state.clear()
+        for layer, states in self._layers:
+            for key, state in states.items():
+                layer.state[key] = pytree.tree_map(_again, state)
+        for group, first in zip(self.optimizer.param_groups, self._counters, strict=False):
+            for key in self._habits.counters:
+                group.pop(key, None)
+            group.update(first)
+        self.take_weights()
+
+    def take_weights(self) -> None:
+        """Its own copies become the model's."""
+        for param in stepping.params_of(self.optimizer):
+            for each in self.copies(param):
+                each.copy_(local(param))
+
+    def _first_states(self, layer: Any) -> dict[Any, Any]:
+        """Most make their state in their first step. Adagrad and Lookahead have it at once."""
+        states = (each for each in layer.state.values() if isinstance(each, dict))
+        used = any(bool(torch.as_tensor(each.get("step", 0)).any()) for each in states)
+        adagrad = isinstance(layer, torch.optim.Adagrad)
+        if used and stepping.is_ours(layer) and not adagrad:
+            return {}
+        params = stepping.params_of(layer)
+        copies = {each.data_ptr() for param in params for each in self.copies(param)}
+
+        def first(leaf: Any) -> Any:
+            if not torch.is_tensor(leaf):
+                return type(leaf)() if used and type(leaf) in (int, float) else copy.copy(leaf)
+            return _First(leaf, known=not used and local(leaf).data_ptr() not in copies)
+
+        return {key: pytree.tree_map(first, state) for key, state in layer.state.items()}
+
+
+def _again(leaf: Any) -> Any:
+    return leaf.again() if isinstance(leaf, _First) else copy.copy(leaf)

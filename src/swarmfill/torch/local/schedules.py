@@ -1,0 +1,95 @@
+"""Brings an inner optimizer's schedulers to any step, in a time that the run's age does not change.
+
+Most schedules work out each rate from the last, so they can only be played. Each worker therefore
+keeps marks of where its own were lately, and a joiner with the same schedules starts from those.
+"""
+
+from __future__ import annotations
+
+import copy
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import torch
+import xxhash
+from torch.optim.lr_scheduler import LRScheduler
+
+from swarmfill.errors import UnsupportedValue
+from swarmfill.torch import stepping, tensors
+
+_SCHEDULED = ("lr", "betas", "momentum", "weight_decay")
+_SPARE_STEPS = 256
+
+
+class _Mark(NamedTuple):
+    step: int
+    states: list[dict[str, Any]]
+    groups: list[dict[str, Any]]
+
+
+class Schedules:
+    """No step that is asked for lies more than `reach` behind the furthest, unless after a load."""
+
+    def __init__(self, schedulers: Sequence[LRScheduler], reach: int) -> None:
+        self._schedulers, self._period = schedulers, reach + _SPARE_STEPS
+        self._step = 0
+        self._first = self._mark()
+        self._marks: list[_Mark] = []
+        self.shared = b""
+        """For another worker's `load`."""
+        kinds = [[type(each).__name__ for each in stepping.phases(one)] for one in schedulers]
+        self._print = xxhash.xxh3_128_digest(own) if (own := _packed(kinds, *self._first)) else b""
+
+    def wind(self, step: int) -> None:
+        if step < self._step:
+            self._go_to(self._latest_before(step))
+        while self._schedulers and self._step < step:
+            if self._step and self._step % self._period == 0:
+                earlier = [each for each in self._marks if each.step < self._step]
+                self._keep([*earlier[-1:], self._mark()])
+            for scheduler in self._schedulers:  # The loop may have stepped it already.
+                if getattr(scheduler, "last_epoch", self._step) <= self._step:
+                    stepping.step_scheduler(scheduler, torch.nan)
+            self._step += 1
+
+    def load(self, step: int, shared: bytes) -> None:
+        """Like `wind`, from the marks that were `shared` if they are of these schedules."""
+        their_print, marks = tensors.unpack(shared) if shared else (None, [])
+        if self._print and their_print == self._print:
+            self._keep([_Mark(*each) for each in marks])
+            if (mark := self._latest_before(step)).step > self._step:
+                self._go_to(mark)
+        self.wind(step)
+
+    def _keep(self, marks: list[_Mark]) -> None:
+        self._marks, self.shared = marks, _packed(self._print, list(map(tuple, marks)))
+
+    def _latest_before(self, step: int) -> _Mark:
+        """A state dict holds no functions, so this worker's own must have the last word."""
+        return [self._first, *(each for each in self._marks if each.step < step)][-1]
+
+    def _groups(self) -> list[dict[str, Any]]:
+        held = (getattr(each, "optimizer", None) for each in self._schedulers)
+        return [group for each in held if each for group in each.param_groups]
+
+    def _mark(self) -> _Mark:
+        states = [each.state_dict() for each in self._schedulers]
+        groups = [{k: group[k] for k in _SCHEDULED if k in group} for group in self._groups()]
+        return copy.deepcopy(_Mark(self._step, states, groups))
+
+    def _go_to(self, mark: _Mark) -> None:
+        self._step, states, groups = copy.deepcopy(mark)
+        for scheduler, state in zip(self._schedulers, states, strict=True):
+            scheduler.load_state_dict(state)
+        for group, settings in zip(self._groups(), groups, strict=False):
+            for key, value in settings.items():
+                old = group.get(key)
+                group[key] = old.fill_(float(value)) if torch.is_tensor(old) else value
+
+
+def _packed(*values: Any) -> bytes:
+    """Empty if a scheduler's state dict holds more than plain values."""
+    try:
+        return tensors.pack(values)
+    except UnsupportedValue:
+        return b""

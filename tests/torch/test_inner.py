@@ -1,0 +1,306 @@
+"""What both DiLoCos do for their inner optimizer, its schedule and its loss scale."""
+
+import itertools
+import math
+import warnings
+from collections import OrderedDict, defaultdict
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+from torch.optim import lr_scheduler
+
+import swarmfill
+from swarmfill.errors import NotReproducible, UnsupportedValue
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, optim
+from tests.torch.nodes import spread, whole
+from tests.torch.support import send, together
+
+
+def plain_outer(params):
+    return optim.SGD(params, lr=0.5)
+
+
+SCHEMES = {
+    "replica": (Replica, {}),
+    "diloco": (DiLoCo, {"inner_steps": 4, "outer": plain_outer}),
+    "streaming": (
+        StreamingDiLoCo,
+        {"inner_steps": 4, "overlap": 0, "outer_rate": 0.5, "outer_momentum": 0},
+    ),
+}
+every_scheme = pytest.mark.parametrize("scheme", SCHEMES)
+both_dilocos = pytest.mark.parametrize("scheme", ["diloco", "streaming"])
+
+
+class Master(torch.optim.Optimizer):
+    """Steps its own copy, and writes that to the parameter."""
+
+    def __init__(self, params, lr=0.01):
+        super().__init__(params, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            group["step"] = group.get("step", 0) + 1
+            for param in group["params"]:
+                param.copy_(self.master(param).sub_(group["lr"] * param.grad))
+
+    def master(self, param):
+        return self.state[param].setdefault("master", param.detach().clone())
+
+
+class Lookahead(torch.optim.Optimizer):
+    def __init__(self, params, lr=0.01):
+        self.inner, self.defaults = torch.optim.SGD(params, lr, momentum=0.5), {}
+        self.param_groups, self.state = self.inner.param_groups, defaultdict(dict)
+        self._optimizer_step_pre_hooks = OrderedDict()
+        self._optimizer_step_post_hooks = OrderedDict()
+        self._patch_step_function()
+        self.copy()
+
+    def copy(self):
+        for param in (each for group in self.param_groups for each in group["params"]):
+            self.state[param].setdefault("slow", param.detach().clone())
+
+    def add_param_group(self, group):
+        self.inner.add_param_group(group)
+        self.copy()
+
+    @torch.no_grad()
+    def step(self):
+        self.inner.step()
+        for param, state in self.state.items():
+            param.copy_(state["slow"].lerp_(param, 0.5))
+
+
+class Job:
+    def __init__(self, scheme, optimizer=torch.optim.SGD, schedule=None, kind="plain", **options):
+        torch.manual_seed(options.pop("seed", 0))
+        self.bare = nn.Linear(5, 3)
+        self.bare.block = {}
+        self.model = spread(self.bare, kind)
+        self.optimizer = optimizer(self.model.parameters(), lr=0.01)
+        make, own = SCHEMES[scheme]
+        self.scheduler = schedule and schedule(self.optimizer)
+        self.replica = make(self.model, self.optimizer, self.scheduler, **own | options)
+
+    def step(self, worker, factor=1.0, **given):
+        (self.model(torch.ones(5)).sum() * factor).backward()
+        return worker.commit(**given)
+
+    def run(self, worker, total):
+        while worker.step < total:
+            self.step(worker)
+        return self
+
+    @property
+    def rate(self):
+        return self.optimizer.param_groups[0]["lr"]
+
+    def weights(self):
+        return torch.tensor(whole(self.bare.weight))
+
+
+def sampler_for(scheme, *arguments, **options):
+    return swarmfill.Sampler(*arguments, inner_steps=4 if scheme == "diloco" else 1, **options)
+
+
+def with_and_without_a_master(config, scheme, kind):
+    jobs = [Job(scheme, optimizer, kind=kind) for optimizer in (Master, torch.optim.SGD)]
+    for job in jobs:
+        with job.replica.found(config) as worker:
+            job.run(worker, 24)
+    torch.testing.assert_close(jobs[0].weights(), jobs[1].weights(), atol=0.005, rtol=0)
+
+
+@both_dilocos
+def test_an_optimizers_own_copy_of_the_weights_follows_each_sync(configs, scheme):
+    with_and_without_a_master(configs[0], scheme, "plain")
+
+
+@both_dilocos
+@pytest.mark.parametrize("kind", ["fsdp", "ddp"])
+def test_so_it_does_on_each_rank(lab, scheme, kind):
+    lab.run(2, with_and_without_a_master, lab.config("a"), scheme, kind)
+
+
+@both_dilocos
+def test_a_copy_that_was_made_before_a_restore_does_not_undo_it(configs, tmp_path, scheme):
+    first, second = Job(scheme, Lookahead), Job(scheme, Lookahead, seed=1)
+    with first.replica.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+    step = swarmfill.restore(second.replica.state, path)
+    with second.replica.found(configs[0], step=step) as worker:
+        second.step(worker, 0.0)
+    torch.testing.assert_close(second.weights(), first.weights())
+
+
+class Hidden(Master):
+    def master(self, param):
+        return self.state[param].setdefault("masters", [param.detach().clone()])[0]
+
+
+class Aside(Master):
+    def __init__(self, params, lr):
+        super().__init__(params, lr)
+        self.masters = [each.detach().clone() for each in self.param_groups[0]["params"]]
+
+
+@both_dilocos
+@pytest.mark.parametrize("optimizer", [Hidden, Aside])
+def test_an_optimizer_whose_copies_no_sync_can_reach_is_refused(scheme, optimizer):
+    with pytest.raises(UnsupportedValue, match=optimizer.__name__):
+        Job(scheme, optimizer)
+
+
+def adagrad(params, lr):
+    return torch.optim.Adagrad(params, lr, initial_accumulator_value=99.0)
+
+
+@both_dilocos
+@pytest.mark.parametrize(
+    "optimizer", [torch.optim.AdamW, torch.optim.Rprop, adagrad, Lookahead, Master]
+)
+def test_a_roll_back_goes_on_as_a_new_process_would(configs, tmp_path, scheme, optimizer):
+    def falling(optimizer):
+        return lr_scheduler.ExponentialLR(optimizer, 0.9)
+
+    old, new = (Job(scheme, optimizer, falling) for _ in range(2))
+    with old.replica.found(configs[0]) as worker:
+        old.run(worker, 8)
+        path = worker.save(tmp_path / "saved")
+        old.run(worker, 19).step(worker, 1e3)
+    for job in (old, new):
+        step = swarmfill.restore(job.replica.state, path)
+        with job.replica.found(configs[0], step=step) as worker:
+            job.run(worker, 12)
+    assert old.optimizer.param_groups[0].get("step") == new.optimizer.param_groups[0].get("step")
+    assert old.rate == new.rate
+    torch.testing.assert_close(old.weights(), new.weights())
+
+
+class Counting(lr_scheduler.LinearLR):
+    steps = 0
+
+    def step(self):
+        Counting.steps += 1
+        super().step()
+
+
+def two_schedules(optimizer, total=2000):
+    cosine = lr_scheduler.CosineAnnealingLR(optimizer, total, eta_min=1e-3)
+    return [cosine, Counting(optimizer, 1e-3, total_iters=20)]
+
+
+@both_dilocos
+@pytest.mark.parametrize("total", [2000, 3000], ids=["the same", "its own"])
+def test_a_joiner_has_the_rate_of_its_schedules_without_playing_the_whole_run(
+    configs, scheme, total
+):
+    options = {"inner_steps": 100} | ({"parts": 1} if scheme == "streaming" else {})
+    founder = Job(scheme, schedule=two_schedules, **options)
+    joiner, alone = (
+        Job(scheme, schedule=lambda o: two_schedules(o, total), **options) for _ in "ab"
+    )
+    with founder.replica.found(configs[0]) as worker:
+        founder.run(worker, 1200)
+    Counting.steps = 0
+    send(founder.replica.state, joiner.replica.state)
+    assert Counting.steps < 400 if total == 2000 else Counting.steps == 1200
+    alone.optimizer.step()
+    for _, scheduler in itertools.product(range(1200), alone.scheduler):
+        scheduler.step()
+    assert joiner.rate == alone.rate
+
+
+def one_cycle(optimizer):
+    return lr_scheduler.OneCycleLR(optimizer, 0.1, total_steps=6, anneal_strategy="linear")
+
+
+def warm_cycle(optimizer):
+    phases = [lr_scheduler.ConstantLR(optimizer), one_cycle(optimizer)]
+    return lr_scheduler.SequentialLR(optimizer, phases, [2])
+
+
+def line(optimizer):
+    return lr_scheduler.LambdaLR(optimizer, lambda step: 1 - step / 6.5)
+
+
+@every_scheme
+@pytest.mark.parametrize("schedule", [one_cycle, warm_cycle, line])
+def test_a_schedule_that_runs_out_holds_its_last_rate(configs, scheme, schedule):
+    job = Job(scheme, schedule=schedule)
+    with job.replica.found(configs[0]) as worker:
+        last = job.run(worker, 7).rate
+        assert job.run(worker, 16).rate == last > 0
+    assert job.scheduler.last_epoch == 16
+
+
+@every_scheme
+def test_numbers_from_numpy_and_tensors_are_numbers(configs, scheme):
+    job = Job(scheme, **{} if scheme == "replica" else {"inner_steps": np.int64(4)})
+    with job.replica.found(configs[0]) as worker:
+        for weight in [np.int64(3), torch.tensor(3), np.float32(3)] * 4:
+            assert job.step(worker, loss=np.float64(2), weight=weight).used
+        assert worker.loss == pytest.approx(2)
+
+
+def steps_itself(config, scheme, kind):
+    job = Job(scheme, kind=kind)
+    with job.replica.found(config):
+        before = job.weights()
+        job.model(torch.ones(5)).sum().backward()
+        with pytest.raises(NotReproducible, match=r"optimizer.step\(\)"):
+            job.optimizer.step()
+        assert torch.equal(job.weights(), before)
+    job.optimizer.step()
+
+
+@every_scheme
+def test_a_step_in_the_loop_is_refused(configs, scheme):
+    steps_itself(configs[0], scheme, "plain")
+
+
+@both_dilocos
+def test_a_step_in_the_loop_is_refused_on_every_rank(lab, scheme):
+    lab.run(2, steps_itself, lab.config("a"), scheme, "fsdp")
+
+
+@every_scheme
+@pytest.mark.parametrize("told", [True, False], ids=["with the loss", "without"])
+def test_bad_samples_do_not_lower_the_loss_scale_for_good(configs, scheme, told):
+    scaler, data = torch.amp.GradScaler("cpu"), torch.ones(161, 5)
+    data[[3, 20]] = math.nan
+    job = Job(scheme, scaler=scaler, sampler=sampler_for(scheme, 161, 4, shuffle=False))
+    with job.replica.found(configs[0]) as worker:
+        for inputs in worker.batches(data):
+            scaler.scale(loss := job.model(inputs).mean()).backward()
+            worker.commit(loss if told else None)
+        job.step(worker, 0.0)
+    assert job.replica.sampler.skipped and scaler.get_scale() >= (65536 if told else 256)
+
+
+@both_dilocos
+def test_a_warning_of_the_loop_is_shown_once(configs, scheme):
+    job = Job(scheme, schedule=line)
+    with job.replica.found(configs[0]) as worker, warnings.catch_warnings(record=True) as shown:
+        warnings.simplefilter("default")
+        for _ in range(3):
+            warnings.warn("deprecated", FutureWarning, stacklevel=1)
+            job.step(worker)
+    assert [str(each.message) for each in shown] == ["deprecated"]
+
+
+def test_one_workers_wild_rounds_are_held_back(configs, caplog, unhurried):
+    jobs = [Job("diloco") for _ in range(3)]
+
+    def loop(index, worker):
+        before = jobs[index].run(worker, 8).weights()
+        while worker.step < 16:
+            jobs[index].step(worker, 1e3 if index == 2 else 1)
+        return (jobs[index].weights() - before).abs().max()
+
+    assert together(configs, [job.replica for job in jobs], loop)[0] < 0.1
+    assert "The offers of w2 are held back" in caplog.text
