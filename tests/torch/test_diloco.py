@@ -171,3 +171,16 @@ def test_a_loop_may_ask_the_sampler_for_its_batches_itself(configs):
             model.bias.sum().backward()
             worker.commit()
     assert sorted(seen) == list(range(24))
+
+
+def test_no_offer_is_on_hand_while_the_next_is_written_over_it(configs, monkeypatch, unhurried):
+    monkeypatch.setattr("swarmfill.torch.roll_call.Timetable.may_overrun", lambda *_: True)
+    model, on_hand = torch.nn.Linear(1, 1), []
+    replica = DiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=3)
+    offer = replica._offer
+    replica._offer = lambda: on_hand.append(replica._delegate._offer.values) or offer()
+    with replica.found(configs[0]) as worker:
+        for _ in range(3):
+            model.bias.sum().backward()
+            worker.commit()
+    assert [each is None for each in on_hand] == [True] * 3

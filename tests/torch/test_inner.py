@@ -304,3 +304,13 @@ def test_one_workers_wild_rounds_are_held_back(configs, caplog, unhurried):
 
     assert together(configs, [job.replica for job in jobs], loop)[0] < 0.1
     assert "The offers of w2 are held back" in caplog.text
+
+
+@both_dilocos
+def test_a_loop_that_loads_its_own_batches_is_given_each_once(configs, scheme):
+    job, seen = Job(scheme, sampler=(sampler := sampler_for(scheme, 50, 4))), []
+    with job.replica.found(configs[0]) as worker:
+        while not sampler.done:
+            seen += (indices := sampler.batch(worker.rank, worker.size))
+            job.step(worker) if indices else worker.commit()
+    assert sorted(seen) == list(range(50))

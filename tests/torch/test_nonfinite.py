@@ -8,9 +8,9 @@ import pytest
 import torch
 
 from swarmfill import Commit
+from swarmfill.group.reduce import peaks
 from swarmfill.torch import DiLoCo, Quantized, Replica
 from swarmfill.torch.finite import all_finite
-from swarmfill.worker import quantized as quantized_rows
 from tests.torch.support import Net, adamw, bits, loss_of, send, together, update_from
 
 pytestmark = pytest.mark.usefixtures("unhurried")
@@ -249,4 +249,15 @@ def test_the_core_sees_a_compressed_gradients_own_peak():
     (loss_of(model, 0, 0) * 1e-4).backward()
     model.hidden.bias.grad[0] = -1 / 512
     sent = replica.contribution().data.cast("B")
-    assert quantized_rows.peak(sent, replica.reduction) == pytest.approx(1 / 512, rel=0.01)
+    assert peaks.peak(sent.tobytes(), replica.reduction) == pytest.approx(1 / 512, rel=0.01)
+
+
+def test_a_teachers_statistics_are_put_back_too(configs):
+    model, teacher = torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2)
+    replica = Replica(model, torch.optim.SGD(model.parameters()), extra={"teacher": teacher})
+    with replica.found(configs[0]) as worker:
+        for value in (1.0, math.nan, 1.0):
+            inputs = torch.full((3, 2), value)
+            (model(inputs) - teacher(inputs).detach()).sum().backward()
+            worker.commit()
+    assert teacher.running_mean.tolist() == pytest.approx([0.19, 0.19])

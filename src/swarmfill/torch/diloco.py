@@ -133,6 +133,8 @@ class DiLoCo(LocalTraining[Caller]):
         assert self._delegate
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
+        if self._has_nothing():
+            return self.sit_out(core)
         if used := self._step_inner(core, loss, self._idle):
             self._weight += weight
             if loss is not None and math.isfinite(loss):

@@ -14,6 +14,8 @@ from swarmfill.torch.components import Component, OptimizerComponent, Stateful
 from swarmfill.torch.names import CHECKPOINTED, plain
 from swarmfill.torch.weights import Weights
 
+LAMBDAS = LambdaLR, MultiplicativeLR
+
 
 def component_of(
     name: str, target: Stateful, weights: Weights, params: Mapping[str, torch.Tensor]
@@ -22,7 +24,7 @@ def component_of(
         return OptimizerComponent(name, target, params)
     if isinstance(target, torch.nn.Module):
         return ModuleComponent(name, target, weights)
-    if isinstance(target, LambdaLR | MultiplicativeLR):
+    if isinstance(target, LAMBDAS):
         return LambdasComponent(name, target)
     return Component(name, target)
 

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -42,8 +42,14 @@ class SeededGuard:
     Only the spoiled values are put back. Putting back a loader's position would repeat that batch.
     """
 
-    def __init__(self, weights: Weights, objects: Mapping[str, Stateful] | None = None) -> None:
-        self._weights, self._objects = weights, objects or {}
+    def __init__(
+        self,
+        weights: Weights,
+        objects: Mapping[str, Stateful] | None = None,
+        statistics: Callable[[], Mapping[str, torch.Tensor]] = dict,
+    ) -> None:
+        """`statistics` gives the live seeded tensors of any further modules."""
+        self._weights, self._objects, self._statistics = weights, objects or {}, statistics
         self._kept = self.copy()
 
     def keep(self) -> None:
@@ -73,11 +79,14 @@ class SeededGuard:
         self._weights.load_seeded(values)
         for name, each in self._objects.items():
             each.load_state_dict(values["objects"][name])
+        for name, live in self._statistics().items():
+            live.detach().copy_(values["statistics"][name])
         self.keep()  # An object may hold on to what it was given.
 
     def copy(self) -> dict[str, Any]:
         objects = {name: copy.deepcopy(each.state_dict()) for name, each in self._objects.items()}
-        return {**self._weights.copy_seeded(), "objects": objects}
+        statistics = {name: each.detach().clone() for name, each in self._statistics().items()}
+        return {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
 
 
 def _spoiled(before: Any, now: Any) -> bool:

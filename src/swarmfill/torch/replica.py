@@ -136,7 +136,8 @@ class Replica(Training):
         )
         hooked = "after_step may touch any parameter" if after_step else ""
         self.division = Division(self.state, objects, probe, hooked)
-        self.sampler, self.seeded = sampler, SeededGuard(self._weights, seeded)
+        self.sampler = sampler
+        self.seeded = SeededGuard(self._weights, seeded, self.state.statistics)
         self._vector = Vector(self._trained(), self._counts.size)
         self._watch = GradientWatch()
         self._idle = False

@@ -255,10 +255,11 @@ class TorchState:
 
     def _copy_seeded(self) -> dict[str, Any]:
         objects = {component.name: copy.deepcopy(component.read()) for component in self._seeded}
-        statistics = {name: each.detach().clone() for name, each in self._statistics().items()}
+        statistics = {name: each.detach().clone() for name, each in self.statistics().items()}
         return {**self._weights.copy_seeded(), "objects": objects, "statistics": statistics}
 
-    def _statistics(self) -> dict[str, torch.Tensor]:
+    def statistics(self) -> dict[str, torch.Tensor]:
+        """The live tensors of further modules that differ by worker."""
         return {f"{c.name}.{n}": t for c in self._components for n, t in c.statistics().items()}
 
     def _reader(self) -> Callable[[], _Survey]:
@@ -372,7 +373,7 @@ class TorchState:
 
     def _take_seeded(self, seeded: dict[str, Any]) -> None:
         self._weights.load_seeded(seeded)
-        for name, live in self._statistics().items():
+        for name, live in self.statistics().items():
             if (values := seeded.get("statistics", {}).get(name)) is not None:
                 live.detach().copy_(values)
         for component in self._seeded:

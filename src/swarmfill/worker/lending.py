@@ -172,7 +172,7 @@ class Borrower:
         self._lease, self.reached = Lease(), 0
         self._notes: dict[int, bytes] = {}
         if self._sampler:
-            self._sampler.lease = None
+            self._sampler.lease, self._sampler.in_hand = None, 0
 
     def holds(self, lease: Lease) -> bool:
         return lease.number == self._lease.number
@@ -192,7 +192,7 @@ class Borrower:
         self._lease = lease
         self._notes = {at: note for at, note in self._notes.items() if at >= lease.first}
         if self._sampler:
-            self._sampler.lease = lease
+            self._sampler.lease, self._sampler.in_hand = lease, self.reached
 
     def put_back(self, faulty: bool, samples: Sequence[int] = ()) -> None:
         if self.in_hand:
@@ -204,6 +204,8 @@ class Borrower:
         """Moves past the batch in hand. False if there was none."""
         had_one = self.in_hand is not None
         self.reached += had_one
+        if self._sampler:
+            self._sampler.in_hand = self.reached
         return had_one
 
     @property

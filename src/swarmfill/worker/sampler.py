@@ -7,6 +7,7 @@ import functools
 import itertools
 import logging
 import operator
+import threading
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
@@ -73,12 +74,17 @@ class Sampler:
         """Plain values only. A join loads it in place, settings included."""
         self.lease: Lease | None = None
         """This worker's, under DiLoCo. Its batches then come from there, whatever its rank."""
+        self.in_hand = 0
+        """The place in that lease of the batch that the coming `commit` is for."""
+        self.shown: tuple[int, Sampler] | None = None
+        """A thread, and the copy whose progress it is told, while another thread advances this."""
         restoring.register(self)
 
-    def batch(self, rank: int, size: int, inner_step: int = 0) -> Batch:
+    def batch(self, rank: int, size: int, inner_step: int | None = None) -> Batch:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
         self._require_length(self.state)
         self._name_replaced()
+        inner_step = self._or_coming(inner_step)
         if self.lease:
             return self._indices(case) if (case := self.lease.case(inner_step)) else Batch()
         if not 0 <= rank < size:
@@ -109,8 +115,9 @@ class Sampler:
         dealt = [{at: c for at, c in enumerate(each) if c["start"] in free} for each in shares]
         return self.account(update, dealt, applied=applied)
 
-    def forecast(self, rank: int, size: int, inner_step: int = 0) -> Iterator[Batch]:
+    def forecast(self, rank: int, size: int, inner_step: int | None = None) -> Iterator[Batch]:
         """For prefetching: this batch and the next ones, if nobody comes, goes or misses a step."""
+        inner_step = self._or_coming(inner_step)
         if self.lease:
             serials = itertools.count(inner_step)
             return itertools.takewhile(bool, (self.batch(rank, size, at) for at in serials))
@@ -119,28 +126,38 @@ class Sampler:
     @property
     def done(self) -> bool:
         """Every epoch is complete."""
-        return not self._exists(self.first_open())
+        shown = self._shown()
+        return not shown._exists(shown.first_open())
 
     @property
     def epoch(self) -> int:
         """How many epochs are complete."""
-        return int(self.state["epochs"] if self.done else self.first_open() // self.length)
+        shown = self._shown()
+        return int(shown.state["epochs"] if shown.done else shown.first_open() // self.length)
 
     @property
     def skipped(self) -> int:
         """How many samples were given up, counted once for each epoch that went without them."""
-        return int(self.state["skipped"])
+        return int(self._shown().state["skipped"])
 
     def state_dict(self) -> dict[str, Any]:
         return copy.deepcopy(self.state)
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self._require_length(state_dict)
+        self.shown = None
         self.state.update(resuming.migrated(state_dict, self._settings["seed"]))
 
     def resumed(self, saved: Mapping[str, Any]) -> dict[str, Any]:
         """For a restore: the state that goes on from `saved` under this sampler's settings."""
         return resuming.resumed(saved, self._settings)
+
+    def _or_coming(self, inner_step: int | None) -> int:
+        return self.in_hand if inner_step is None else inner_step
+
+    def _shown(self) -> Sampler:
+        shown = self.shown
+        return shown[1] if shown and shown[0] == threading.get_ident() else self
 
     # Dealing. A `Lender` uses the first four.
 

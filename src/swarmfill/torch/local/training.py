@@ -118,6 +118,11 @@ class LocalTraining(Training, Generic[D]):
     def put_back(self, core: api.Worker, faulty: bool, samples: Sequence[int] = ()) -> None:
         self._borrower.put_back(faulty, samples)
 
+    def _has_nothing(self) -> bool:
+        """A loop that loads its own batches commits with no gradient when it was dealt none."""
+        idle = all(param.grad is None for param in self._inner.params.values())
+        return bool(self.sampler and idle and not self._borrower.in_hand)
+
     def _step_inner(
         self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
     ) -> bool:

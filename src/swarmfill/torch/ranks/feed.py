@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import threading
 from typing import Any
 
 import msgspec
@@ -41,6 +42,16 @@ class Feed:
             self._mirror, dataset, options, self._node.rank, self._node.size, seen=self._seen
         )
 
+    def show_live(self) -> None:
+        """On rank 0, as a call begins."""
+        if self._sampler:
+            self._sampler.shown = None
+
+    def show_mirror(self) -> None:
+        """On rank 0, as it ends. The loop must take the branches that the other ranks take."""
+        if self._sampler and self._mirror:
+            self._sampler.shown = threading.get_ident(), self._mirror
+
     def hand_out(self) -> None:
         if sampler := self._sampler:
             # One call copies it all, so no other thread runs in between.
@@ -48,7 +59,9 @@ class Feed:
                 {**sampler.state, "leases": {}, "owed": {}, "partial": []}
             )
             lease = sampler.lease and sampler.lease.entry()
-            if (packed := msgspec.msgpack.encode([msgspec.Raw(state), lease])) != self._sent:
+            if (
+                packed := msgspec.msgpack.encode([msgspec.Raw(state), lease, sampler.in_hand])
+            ) != self._sent:
                 self._take(packed)
                 self._sent = packed
 
@@ -65,7 +78,7 @@ class Feed:
 
     def _take_state(self, packed: bytes) -> None:
         assert self._mirror
-        state, lease = msgspec.msgpack.decode(packed)
+        state, lease, self._mirror.in_hand = msgspec.msgpack.decode(packed)
         self._mirror.state.update(state)
         self._mirror.lease = lease and Lease.of(lease)
 

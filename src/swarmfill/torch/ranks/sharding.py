@@ -2,7 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Sequence
+import contextlib
+import gc
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -27,6 +30,23 @@ class Sharding:
     managed: Sequence[Any] = ()
     """FSDP2's record of each parameter."""
     wrapper: DistributedDataParallel | None = None
+    unreduced: Sequence[torch.nn.Parameter] = ()
+    """Those that may have been frozen when DDP wrapped the model. It never reduces such a one."""
+
+    def average_unreduced(self) -> None:
+        """On every rank. A gradient that DDP has averaged already comes out the same."""
+        params = [each for each in self.unreduced if each.requires_grad]
+        if not (params and self.wrapper):
+            return
+        group = self.wrapper.process_group
+        given = torch.tensor([int(each.grad is not None) for each in params], device=self.device)
+        dist.all_reduce(given, group=group)
+        for param in itertools.compress(params, given.tolist()):
+            grad = torch.zeros_like(param) if param.grad is None else param.grad.to_dense()
+            dist.all_reduce(share := grad.contiguous() / group.size(), group=group)
+            param.grad = (
+                share.to_sparse(1) if param.grad is not None and param.grad.is_sparse else share
+            )
 
     def leave_alone(self, buffers: Iterable[torch.Tensor]) -> None:
         """DDP would write these in each forward pass, which passes for a change of the state."""
@@ -56,7 +76,8 @@ def sharding_of(model: torch.nn.Module) -> Sharding | None:
                 raise _tensor_parallel(f"model.{name}")
             if name in bare.parameters_to_ignore:
                 raise UnsupportedValue(f"model.{name}", "DDP ignores it, so it differs by rank")
-        return Sharding(bare.module, [bare.process_group], bare.device, wrapper=bare)
+        groups, unreduced = [bare.process_group], _unreduced(bare)
+        return Sharding(bare.module, groups, bare.device, wrapper=bare, unreduced=unreduced)
     units: list[Any] = [m for m in model.modules() if hasattr(type(m), "_get_fsdp_state")]
     for module in units:
         module.reshard()
@@ -75,6 +96,51 @@ def sharding_of(model: torch.nn.Module) -> Sharding | None:
     return Sharding(
         model, mesh.get_all_groups(), torch.device(mesh.device_type), units, [*managed.values()]
     )
+
+
+def _unreduced(wrapper: DistributedDataParallel) -> list[torch.nn.Parameter]:
+    """DDP tells only how many it reduces. If others were unfrozen since, any may be among them."""
+    params = list(wrapper.module.parameters())
+    frozen = [each for each in params if not each.requires_grad]
+    said = wrapper._get_ddp_logging_data()  # type: ignore[no-untyped-call]
+    return frozen if said.get("num_parameter_tensors") == len(params) - len(frozen) else params
+
+
+def require_no_unseen_ddp(model: torch.nn.Module) -> None:
+    """Nothing leads from a module to its wrapper, so it looks through all objects."""
+
+    def is_wrapped() -> bool:
+        own = set(map(id, model.parameters()))
+        wrappers = (o for o in gc.get_objects() if issubclass(type(o), DistributedDataParallel))
+        return any(
+            each.process_group.size() > 1 and not own.isdisjoint(map(id, each.parameters()))
+            for each in wrappers
+            if hasattr(each, "reducer")
+        )
+
+    if dist.is_available() and dist.is_initialized() and is_wrapped():
+        gc.collect()
+        if is_wrapped():
+            raise UnsupportedValue(
+                "model",
+                "a DistributedDataParallel wraps it, whose other ranks would never get the group's "
+                "updates. Nothing was started. Hand over that wrapper, on every rank",
+            )
+
+
+@contextlib.contextmanager
+def standing_for(shard: Any, whole: torch.Tensor) -> Iterator[None]:
+    """Meanwhile, whatever is done to the shard is done to the whole, and needs no other rank."""
+    from torch.distributed.tensor import Replicate
+
+    rows, spec = shard._local_tensor, shard._spec
+    placements = (Replicate(),) * len(spec.placements)
+    shard._local_tensor = whole.detach()
+    shard._spec = type(spec)(spec.mesh, placements, tensor_meta=spec.tensor_meta)
+    try:
+        yield
+    finally:
+        shard._local_tensor, shard._spec = rows, spec
 
 
 def is_sharded(tensor: object) -> bool:

@@ -12,11 +12,19 @@ from torch.optim import Optimizer
 
 from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.torch import tensors
-from swarmfill.torch.components import Stateful
+from swarmfill.torch.components import Component, Stateful
+from swarmfill.torch.extras import LAMBDAS, LambdasComponent
 from swarmfill.torch.memory import assign
 from swarmfill.torch.ranks.feed import Feed
 from swarmfill.torch.ranks.node import Node, name_of
-from swarmfill.torch.ranks.sharding import Sharding, is_sharded, local, rows_in, sharding_of
+from swarmfill.torch.ranks.sharding import (
+    Sharding,
+    is_sharded,
+    local,
+    require_no_unseen_ddp,
+    rows_in,
+    sharding_of,
+)
 from swarmfill.torch.ranks.wholes import Wholes, room_for
 from swarmfill.torch.ranks.worker import Life, RankStandby, RankWorker
 from swarmfill.torch.weights import Weights, require_no_inner_ddp
@@ -39,6 +47,7 @@ def open_model(
     if not (sharding := sharding_of(model)):
         weights = Weights(model, constant_buffers, local_buffers, device)
         require_no_inner_ddp(model)
+        require_no_unseen_ddp(model)
         return weights, None
     require_no_inner_ddp(sharding.model)
     team = Team(sharding, constant_buffers, local_buffers)
@@ -63,6 +72,7 @@ class Team:
         """Spans each life of the worker, on every rank."""
         self._optimizers: list[Optimizer] = []
         self._stepped: dict[str, Stateful] = {}
+        self._components: dict[str, Component] = {}
         self._extra: Mapping[str, Stateful] = {}
         self._scaler: GradScaler | None = None
         self._after_load: Callable[[], object] | None = None
@@ -91,7 +101,15 @@ class Team:
             if getattr(module, "max_norm", None) is not None and hasattr(module, "num_embeddings"):
                 raise UnsupportedValue(path, "with max_norm, each rank would rescale other rows")
         self._optimizers, self._scaler, self._extra = list(optimizers), scaler, extra
+        if any(hasattr(each, "consolidate_state_dict") for each in self._optimizers):
+            raise ConfigError(
+                "Under Replica, rank 0 steps the whole optimizer, so no ZeroRedundancyOptimizer "
+                "can divide it. Nothing was started. Use the one within it, or a DiLoCo."
+            )
         self._stepped = {**schedulers, **({"scaler": scaler} if scaler else {})}
+        for name, each in {**self._stepped, **extra}.items():
+            lambdas = LambdasComponent(name, each) if isinstance(each, LAMBDAS) else None
+            self._components[name] = lambdas or Component(name, each)
         if any(hasattr(layer, "eval") for each in self._optimizers for layer in layers(each)):
             raise ConfigError(
                 "A schedule-free optimizer's eval() needs its state, which only rank 0 would have. "
@@ -107,6 +125,8 @@ class Team:
             assert hook
             with self.wholes.in_model():
                 hook(step)
+            for optimizer in self._optimizers:
+                self.wholes.regroup(optimizer)
 
         self._hooked = hook is not None
         return on_wholes if hook else None
@@ -142,6 +162,7 @@ class Team:
 
         def leading(gathered: list[Any]) -> T:
             try:
+                self.feed.show_live()
                 return lead(gathered)
             finally:
                 if not self.node.links.cause:
@@ -157,6 +178,7 @@ class Team:
                 "With several ranks, the optimizer gets its gradients only inside commit(), so the "
                 "loop cannot unscale them. Nothing was committed. Take scaler.unscale_() out."
             )
+        self._sharding.average_unreduced()
         self.wholes.give_gradients()
 
     def sharded(self, name: str, read: Callable[[], Tensors]) -> dict[str, torch.Tensor]:
@@ -203,12 +225,18 @@ class Team:
             news = tensors.pack(self._news(loaded)) if self.node.size > 1 else b""
             self._take(loaded, everything, self.wholes.offer(everything), news)
         self.feed.hand_out()
+        self.feed.show_mirror()
 
     def _news(self, loaded: bool) -> dict[str, Any]:
-        groups = (group for each in self._optimizers for group in each.param_groups)
+        names, regrouped = self.weights.names, loaded or self._hooked
+
+        def described(group: dict[str, Any]) -> dict[str, Any]:
+            params = "\n".join(names[id(each)] for each in group["params"]) if regrouped else None
+            return {**group, "params": params}
+
         news: dict[str, Any] = {
-            "groups": [{k: v for k, v in group.items() if k != "params"} for group in groups],
-            "objects": {name: each.state_dict() for name, each in self._objects(loaded).items()},
+            "groups": [list(map(described, each.param_groups)) for each in self._optimizers],
+            "objects": {name: self._components[name].read() for name in self._objects(loaded)},
         }
         if loaded or self._hooked:
             news["constant"] = self._constant_buffers()
@@ -227,11 +255,16 @@ class Team:
             self.training.seeded.keep()
 
     def _follow(self, news: dict[str, Any], loaded: bool) -> None:
-        groups = (group for each in self._optimizers for group in each.param_groups)
-        for group, settings in zip(groups, news["groups"], strict=True):
-            group.update(settings)
-        for name, each in self._objects(loaded).items():
-            each.load_state_dict(news["objects"][name])
+        for optimizer, theirs in zip(self._optimizers, news["groups"], strict=True):
+            groups = optimizer.param_groups
+            groups[len(theirs) :] = []
+            groups += [{} for _ in theirs[len(groups) :]]
+            for group, settings in zip(groups, theirs, strict=True):
+                if (names := settings.pop("params")) is not None:
+                    group["params"] = [self.weights.replicated[n] for n in names.splitlines()]
+                group.update(settings)
+        for name in self._objects(loaded):
+            self._components[name].load(news["objects"][name], {})
         for name, values in news.get("constant", {}).items():
             assign(self.weights.replicated[name], values)
         if loaded:

@@ -26,6 +26,7 @@ from swarmfill.torch.ranks.sharding import (
     move,
     rows_in,
     speaks_for,
+    standing_for,
 )
 from swarmfill.torch.weights import Weights
 
@@ -202,17 +203,35 @@ class Wholes:
 
     @contextlib.contextmanager
     def in_model(self) -> Iterator[None]:
-        """Meanwhile, the program's model holds the whole parameters."""
+        """Meanwhile, the program's model holds the whole parameters.
+
+        The program may have listed its shards beforehand, so those stand for the wholes too.
+        """
+        pairs = [(p.own, p.whole) for p in self._params.values() if p.own is not p.whole]
+        flags = [whole.requires_grad for _, whole in pairs]
         shadows = [each for each in self.model.modules() if isinstance(each, _Shadow)]
         slots = [vars(shadow)["real"]._parameters for shadow in shadows]
         before = [dict(each) for each in slots]
         for slot, shadow in zip(slots, shadows, strict=True):
             slot.update(shadow._parameters)
         try:
-            yield
+            with contextlib.ExitStack() as stack:
+                for own, whole in pairs:
+                    own.requires_grad = whole.requires_grad
+                    stack.enter_context(standing_for(own, whole))
+                yield
         finally:
-            for slot, own in zip(slots, before, strict=True):
-                slot.update(own)
+            for slot, own_slot in zip(slots, before, strict=True):
+                slot.update(own_slot)
+            for (own, whole), flag in zip(pairs, flags, strict=True):
+                if own.requires_grad != flag:
+                    whole.requires_grad = own.requires_grad
+
+    def regroup(self, optimizer: Optimizer) -> None:
+        """A group that `after_step` has added may hold shards."""
+        wholes = {id(each.own): each.whole for each in self._params.values()}
+        for group in optimizer.param_groups:
+            group["params"][:] = [wholes.get(id(each), each) for each in group["params"]]
 
     def _pair(self, own: torch.nn.Parameter) -> _Param:
         like = torch.empty(own.shape, dtype=own.dtype, device="meta")

@@ -168,6 +168,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if syncer.lease and not self._borrower.holds(syncer.lease):
             return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
         idle = all(param.grad is None for param in inner.params.values())
+        if self._has_nothing():
+            return self.sit_out(core)
         case = self._borrower.in_hand
         carried = syncer.carried.get(case["start"], 0) if case else 0
         if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):

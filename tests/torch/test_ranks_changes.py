@@ -1,0 +1,95 @@
+"""A worker of several ranks trains as one process does, through what a program may change."""
+
+import time
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.optim import ZeroRedundancyOptimizer
+from torch.nn.parallel import DistributedDataParallel
+
+import swarmfill
+from swarmfill.errors import ConfigError, UnsupportedValue
+from swarmfill.torch import Replica, StreamingDiLoCo
+from tests.torch.nodes import Job, whole
+
+WRAP = {"plain": lambda model: model, "fsdp": fully_shard, "ddp": DistributedDataParallel}
+SAMPLES = torch.randn(12, 4, 3, generator=torch.Generator().manual_seed(0))
+
+
+def changing(config, kind, change, listed, restores=False):
+    """`listed` has `after_step` use parameters that were looked up beforehand."""
+    torch.manual_seed(0)
+    bare = nn.Sequential(nn.Linear(3, 5), nn.Tanh(), nn.Linear(5, 1))
+    bare[0].requires_grad_(change != "unfreeze")
+    model = WRAP[kind](bare)
+    before = list(bare[0].parameters())
+    optimizer = torch.optim.SGD((bare[2] if change == "add" else bare).parameters(), 0.1)
+    scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: 0.9**step)
+
+    def after_step(step):
+        params = before if listed else list(bare[0].parameters())
+        if step == 3 and change == "add":
+            optimizer.add_param_group({"params": params, "lr": 0.2, "initial_lr": 0.2})
+            scheduler.base_lrs.append(0.2)
+            scheduler.lr_lambdas.append(scheduler.lr_lambdas[0])
+        for param in params if step >= 3 else ():
+            param.requires_grad_(True)
+            if change == "clamp":
+                param.data.clamp_(-0.1, 0.1)
+
+    replica = Replica(model, optimizer, scheduler, after_step=after_step)
+    step = swarmfill.restore(replica.state, "saved") if restores else 0
+    with replica.found(config, step=step) as worker:
+        for batch in SAMPLES[step:]:
+            own = batch.chunk(dist.get_world_size())[dist.get_rank()]
+            model.zero_grad()
+            (model(own) - own[:, :1]).square().mean().backward()
+            worker.commit()
+            if worker.step == 6:
+                worker.save("saved")
+    rates = [group["lr"] for group in optimizer.param_groups]
+    return torch.cat([torch.tensor(whole(each)).flatten() for each in bare.parameters()]), rates
+
+
+@pytest.mark.parametrize("change", ["add", "unfreeze", "clamp"])
+@pytest.mark.parametrize(("kind", "listed"), [("ddp", False), ("fsdp", False), ("fsdp", True)])
+def test_ranks_follow_what_after_step_changes(lab, change, kind, listed):
+    (alone,) = lab.run(1, changing, lab.config("a"), "plain", change, listed)
+    for restores in (True, False):
+        for each in lab.run(2, changing, lab.config("a"), kind, change, listed, restores):
+            torch.testing.assert_close(each, alone)
+
+
+def refusals():
+    model = DistributedDataParallel(nn.Linear(3, 3))
+    with pytest.raises(ConfigError, match="ZeroRedundancyOptimizer"):
+        Replica(model, ZeroRedundancyOptimizer(model.parameters(), torch.optim.AdamW))
+    for scheme in (Replica, StreamingDiLoCo):
+        with pytest.raises(UnsupportedValue, match="Hand over that wrapper"):
+            scheme(model.module, torch.optim.SGD(model.parameters()))
+
+
+def test_a_divided_optimizer_and_a_wrapper_that_was_not_handed_over_are_refused(lab):
+    lab.run(2, refusals)
+
+
+def progress(config):
+    job, seen = Job("streaming", "fsdp", length=24, overlap=3), []
+    with job.replica.found(config) as worker:
+        while not job.sampler.done:
+            if indices := job.sampler.batch(worker.rank, worker.size):
+                job.model(torch.tensor(indices)).backward()
+            worker.commit()
+            before = job.sampler.epoch, job.sampler.done
+            time.sleep(0.1)  # The sync of this step comes meanwhile.
+            assert (job.sampler.epoch, job.sampler.done) == before
+            seen += indices
+    return seen
+
+
+def test_the_sampler_tells_every_rank_the_same_between_two_calls(lab):
+    first, second = lab.run(2, progress, lab.config("a"))
+    assert first == second and sorted(first) == list(range(24))
