@@ -151,7 +151,7 @@ def test_a_round_is_the_outer_optimizers_step_on_the_distance_moved(configs):
             torch.nn.utils.clip_grad_norm_(alone.parameters(), 1.0)
             optimizer.step(), scheduler.step(), optimizer.zero_grad()
     start, moved = Net(0).to(DEVICE).hidden.weight, alone.hidden.weight
-    torch.testing.assert_close(model.hidden.weight, start - 0.7 * 1.9 * (start - moved))
+    torch.testing.assert_close(model.hidden.weight, start - 0.7 * 1.5 * (start - moved))
 
 
 def test_a_diloco_worker_that_misses_a_round_drops_it_and_starts_the_next(configs):

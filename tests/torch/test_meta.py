@@ -213,3 +213,8 @@ def test_an_inner_optimizer_whose_state_is_on_meta_is_refused():
     model = on_meta()
     with pytest.raises(ConfigError, match="inner optimizer's state"):
         swarmfill.torch.DiLoCo(model, torch.optim.Adagrad(model.parameters()), inner_steps=2)
+
+
+def test_a_restore_keeps_a_new_table_whose_values_are_all_equal():
+    second = Run(plain, model=Rotary(theta=1.0)).restore(Run(plain).train(2))
+    assert second.model.inv_freq.tolist() == [1, 1, 1]

@@ -312,3 +312,39 @@ def test_a_finished_run_goes_on_for_more_epochs_in_smaller_batches(inner_steps, 
     _, batches = finish(finish(None, 10, 1)[0], 4, 3)
     assert set(map(len, batches)) == {4}
     assert sorted(index for batch in batches for index in batch) == sorted([*range(40)] * 2)
+
+
+def in_phases(optimizer, count):
+    phases = [lr_scheduler.LinearLR(optimizer, 0.5, total_iters=3) for _ in range(count)]
+    return lr_scheduler.SequentialLR(optimizer, phases, list(range(2, 2 * count, 2)))
+
+
+@pytest.mark.parametrize(("before", "after"), [(3, 2), (2, 3)])
+def test_a_schedule_may_have_another_number_of_phases(before, after):
+    phased = with_scheduler(in_phases)
+    second = Run(phased, count=after).restore(Run(phased, count=before).train(5))
+    assert second.train(1)["lr"] == Run(phased, count=after).train(6)["lr"]
+
+
+def test_a_cycle_that_is_dropped_leaves_the_momentum_as_the_program_has_it():
+    cyclic = with_scheduler(lambda o: lr_scheduler.CyclicLR(o, 0.01, 0.1, step_size_up=4))
+    assert Run(cosine).restore(Run(cyclic).train(2))["betas"] == (0.9, 0.999)
+
+
+def growing(model, lr=0.01, weight_decay=0.1):
+    optimizer = torch.optim.AdamW(model.linear.parameters(), lr, weight_decay=weight_decay)
+    halving = lr_scheduler.ExponentialLR(optimizer, 0.5)
+
+    def add(step):
+        if step == 2:
+            optimizer.add_param_group({"params": model.norm.parameters(), "lr": 0.02})
+
+    return optimizer, Replica(model, optimizer, halving, after_step=add)
+
+
+def test_a_group_that_was_added_keeps_its_rate_and_takes_a_new_default():
+    options = {"lr": 0.005, "weight_decay": 0.0}
+    second, wanted = Run(growing, **options).restore(Run(growing).train(5)), Run(growing, **options)
+    for run in (second, wanted.train(5)):
+        groups = run.train(1).optimizer.param_groups
+        assert [(g["lr"], g["weight_decay"]) for g in groups] == [(0.005 / 64, 0), (0.02 / 16, 0)]

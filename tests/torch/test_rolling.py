@@ -276,3 +276,15 @@ def test_a_hook_on_one_worker_keeps_nobody_out(group, hooked):
     group.start(trainers[0], ROOMY_BYTES)
     report = group.assert_trains_alike(trainers[1], trainers[1].training.join(group.config()))
     assert report.parts == 1 and report.fallback
+
+
+@pytest.mark.parametrize("by_pointer", [False, True])
+def test_a_swap_of_any_one_parameter_is_noticed(by_pointer):
+    state = Trainer(0).training.state
+    capture = state.capture()
+    for param in (each for each in state.tensors.values() if each.requires_grad):
+        kept = param.data if by_pointer else param.data.clone()
+        param.data = param.data + 1 if by_pointer else param.data.add_(1)
+        assert capture.swapped()
+        param.data = kept if by_pointer else param.data.copy_(kept)
+        assert not capture.swapped()

@@ -5,6 +5,7 @@ import dataclasses
 import itertools
 import math
 import multiprocessing
+import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -31,7 +32,7 @@ class Trainer:
         self.model = model or Net(0)
         self.optimizer = torch.optim.AdamW(self.model.parameters(), lr=0.01)
         self.scheduler = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda n: 0.999**n)
-        # Over rounds this short the default momentum makes the loss swing, and timing picks where
+        # Over rounds this short a momentum of 0.9 makes the loss swing, and timing picks where
         # in a swing a run ends. With this one it falls steadily, whenever the syncs come.
         options = {"inner_steps": 6, "outer_momentum": 0.5, **options}
         self.replica = StreamingDiLoCo(self.model, self.optimizer, self.scheduler, **options)
@@ -131,7 +132,7 @@ def test_with_no_overlap_a_lone_worker_follows_the_rule_exactly(
 
     model, optimizer = build()
     options = {"parts": parts, "bits": width, "overlap": 0, "precision": torch.float32}
-    replica = StreamingDiLoCo(model, optimizer, inner_steps=6, **options)
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=6, outer_momentum=0.9, **options)
     with replica.found(configs[0]) as worker:
         for step in range(18):
             assert worker.step == step
@@ -574,3 +575,31 @@ def test_a_joiner_with_another_overlap_computes_the_groups_leases(configs):
         return worker.statistics().reloads
 
     assert together(configs, [trainer.replica for trainer in trainers], loop) == [0, 0]
+
+
+def test_a_joins_report_covers_the_wait_for_its_first_batches(configs, monkeypatch):
+    founder, joiner = (Trainer(sampler=swarmfill.Sampler(100)) for _ in range(2))
+    waits_s, await_lease = [], syncer.Syncer.await_lease
+
+    def slowly(self):
+        waits_s.append(self._core.report.join_s + 0.2)
+        time.sleep(0.2)
+        await_lease(self)
+
+    with founder.replica.found(configs[0]):
+        monkeypatch.setattr(syncer.Syncer, "await_lease", slowly)
+        with joiner.replica.join(configs[1]) as worker:
+            assert worker.report.join_s >= waits_s[0]
+
+
+def test_a_loaders_process_keeps_no_copy_of_the_synced_weights(configs):
+    def child_has_them():
+        if not (pid := os.fork()):
+            os._exit(int(bool(replica._synced.weights(0)[:64].any())))
+        return bool(os.waitpid(pid, 0)[1])
+
+    model = nn.Linear(1024, 1024)
+    replica = StreamingDiLoCo(model, torch.optim.SGD(model.parameters()), parts=1)
+    with replica.found(configs[0]):
+        assert not child_has_them()
+    assert child_has_them()

@@ -172,4 +172,6 @@ def _close(own: torch.Tensor, saved: torch.Tensor) -> bool:
 def _blank(tensor: torch.Tensor) -> bool:
     """What fresh or poisoned memory holds, and a table does not."""
     values = tensor.flatten()
-    return bool(values.isnan().any() or (len(values) > 1 and (values == values[0]).all()))
+    if not (values.is_floating_point() or values.is_complex()):
+        return bool(len(values) > 1 and (values == values[0]).all())
+    return bool(values.isnan().any() or (len(values) > 1 and not values.count_nonzero()))

@@ -17,8 +17,9 @@ from swarmfill.worker.results import Update
 _SAFE_SCALE = 1e36
 _FLAG_SCALE = 2.0**-20
 """Small, so that no flag passes for a gradient's peak."""
-_LOSS = struct.Struct("<xdd")
-"""Weighted, and its weight. It ends a note, after any entries of the sampler's."""
+_LOSS = struct.Struct("<xdd?")
+"""Weighted, its weight, and whether the rows for padding had no gradient. It ends a note, after
+any entries of the sampler's."""
 
 
 class Dense:
@@ -66,7 +67,7 @@ class Quantized(Dense):
         self.bits, self.reduction = self._quantizer.bits, self._quantizer.reduction
         self._vector: Vector | None = None
         self._remainder = self._next = torch.empty(0)
-        self._finite = True
+        self._finite = self._still = True
 
     def update_bytes(self, vector: Vector) -> int:
         return _row_count(vector) * self._quantizer.row_bytes
@@ -83,12 +84,15 @@ class Quantized(Dense):
             wanted = torch.add(blocks[rows], self._remainder[rows], out=self._next[rows]).view(-1)
             encoded[rows] = piece = self._quantizer.encode(wanted)
             wanted.sub_(self._quantizer.decode(piece))
+        self._still = not any(vector.values[each].any() for each in vector.padding_rows)
+        for each in vector.padding_rows * self._still:
+            self._next.view(-1)[each] = 0
         self._finite = bool(scales(encoded).isfinite().all())
         return whole
 
     def note(self, vector: Vector, weight: float) -> bytes:
         known = not math.isnan(vector.loss)
-        return _LOSS.pack(vector.loss * weight, weight) if known else _LOSS.pack(0, 0)
+        return _LOSS.pack(*(vector.loss * weight, weight) if known else (0, 0), self._still)
 
     def finite(self, vector: Vector) -> bool:
         return self._finite
@@ -108,6 +112,9 @@ class Quantized(Dense):
             mean = self._quantizer.decode(encoded[rows].to(blocks.device), 1 / update.weight)
             blocks[rows] = mean.view(-1, BLOCK_VALUES)
         vector.padding.zero_()
+        if losses and all(still for *_, still in losses):
+            for each in vector.padding_rows:
+                vector.values[each] = 0
         return scales(whole).abs().max().item() / update.weight < _SAFE_SCALE
 
     def settle(self, applied: bool | None) -> None:

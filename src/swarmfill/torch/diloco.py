@@ -2,11 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import logging
 import math
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -22,11 +23,12 @@ from swarmfill.torch.components import Stateful
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
-from swarmfill.torch.local import outliers
+from swarmfill.torch.local import momentum, outliers
 from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.training import LocalState, LocalTraining
-from swarmfill.torch.member import Worker, require_whole, sampler_entries
+from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.memory import zeros
+from swarmfill.torch.numbers import require_whole
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
 from swarmfill.torch.vector import Vector
@@ -37,6 +39,7 @@ from swarmfill.worker.sampler import Sampler
 log = logging.getLogger(__name__)
 
 NESTEROV = functools.partial(optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
+_SIZED = "the outer momentum follows the group's size"
 _USUAL = "the usual size of an offer"
 
 
@@ -65,7 +68,7 @@ class DiLoCo(LocalTraining[Caller]):
         scaler: GradScaler | None = None,
         *,
         inner_steps: int,
-        outer: Callable[[list[torch.Tensor]], Optimizer] = NESTEROV,
+        outer: Callable[[list[torch.Tensor]], Optimizer] | None = None,
         clip_norm: float | None = None,
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
@@ -83,8 +86,8 @@ class DiLoCo(LocalTraining[Caller]):
         )
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
-        self._vector = Vector(masters)
-        self._outer = outer(self._vector.params)
+        self._vector, self._masters = Vector(masters), masters.values()
+        self._outer, self._names_outer = (outer or NESTEROV)(self._vector.params), bool(outer)
         objects: dict[str, Stateful] = {"outer": self._outer, **samplers}
         self.state = LocalState(
             weights,
@@ -97,6 +100,7 @@ class DiLoCo(LocalTraining[Caller]):
             after_load=self._loaded,
             probe=probe,
         )
+        self.state.notes[_SIZED] = not outer
         self.division = Division(self.state, objects, probe)
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
@@ -128,13 +132,11 @@ class DiLoCo(LocalTraining[Caller]):
     def update_bytes(self) -> int:
         return self._vector.nbytes
 
-    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits for the group only at the end of a round."""
         assert self._delegate
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
-        if self._has_nothing():
-            return self.sit_out(core)
         if used := self._step_inner(core, loss, self._idle):
             self._weight += weight
             if loss is not None and math.isfinite(loss):
@@ -217,12 +219,28 @@ class DiLoCo(LocalTraining[Caller]):
         self._idle = finite and not update.partial and not vector.values.any()
         if finite:
             self.division.count_step(vector.hand_out(only))
-            self._outer.step()
+            with self._sized_momentum(update.size):
+                self._outer.step()
             vector.clear()
         return finite
 
+    @contextlib.contextmanager
+    def _sized_momentum(self, size: int) -> Iterator[None]:
+        """Only for the step, since a restore compares the settings with the program's."""
+        groups = self._outer.param_groups if self.state.notes.get(_SIZED) else []
+        before = [group["momentum"] for group in groups]
+        for group in groups:
+            group["momentum"] = momentum.for_group(size)
+        try:
+            yield
+        finally:
+            for group, value in zip(groups, before, strict=True):
+                group["momentum"] = value
+
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         """In an earlier release's checkpoint, every step of the group is a round."""
+        if self._names_outer:
+            self.state.notes[_SIZED] = False
         if "tally" not in self.state.notes:
             first_round, first_step = self.state.notes.pop("restored_at", (0, 0))
             steps = first_step + (step - first_round) * int(settings["inner_steps"])

@@ -8,7 +8,6 @@ import functools
 import gc
 import logging
 import math
-import numbers
 import sys
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
@@ -188,7 +187,8 @@ class Worker:
 
         `weight` is this gradient's share of the mean, such as its number of tokens.
         """
-        number, weight = None if loss is None else as_number(loss), require_weight(weight)
+        require_weight(weight)
+        number = loss.item() if isinstance(loss, torch.Tensor) else loss
         with self._committing():
             if self._dealt_for and self._dealt_for != self._training.seat(self.core):
                 return dataclasses.replace(self._training.discard(self.core), used=False)
@@ -383,21 +383,10 @@ def require_sampler(training: Training) -> Sampler:
     return training.sampler
 
 
-def as_number(value: torch.Tensor | float) -> float:
-    """Of Python's own type, which numpy's are not."""
-    return float(value.item() if isinstance(value, torch.Tensor) else value)
-
-
-def require_weight(weight: torch.Tensor | float) -> float:
-    if not 0 < (weight := as_number(weight)) < math.inf:
+def require_weight(weight: float) -> float:
+    if not 0 < weight < math.inf:
         raise ValueError(f"A gradient's weight must be positive and finite, not {weight}.")
     return weight
-
-
-def require_whole(name: str, value: int, least: int, most: int = 1 << 31) -> int:
-    if not isinstance(value, numbers.Integral) or not least <= int(value) <= most:
-        raise ConfigError(f"{name} must be a whole number from {least} to {most}, not {value!r}")
-    return int(value)
 
 
 def require_clip_norm(clip_norm: float | None) -> float | None:

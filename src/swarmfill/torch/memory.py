@@ -12,7 +12,8 @@ import itertools
 import math
 import mmap
 import operator
-from collections.abc import Sequence
+import weakref
+from collections.abc import Iterable, Iterator, Sequence
 from typing import ClassVar
 
 import numpy as np
@@ -41,6 +42,8 @@ _co_own = ctypes.PYFUNCTYPE(_Storage, ctypes.POINTER(ctypes.c_void_p))(
 _wrap = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.POINTER(_Storage))(
     ("_Z15THPStorage_WrapN3c107StorageE", _library)
 )
+_MADV_WIPEONFORK, _MADV_KEEPONFORK = 18, 19
+_mappings: weakref.WeakValueDictionary[int, mmap.mmap] = weakref.WeakValueDictionary()
 
 
 def zeros(
@@ -54,7 +57,27 @@ def zeros(
     with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
         pages.madvise(mmap.MADV_HUGEPAGE)
     storage = torch.frombuffer(pages, dtype=torch.uint8).untyped_storage()
+    _mappings[storage.data_ptr()] = pages
     return view_of(storage, dtype, 0, shape, c_strides(tuple(shape)))
+
+
+@contextlib.contextmanager
+def kept_from_children(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
+    """Meanwhile a forked child finds zeros in those that `zeros` has mapped.
+
+    A loader's process would otherwise keep the old pages of all that its parent then rewrites.
+    """
+    storages = (each.untyped_storage() for each in tensors if each.is_cpu)
+    mapped = [pages for each in storages if (pages := _mappings.get(each.data_ptr()))]
+    for pages in mapped:
+        with contextlib.suppress(OSError):
+            pages.madvise(_MADV_WIPEONFORK)
+    try:
+        yield
+    finally:
+        for pages in mapped:
+            with contextlib.suppress(OSError):
+                pages.madvise(_MADV_KEEPONFORK)
 
 
 def held(tensor: torch.Tensor) -> torch.Tensor:

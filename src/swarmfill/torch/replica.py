@@ -35,6 +35,7 @@ from swarmfill.torch.member import (
     sampler_entries,
 )
 from swarmfill.torch.names import accept_plain_names
+from swarmfill.torch.padding import padding_in
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.scaling import (
     broken_workers,
@@ -138,7 +139,8 @@ class Replica(Training):
         self.division = Division(self.state, objects, probe, hooked)
         self.sampler = sampler
         self.seeded = SeededGuard(self._weights, seeded, self.state.statistics)
-        self._vector = Vector(self._trained(), self._counts.size)
+        self._padding = padding_in(self._weights.source)
+        self._vector = Vector(self._trained(), self._counts.size, self._padding)
         self._watch = GradientWatch()
         self._idle = False
         self._named: tuple[int, tuple[str, ...]] | None = None
@@ -355,7 +357,7 @@ class Replica(Training):
     def _follow_freezing(self) -> None:
         trained = self._trained()
         if list(map(id, trained.values())) != list(map(id, self._vector.params)):
-            self._vector = Vector(trained, self._counts.size)
+            self._vector = Vector(trained, self._counts.size, self._padding)
 
     def _mark(self) -> Marks:
         return Marks(self.state.tensors, self._optimizers, self._schedulers)

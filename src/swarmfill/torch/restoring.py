@@ -62,6 +62,7 @@ class Restore:
             name
             for name in (names | seeded) & (self._components.keys() | own_seeded)
             if self.settings.get(name) == self._own_settings.get(name) or name in self._converted
+            if _phases(self._theirs.get(name)) == _phases(self._own.get(name))
         }
         self._dropped = (names | seeded) - self._kept
         self._fresh = (self._components.keys() | own_seeded) - self._kept
@@ -200,6 +201,12 @@ def require_settings(
         if ours.get(name) != theirs.get(name):
             absent = "not tied" if name.startswith("model.") else "missing"
             raise LayoutMismatch(name, ours.get(name, absent), theirs.get(name, absent))
+
+
+def _phases(state: Any) -> list[Any]:
+    """How a scheduler's state dict is nested. Another's cannot be loaded into it."""
+    inner = state.get("_schedulers", ()) if isinstance(state, dict) else ()
+    return list(map(_phases, inner))
 
 
 def is_optimizer(state: Any) -> bool:

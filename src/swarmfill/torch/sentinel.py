@@ -10,18 +10,23 @@ from collections.abc import Iterable
 import torch
 
 from swarmfill.errors import UnsupportedValue
-from swarmfill.torch.memory import held
+from swarmfill.torch.memory import HostViews, held
 
-_PARAMS, _VALUES = 4, 16
+_PARAMS, _VALUES, _MIDDLE_BYTES = 4, 16, 64
 
 
 class Sentinel:
-    """A swap begins with the first parameter and is undone with the last, so both are sampled."""
+    """It samples a few parameters closely, and the middle of every one.
+
+    A swap begins with the first and is undone with the last, so both are among the few.
+    """
 
     def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
         params = [t for t in tensors if t.requires_grad and t.is_cpu and t.itemsize > 1]
         places = {at * (len(params) - 1) // (_PARAMS - 1) for at in range(_PARAMS)}
+        self._dense = [param for param in params if param.is_contiguous()]
         self._params = [params[at] for at in places if params and params[at].numel()]
+        self._params += [param for param in params if not param.is_contiguous()]
         self._sample = self._take()
 
     def swapped(self) -> bool:
@@ -30,9 +35,15 @@ class Sentinel:
 
     def _take(self) -> list[bytes]:
         try:
-            return [_sample_of(held(param)) for param in self._params]
+            middles = map(_middle, HostViews(self._dense).buffers)
+            return [*(_sample_of(held(param)) for param in self._params), *middles]
         except UnsupportedValue:  # Its storage was freed, which whoever reads it will report.
             return []
+
+
+def _middle(memory: memoryview) -> bytes:
+    start = max(len(memory) - _MIDDLE_BYTES, 0) // 2
+    return bytes(memory[start : start + _MIDDLE_BYTES])
 
 
 def _sample_of(tensor: torch.Tensor) -> bytes:

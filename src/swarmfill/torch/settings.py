@@ -6,6 +6,7 @@ records what the run began with, and a restore replaces only what the program no
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import logging
 import warnings
@@ -19,7 +20,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
-from swarmfill.torch import separable, tensors, trial
+from swarmfill.torch import separable, stepping, tensors, trial
 from swarmfill.torch.components import Stateful
 
 log = logging.getLogger(__name__)
@@ -33,6 +34,9 @@ _PROGRESS = frozenset(
 )
 """The keys under which PyTorch's schedulers and scaler count."""
 _RATES = ("lr", "initial_lr", "max_lr", "min_lr")
+_OF_PHASES = ("_schedulers", "_milestones", "_schedule_phases")
+"""A scheduler's lists that do not go by group."""
+_CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
 _SCHEDULED = ("lr", "betas", "momentum")
 
 
@@ -46,9 +50,10 @@ class Settings:
         self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
         self._schedulers = {n: o for n, o in objects.items() if isinstance(o, LRScheduler)}
         self._unwound = {n: copy.deepcopy(s.state_dict()) for n, s in self._schedulers.items()}
+        self._defaults = {n: dict(getattr(o, "defaults", {})) for n, o in self._optimizers.items()}
         self._rates = {
             name: [
-                {key: copy.deepcopy(group[key]) for key in _RATES if key in group}
+                {key: copy.deepcopy(group[key]) for key in (*_RATES, *_CYCLED) if key in group}
                 for group in optimizer.param_groups
             ]
             for name, optimizer in self._optimizers.items()
@@ -162,21 +167,64 @@ class Settings:
             restoring.log_replaced(_title(name, target, path), repr(before), repr(now))
         new = {path: now for path, (_, now) in values.items()}
         if isinstance(target, Optimizer):
-            _set_groups(name, target, new, unknown)
+            _set_groups(name, target, new | self._inherited(name, values), unknown)
         elif new and isinstance(target, ReduceLROnPlateau | GradScaler):
             target.load_state_dict({**target.state_dict(), **new})
+
+    def _inherited(self, name: str, values: Mapping[str, tuple[Any, Any]]) -> Choices:
+        """A new default also goes to the groups that were added with the old one."""
+        optimizer = self._optimizers[name]
+        added = list(enumerate(optimizer.param_groups))[len(self._rates[name]) :]
+        return {
+            f"{number}.{key}": now
+            for path, (before, now) in values.items()
+            if not _is_rate(path)
+            and _same(self._defaults[name].get(key := path.partition(".")[2]), now)
+            for number, group in added
+            if _same(group.get(key), before)
+        }
 
     def _rewind(self, name: str, changes: Changes, step: int) -> None:
         """Most schedules work out each rate from the last, so a new one is played from step 0."""
         optimizer = self._optimizers[name]
         for group, first in zip(optimizer.param_groups, self._rates[name], strict=False):
-            for key in _RATES:
+            for key in (*_RATES, *(_CYCLED if "max_momentum" in {**group, **first} else ())):
                 if key in first:
                     _set(group, key, first[key])
                 else:
                     group.pop(key, None)
+        with self._without_added_groups(name):
+            self._replay(name, changes, step)
+        rates = ", ".join(
+            f"{float(g['lr']):g}" for g in optimizer.param_groups if g.get("lr") is not None
+        )
+        log.warning("The rate of %r at step %d is now %s.", name, step, rates)
+
+    @contextlib.contextmanager
+    def _without_added_groups(self, name: str) -> Iterator[None]:
+        """Nothing says when `after_step` added them, or at what rate, so they go on as saved."""
+        optimizer, first = self._optimizers[name], len(self._rates[name])
+        count, schedulers = len(optimizer.param_groups), self._schedulers_of(optimizer).values()
+        holders = [optimizer, *(phase for each in schedulers for phase in stepping.phases(each))]
+        tails = [
+            (holder, key, value[first:])
+            for holder in holders
+            for key, value in vars(holder).items()
+            if (key == "param_groups" if holder is optimizer else key not in _OF_PHASES)
+            and isinstance(value, list)
+            and len(value) == count > first
+        ]
+        for holder, key, _ in tails:
+            del getattr(holder, key)[first:]
+        try:
+            yield
+        finally:
+            for holder, key, tail in tails:
+                getattr(holder, key)[first:] = tail
+
+    def _replay(self, name: str, changes: Changes, step: int) -> None:
         counts = {}
-        for each, scheduler in self._schedulers_of(optimizer).items():
+        for each, scheduler in self._schedulers_of(self._optimizers[name]).items():
             if not isinstance(scheduler, ReduceLROnPlateau):
                 reached = getattr(scheduler, "last_epoch", step) if each in changes.values else step
                 counts[scheduler] = reached - self._unwound[each].get("last_epoch", 0)
@@ -191,10 +239,6 @@ class Settings:
                 f"The weights were restored, but the schedule of {name!r} cannot reach step {step} "
                 f"({error}). A schedule counts from the start of the run: make it longer."
             ) from error
-        rates = ", ".join(
-            f"{float(g['lr']):g}" for g in optimizer.param_groups if g.get("lr") is not None
-        )
-        log.warning("The rate of %r at step %d is now %s.", name, step, rates)
 
     def _schedulers_of(self, optimizer: Optimizer) -> dict[str, LRScheduler]:
         return {

@@ -11,6 +11,7 @@ import torch
 
 from swarmfill.errors import ConfigError, ProtocolError, UnsupportedValue
 from swarmfill.torch.memory import tensor_over, zeros
+from swarmfill.torch.padding import laid_out
 from swarmfill.torch.stepping import gradient_dtype
 from swarmfill.worker.results import Update
 
@@ -31,19 +32,26 @@ class Vector:
     The header ends with so many `counts`, which are summed and never clipped.
     """
 
-    def __init__(self, params: Mapping[str, torch.Tensor], counts: int = 0) -> None:
+    def __init__(
+        self,
+        params: Mapping[str, torch.Tensor],
+        counts: int = 0,
+        rows: Mapping[str, slice] | None = None,
+    ) -> None:
         if not params:
             raise ConfigError("the optimizer has no parameter that requires a gradient")
         for name, param in params.items():
             if not param.is_floating_point():
                 raise UnsupportedValue(name, f"gradients travel as float32, not as {param.dtype}")
         self.named, self.params = dict(params), list(params.values())
+        self.padding_rows = laid_out(rows or {}, params)
+        """Of the embeddings among them."""
         device = self.params[0].device
         sizes = [param.numel() for param in self.params]
         header = _LOSS_VALUES + len(sizes) + counts
         start, count = (-(-n // BLOCK_VALUES) * BLOCK_VALUES for n in (header, sum(sizes)))
         whole = (
-            torch.zeros(start + count, device="cpu", pin_memory=True)
+            torch.zeros(start + count, dtype=torch.float32, device="cpu", pin_memory=True)
             if device.type == "cuda"
             else zeros([start + count], torch.float32)
         )

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import contextlib
+import logging
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
 
@@ -20,6 +22,8 @@ from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.promotion import PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
+
+log = logging.getLogger(__name__)
 
 Apply = Callable[[Update], object]
 OnProgress = Callable[[Progress], object]
@@ -143,6 +147,12 @@ class Worker(_Peer):
 
     def statistics(self) -> Statistics:
         return self._engine.statistics()
+
+    def extend_join(self, seconds: float) -> None:
+        """For adapters, whose `join` has gone on for so long since this worker's returned."""
+        if report := self._engine.report:
+            self._engine.report = report = replace(report, join_s=report.join_s + seconds)
+            log.info("This worker is ready to train. Its join took %.2f s in all.", report.join_s)
 
     def _resume(self, wait: bool) -> Commit:
         life, pulls = self._engine.life, self._engine.life.pulls

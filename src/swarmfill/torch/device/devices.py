@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import gc
+import os
 import threading
 from collections.abc import Iterable, Iterator
 from typing import Protocol
@@ -120,4 +122,7 @@ def _finish(device: Device) -> None:
 
 @functools.cache
 def _made(place: torch.device) -> Device:
+    # A loader's process cannot use the device, as freeing pinned memory does. So its collector
+    # must leave alone the garbage that it inherits.
+    os.register_at_fork(after_in_child=gc.freeze)
     return Cuda(place) if place.type == "cuda" else Device(place)

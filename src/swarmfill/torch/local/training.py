@@ -5,21 +5,27 @@ from __future__ import annotations
 import atexit
 import contextlib
 import math
+import time
 from abc import abstractmethod
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from typing import Any, Generic, TypeVar
+
+import torch
 
 from swarmfill.config import Config
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import Training, Worker
+from swarmfill.torch.memory import kept_from_children
+from swarmfill.torch.numbers import as_number
 from swarmfill.torch.ranks.spread import spread_inner
 from swarmfill.torch.scaling import may_be_overflow
 from swarmfill.torch.state import TorchState
 from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.lending import Borrower, Lender
+from swarmfill.worker.results import Commit
 from swarmfill.worker.sampler import Sampler
 
 D = TypeVar("D", bound=Delegate)
@@ -57,6 +63,8 @@ class LocalState(TorchState):
 class LocalTraining(Training, Generic[D]):
     state: LocalState
     _inner: Inner
+    _masters: Collection[torch.Tensor]
+    """The group's weights, in the adapter's own memory."""
 
     def __init__(self, sampler: Sampler | None, after_load: Callable[[], object] | None) -> None:
         self.sampler, self._after_load = sampler, after_load
@@ -77,8 +85,10 @@ class LocalTraining(Training, Generic[D]):
             self._joining = False
 
     def worker(self, core: api.Worker) -> Worker:
-        self._core = core
-        return Worker(self, core)
+        self._core, began = core, time.monotonic()
+        worker = Worker(self, core)  # It writes the weights, and waits for its first batches.
+        core.extend_join(time.monotonic() - began)
+        return worker
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
@@ -89,7 +99,7 @@ class LocalTraining(Training, Generic[D]):
         delegate.start()
         atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
-            with self._inner.guarded():
+            with self._inner.guarded(), kept_from_children(self._masters):
                 self._begin(delegate)
                 yield
         finally:
@@ -118,10 +128,12 @@ class LocalTraining(Training, Generic[D]):
     def put_back(self, core: api.Worker, faulty: bool, samples: Sequence[int] = ()) -> None:
         self._borrower.put_back(faulty, samples)
 
-    def _has_nothing(self) -> bool:
+    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """A loop that loads its own batches commits with no gradient when it was dealt none."""
         idle = all(param.grad is None for param in self._inner.params.values())
-        return bool(self.sampler and idle and not self._borrower.in_hand)
+        if self.sampler and idle and not self._borrower.in_hand:
+            return self.sit_out(core)
+        return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
 
     def _step_inner(
         self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
@@ -168,6 +180,9 @@ class LocalTraining(Training, Generic[D]):
             self._after_load()
         self.seeded.keep()
         self.state.keep_seeded()
+
+    @abstractmethod
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit: ...
 
     @abstractmethod
     def _new_delegate(self, core: api.Worker) -> D: ...

@@ -87,8 +87,16 @@ class Wholes:
         self._sharding, self._real, self._node = sharding, sharding.model, node
         blank = {name for name, p in _named(self._real).items() if local(p).is_meta}
         if blank:
+            homes = {
+                id(each.sharded_param): "cpu" if each.offload_to_cpu else sharding.device
+                for each in sharding.managed
+            }
             self._real._apply(  # type: ignore[no-untyped-call]
-                lambda t: torch.empty_like(t, device=sharding.device) if _is_blank(t) else t
+                lambda t: (
+                    torch.empty_like(t, device=homes.get(id(t), sharding.device))
+                    if _is_blank(t)
+                    else t
+                )
             )
         self._params = {name: self._pair(own) for name, own in _named(self._real).items()}
         self._blank = {name: self._params[name].own._version for name in blank}

@@ -12,7 +12,8 @@ import msgspec
 import torch
 
 from swarmfill.errors import SwarmfillError, WorkerClosed
-from swarmfill.torch.member import Standby, Worker, as_number, require_sampler, require_weight
+from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
+from swarmfill.torch.numbers import as_number
 from swarmfill.worker import api
 from swarmfill.worker.notice import Notice
 from swarmfill.worker.promotion import PromotionSignal

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import copy
+import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -14,13 +16,16 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config
-from swarmfill.errors import ConfigError
+from swarmfill.errors import ConfigError, WorkerClosed
+from swarmfill.net import forks
+from swarmfill.torch import padding
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.training import LocalState, LocalTraining
-from swarmfill.torch.member import Worker, require_whole, sampler_entries
+from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.names import accept_plain_names
+from swarmfill.torch.numbers import require_whole
 from swarmfill.torch.ranks.spread import SpreadLive
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.streaming.dealer import Dealer
@@ -65,8 +70,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         overlap: int | None = None,
         bits: int = 4,
         precision: torch.dtype = torch.bfloat16,
-        outer_rate: float = 1.0,
-        outer_momentum: float = 0.9,
+        outer_rate: float | None = None,
+        outer_momentum: float | None = None,
         clip_norm: float | None = None,
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
@@ -79,7 +84,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         super().__init__(sampler, after_load)
         if precision not in _PRECISIONS:
             raise ConfigError(f"precision is torch.bfloat16 or torch.float32, not {precision}")
-        rule = Rule(bits, outer_rate, outer_momentum)
+        given = {"outer_rate": outer_rate, "outer_momentum": outer_momentum}
+        self._named = {name: float(value) for name, value in given.items() if value is not None}
+        rule = Rule(bits, self._named.get("outer_rate", 1.0), self._named.get("outer_momentum", 0))
         inner_steps = require_whole("inner_steps", inner_steps, 1)
         weights, team = open_model(model, constant_buffers, local_buffers, device)
         self.team = team
@@ -91,7 +98,11 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._schedule = schedule = Schedule.of(inner_steps, parts, overlap, values)
         cut = params.values(), schedule.parts, self._inner.copies
         self._live = SpreadLive(team, *cut) if team else Live(*cut)
-        self._synced = Synced(self._live.lengths, precision, rule, outer_device)
+        place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
+        self._synced = Synced(self._live.lengths, precision, rule, place)
+        self._synced.outer, self._masters = dict(self._named), self._synced.tensors.values()
+        rows = padding.laid_out(padding.padding_in(weights.source), params)
+        self._synced.padding = [padding.within(rows, *each) for each in self._live.ranges]
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
         self.reduction = rule.quantizer.reduction
@@ -101,12 +112,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             frozen,
             {"outer": self._synced, **samplers},
             masters=self._synced.tensors,
-            settings={
-                "bits": rule.quantizer.bits,
-                "outer_rate": rule.rate,
-                "outer_momentum": rule.momentum,
-                **settings,
-            },
+            settings={"bits": rule.quantizer.bits, **self._named, **settings},
             fixed_settings={
                 "inner_steps": inner_steps,
                 **{
@@ -116,12 +122,14 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 "parts": schedule.parts,
                 "precision": precision,
             },
+            after_restore=self._restored,
             after_load=self._loaded,
             probe=False,
         )
         self.division = Division(self.state, {}, probe=False)
         self.seeded = SeededGuard(weights)
-        self._group_is_idle = False
+        self._group_is_idle = self._fell_short = False
+        self._life: forks.Owner | None = None
         self._syncs = self._commits = 0
         self._waited_s = self._round_began = 0.0
         self._work = [Work()] * schedule.parts
@@ -142,14 +150,32 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._take_live()
         return super()._join(config, on_progress)
 
+    def _restored(self, step: int, settings: Mapping[str, str]) -> None:
+        """An earlier release's checkpoint has its outer settings only among `settings`."""
+        saved = {n: float(settings[n]) for n in ("outer_rate", "outer_momentum") if n in settings}
+        self._synced.outer |= saved | self._named
+        self._fell_short = False
+
     def update_bytes(self) -> int:
         return self._synced.rows * self._synced.rule.quantizer.row_bytes
 
-    def synced(self) -> dict[str, torch.Tensor]:
-        """A copy of the group's trained parameters, for `load_state_dict(..., strict=False)`."""
-        return self.team.sharded("synced", self._copy_synced) if self.team else self._copy_synced()
+    def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
+        """A copy of the group's trained parameters, for `load_state_dict(..., strict=False)`.
 
-    def _copy_synced(self) -> dict[str, torch.Tensor]:
+        It raises if the worker left without the syncs that were due, unless `stale` ones will do.
+        """
+        read = functools.partial(self._copy_synced, stale)
+        return self.team.sharded("synced", read) if self.team else read()
+
+    def _copy_synced(self, stale: bool) -> dict[str, torch.Tensor]:
+        if self._life:
+            self._life.require()  # A forked child does not get their memory.
+        if self._fell_short and not stale:
+            raise WorkerClosed(
+                "This worker left before the syncs that were due had reached it, so its synced "
+                "weights may be older than the other workers'. Take theirs, or call "
+                "synced(stale=True) for these."
+            )
         copies = {
             name.removeprefix("model."): torch.empty(param.shape, dtype=param.dtype, device="cpu")
             for name, param in self._inner.params.items()
@@ -161,15 +187,22 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 live.write(part, self._synced.weights(part))
         return copies
 
-    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+    @contextlib.contextmanager
+    def training(self) -> Iterator[None]:
+        self._life = forks.Owner("synced weights")
+        try:
+            with super().training():
+                yield
+        finally:
+            self._life = None
+
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits only when a sync is more than `overlap` steps late."""
         syncer, inner = self._delegate, self._inner
         assert syncer
         if syncer.lease and not self._borrower.holds(syncer.lease):
             return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
         idle = all(param.grad is None for param in inner.params.values())
-        if self._has_nothing():
-            return self.sit_out(core)
         case = self._borrower.in_hand
         carried = syncer.carried.get(case["start"], 0) if case else 0
         if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):

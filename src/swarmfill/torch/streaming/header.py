@@ -26,6 +26,8 @@ class Header(NamedTuple):
     report: Report = Report()
     size: float = 0.0
     """Of the offer: the root of the mean square of its scales."""
+    still: bool = False
+    """It has not moved the part's rows for padding."""
     offered: int = 0
     """How many batches of the report's lease the offer holds, with those of earlier ones."""
     void: int | None = None

@@ -51,7 +51,8 @@ class Live:
         self._reads = all(speaks_for(param, rank) for param in self._params)
         self._starts = list(itertools.accumulate(map(torch.numel, self._params), initial=0))
         self._edges = [self._starts[-1] * part // parts for part in range(parts + 1)]
-        self.lengths = [end - start for start, end in itertools.pairwise(self._edges)]
+        self.ranges = list(itertools.pairwise(self._edges))
+        self.lengths = [end - start for start, end in self.ranges]
 
     def read(self, part: int, out: torch.Tensor) -> None:
         for _, param, own, flat in self._pieces(part) if self._reads else ():

@@ -19,6 +19,7 @@ from collections.abc import Iterator
 import torch
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch import padding
 from swarmfill.torch.quantizer import BLOCK_VALUES, Quantizer, blocks_in, pieces, scales
 
 _LOW = (1 << 16) - 1
@@ -62,10 +63,16 @@ class Rule:
         total: torch.Tensor,
         weight: float,
         turn: int,
+        still: list[slice] | None = None,
     ) -> None:
-        """Takes the outer step along the offers' weighted mean, for the `turn`-th time."""
+        """Takes the outer step along the offers' weighted mean, for the `turn`-th time.
+
+        Every offer was meant to be zero in the ranges that are `still`.
+        """
         for values, rows in _pieces(synced):
             mean = self.quantizer.decode(total[rows], 1 / weight)
+            for each in padding.within(still or [], values.start, values.stop):
+                mean[each] = 0
             self.step(synced[values], momentum[values], mean[: len(synced[values])], turn)
 
     def step(

@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.member import require_whole
+from swarmfill.torch.numbers import require_whole
 
 
 @dataclass(frozen=True)

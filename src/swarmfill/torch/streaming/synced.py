@@ -13,6 +13,7 @@ import torch
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.local.delegate import notes_of
+from swarmfill.torch.local.momentum import for_group
 from swarmfill.torch.local.outliers import Outliers, usual
 from swarmfill.torch.quantizer import blocks_in
 from swarmfill.torch.streaming.header import Header
@@ -62,6 +63,10 @@ class Synced:
         """Of every offer, since the group's gradients have one length."""
         self.syncs = 0
         """How many have been applied."""
+        self.outer: dict[str, float] = {}
+        """The `outer_rate` and `outer_momentum` that the run was given, if any."""
+        self.padding: list[list[slice]] = [[] for _ in lengths]
+        """Each part's pieces of the embeddings' rows for padding."""
         self.usual = [0.0] * len(lengths)
         """For each part, the usual size of an offer in its last whole round."""
         self._outliers = Outliers()
@@ -98,10 +103,13 @@ class Synced:
         if outcome.contributors and in_scope(self._names[part]):
             total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)
             synced, momentum = self.tensors[self._names[part]]
+            self.rule.rate = self.outer.get("outer_rate", 1.0)
+            self.rule.momentum = self.outer.get("outer_momentum", for_group(update.size))
+            still = self.padding[part] * all(headers[n].still for n in outcome.contributors)
             with self.lock:
                 if keeper and keeper not in outcome.contributors and part not in self.missed:
                     self.missed[part] = synced.to("cpu", copy=True)
-                self.rule.apply(synced, momentum, total, update.weight, turn)
+                self.rule.apply(synced, momentum, total, update.weight, turn, still)
         self.syncs += 1
         return outcome
 
@@ -121,10 +129,11 @@ class Synced:
             return self.weights(part).clone()
 
     def state_dict(self) -> dict[str, Any]:
-        return {"syncs": self.syncs, "usual": list(self.usual)}
+        return {"syncs": self.syncs, "usual": list(self.usual), "outer": dict(self.outer)}
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self.syncs = state_dict["syncs"]
+        self.outer = dict(state_dict.get("outer", {}))
         self.usual = list(state_dict.get("usual", [0.0] * len(self._names)))
 
     def _name_spoiled(self, names: set[str]) -> None:

@@ -1,0 +1,12 @@
+# A loader's processes kept a second copy of the synced weights
+
+Subject: Training. Rank 3. Fixed.
+
+Found by an independent test of the adapter, by a model. They are forked after the join, and kept the old pages of each part that a sync
+then rewrote.
+
+While a worker lives, a forked child now finds zeros in the synced weights and in `DiLoCo`'s copy. The advice is withdrawn afterwards, since
+a program may restore and then fork. `synced()` raises in such a child. The momentum of `DiLoCo`'s outer optimizer is PyTorch's memory, and
+is still copied.
+
+Test: `tests/torch/test_streaming.py::test_a_loaders_process_keeps_no_copy_of_the_synced_weights`.

@@ -1,0 +1,90 @@
+"""The outer settings of both DiLoCos, and what a few bits a value must leave alone."""
+
+import pytest
+import torch
+from torch import nn
+
+import swarmfill
+from swarmfill.torch import DiLoCo, Quantized, Replica, StreamingDiLoCo, optim
+from swarmfill.torch.local.momentum import for_group
+from tests.torch import programs
+from tests.torch.runs import DATA, Run
+from tests.torch.support import send
+
+
+def test_the_default_momentum_grows_with_the_group():
+    assert [for_group(size) for size in (0, 1, 4, 8, 20, 160)] == [0.5, 0.5, 0.5, 0.75, 0.9, 0.9]
+
+
+def momentum_of(replica, model, config, step=0):
+    """Read from how a part coasts, in two rounds with no gradient."""
+    with replica.found(config, step=step) as worker:
+        places = []
+        for factor in (1, 0, 0, 0):
+            for _ in range(4):
+                (sum(each.sum() for each in model.parameters()) * factor).backward()
+                worker.commit()
+            weights = replica.synced() if isinstance(replica, StreamingDiLoCo) else None
+            places.append(
+                next(iter(weights.values() if weights else model.parameters())).sum().item()
+            )
+    return (places[3] - places[2]) / (places[2] - places[1])
+
+
+def build(scheme, **options):
+    model = nn.Linear(64, 1, bias=False)
+    if scheme is StreamingDiLoCo:
+        options |= {"parts": 1, "overlap": 0, "precision": torch.float32}
+    return scheme(model, torch.optim.SGD(model.parameters(), 0.1), inner_steps=4, **options), model
+
+
+def named(scheme, momentum):
+    if scheme is StreamingDiLoCo:
+        return {"outer_momentum": momentum}
+    return {"outer": lambda params: optim.SGD(params, 0.7, momentum=momentum, nesterov=True)}
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+def test_a_small_group_gets_a_small_momentum_unless_the_program_names_one(configs, scheme):
+    assert momentum_of(*build(scheme), configs[0]) == pytest.approx(0.5, abs=0.02)
+    replica, model = build(scheme, **named(scheme, 0.9))
+    assert momentum_of(replica, model, configs[0]) == pytest.approx(0.9, abs=0.02)
+
+
+@pytest.mark.parametrize(("now", "wanted"), [(None, 0.8), (0.6, 0.6)])
+def test_a_restore_keeps_the_saved_momentum_unless_the_program_names_another(
+    configs, tmp_path, now, wanted
+):
+    with build(StreamingDiLoCo, outer_momentum=0.8)[0].found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+    (restored, _), (joiner, model) = (build(StreamingDiLoCo, outer_momentum=now) for _ in "ab")
+    swarmfill.restore(restored.state, path)
+    send(restored.state, joiner.state)
+    assert momentum_of(joiner, model, configs[0]) == pytest.approx(wanted, abs=0.02)
+
+
+def test_a_run_of_028297a_goes_on_with_its_momentum():
+    streaming, rounds = Run(programs.sampled_streaming), Run(programs.sampled_rounds)
+    swarmfill.restore(streaming.state, DATA / "028297a/sampled_streaming.safetensors")
+    swarmfill.restore(rounds.state, DATA / "028297a/sampled_rounds.safetensors")
+    assert streaming.training._synced.outer == {"outer_rate": 1.0, "outer_momentum": 0.9}
+    with rounds.training._sized_momentum(1):
+        assert rounds.training._outer.param_groups[0]["momentum"] == 0.9
+
+
+@pytest.mark.parametrize("streams", [False], ids=["quantized"])
+@pytest.mark.parametrize("tied", [False, True], ids=["alone", "tied"])
+def test_the_row_for_padding_moves_only_if_it_is_trained(configs, streams, tied):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(3, 1), nn.Embedding(9, 48, padding_idx=4))
+    optimizer, table = torch.optim.AdamW(model.parameters(), 0.01), model[1].weight
+    if streams:
+        replica = StreamingDiLoCo(model, optimizer, inner_steps=4, parts=2)
+    else:
+        replica = Replica(model, optimizer, compression=Quantized(4))
+    with replica.found(configs[0]) as worker:
+        while worker.step < 20:
+            (model[1](torch.arange(9)).sin().sum() + tied * table.sum()).backward()
+            worker.commit()
+    for weights in (table, replica.synced()["1.weight"] if streams else table):
+        assert weights[4].max() < -0.1 if tied else not weights[4].any()
