@@ -259,5 +259,4 @@ def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(caplog)
     slow_down(world, "w2", 25)
     take_steps(world, 2)
     world.timeline.run(1)
-    plan = world.workers["w0"].sidecar.node.exchange.plan
-    assert [bool(share) for share in plan.shares] == [name != "w2" for name in view(world).slots]
+    assert "w2" in world.workers[view(world).proposer].sidecar.node.replica.office._steward._unfit

@@ -121,6 +121,8 @@ class Checker:
             held = self._offerers.get((outcome.step, checkpoint.state), set())
             if not (outcome.witnesses and held >= {*outcome.witnesses}):
                 raise Violation(f"promise 3: a checkpoint has a wrong step {outcome.step}")
+        if not isinstance(outcome, JoinRefused) and len(outcome.witnesses) > 1:
+            self.truth.confirmed(self.runs[outcome.run], outcome, checkpoint.state)
 
     def _is_from_another_program(self, run: Run, step: int, worker: Worker) -> bool:
         """Each wrong block is one that two workers computed, and a juror among them vouched for.
@@ -204,13 +206,15 @@ class Checker:
             if sum(bool(each and each.index >= removed_at) for each in holders) < view.majority:
                 raise Violation(f"{sidecar.host.name} left before the next voters held its record")
 
-    def recovered(self, origin: Worker, survivors: list[Survivor]) -> None:
+    def recovered(self, origin: Worker, survivors: list[Survivor], chosen: bool = True) -> None:
         """A wrong copy starts a run only if no two survivors held a right one."""
         self.recoveries, self.calm = self.recoveries + 1, False
         run, view = self.runs[origin.life.run or b""], origin.sidecar.node.context.view
         # After a wrong state has won, the holders of the one that lost are marked as corrupt.
         if origin.corrupt and origin not in self.truth.copies(run):
             asked = {each.name for each in survivors if each.held}
+            if not chosen:
+                self.truth.unasked(run, origin, asked)
             self.truth.excuse(
                 f"the run was recovered from {origin.name}'s wrong state",
                 run,

@@ -7,7 +7,7 @@ the right one for as long as a copy of it lives.
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -16,6 +16,7 @@ from swarmfill.group.log.records import View
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt, doubt
 from swarmfill.lab.simulator.violation import Violation
+from swarmfill.transfer.report import Pulled
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.worker import Worker
@@ -96,6 +97,10 @@ class Truth:
     def __init__(self, world: World) -> None:
         self._world = world
         self.excuses: list[Excuse] = []
+        self.flips: list[tuple[int, tuple[int, model.Blocks]]] = []
+        """Each process whose own memory or `apply` went wrong, with the step and state after it."""
+        self._winners: list[tuple[int, model.Blocks]] = []
+        """The wrong states that have won an audit."""
         self.led_since = 0.0
         """When the proposer last changed."""
         self._wronged: tuple[int, model.Blocks] | None = None
@@ -123,6 +128,9 @@ class Truth:
             run.tied = True
             return
         state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
+        if not self._wronged and not run.is_right(step, state):
+            jurors = (each for each in copies if each in named and self.is_juror(view, each))
+            self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
         extinct, self._extinct = self._extinct, None
         if extinct and run.meet((step, state), extinct):
             self._wronged = None if run.is_right(step, state) else extinct
@@ -137,7 +145,42 @@ class Truth:
             self.excuse(what, run, view, (step, state), self.can_speak)
         elif not run.is_right(step, state):
             self.excuse(what, run, view, (step, state), self.has_spoken)
+        if not self._is_right(run, step, state) and not self._has_won(run, step, state):
+            self._winners.append((step, state))
         self.adopt(run, step, state)
+
+    def confirmed(self, run: Run, pulled: Pulled, state: model.Blocks) -> None:
+        """Several have vouched for a checkpoint, which must then not be one worker's flipped bit.
+
+        The run's own state is the exception, once a verdict has matched the copies with it.
+        """
+        what = f"promise 3: {pulled.witnesses} confirmed a wrong step {pulled.step}"
+        witnesses = [self._world.workers[name] for name in pulled.witnesses]
+        if len({*witnesses}) < len(witnesses):
+            raise Violation(f"promise 3: a checkpoint counts a witness twice: {pulled.witnesses}")
+        if not (self._is_right(run, pulled.step, state) or self._has_won(run, pulled.step, state)):
+            self._require_two(what, run, (pulled.step, state), self.copies(run))
+
+    def unasked(self, run: Run, origin: Worker, asked: Collection[str]) -> None:
+        """Where one worker's wrong state meets a right one of its step, the operator must choose."""
+        wrong = origin.step, origin.state
+        right = [w for w in self.copies(run) if w.name in asked and w.step == origin.step]
+        if not self._has_won(run, *wrong):
+            self._require_two(f"{origin.name}'s wrong state began a run unasked", run, wrong, right)
+
+    def _has_won(self, run: Run, step: int, state: model.Blocks) -> bool:
+        return any(run.meet((step, state), each) for each in self._winners)
+
+    def _require_two(
+        self, what: str, run: Run, wrong: tuple[int, model.Blocks], right: list[Worker]
+    ) -> None:
+        """No doubt excuses it unless two workers have each come to the wrong state by themselves.
+
+        That is taken from the faults that were played, and not from what the workers believe.
+        """
+        authors = {serial for serial, state in self.flips if run.meet(state, wrong)}
+        if right and len(authors) < 2:
+            raise Violation(f"{what} on one worker's word, against {right[0].name}'s right state")
 
     def copied(self, run: Run, worker: Worker, step: int, what: str) -> None:
         """Only jurors that it can dial vouch for a pull, and none that was seated after its pin."""

@@ -146,6 +146,7 @@ class Worker:
         self.state = (*self.state[:place], self.state[place] ^ mask, *self.state[place + 1 :])
         self.corrupt = self._world.checker.flipped = True
         self.flips += 1
+        self._world.checker.truth.flips.append((self.serial, (self.step, self.state)))
         self._world.checker.published(self)
 
     def _program(self, founding_size: int) -> Generator[Any, Any, None]:

@@ -330,7 +330,7 @@ class World:
             self.trace("operator", f"is refused: {refusal}")
             return
         self.trace(origin.name, "is where an operator recovers the run")
-        self.checker.recovered(origin, found)
+        self.checker.recovered(origin, found, chosen=bool(wanted))
 
     def whole(self) -> bool:
         """Every live worker, and nobody else, trains on the right state."""
