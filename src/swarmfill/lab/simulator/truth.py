@@ -162,7 +162,7 @@ class Truth:
             self._require_two(what, run, (pulled.step, state), self.copies(run))
 
     def unasked(self, run: Run, origin: Worker, asked: Collection[str]) -> None:
-        """Where one worker's wrong state meets a right one of its step, the operator must choose."""
+        """Where one worker's wrong state meets a right one of its step, the operator chooses."""
         wrong = origin.step, origin.state
         right = [w for w in self.copies(run) if w.name in asked and w.step == origin.step]
         if not self._has_won(run, *wrong):

@@ -1,0 +1,24 @@
+# A checkpoint or a joiner got a standby's seeded state, which was that of the day it joined
+
+Subject: States. Rank 1. Fixed.
+
+Found by an independent test of standbys, by a model. After 600 steps a member's loss in `eval()` was 0.002,
+and that of a checkpoint 0.8 to 1.1. It had new weights and BatchNorm's first statistics.
+
+A standby runs no forward pass, and seeded state is in no root. It comes with the description, from the
+nearest donor.
+
+A standby now fetches a juror's description in the background, every eighth of its age and at least every 10 s
+while the seeded state differs. It serves that seeded state in place of its own, for as long as its tensors
+lie as they did.
+
+| option | what is wrong with it |
+| --- | --- |
+| Ask only members for the description | A standby's copy may be the run's last. |
+| Load the fetched state into the standby | `load` and `finish` are the program's, and were written for a whole pull. |
+| **Serve it beside the standby's own tensors** | A standby that is promoted starts from its own old statistics, until its forward passes have renewed them. |
+
+It costs a few connections and one description in each such period. A step that lasts longer than that leaves
+the seeded state one step old.
+
+Test: `tests/worker/test_reseeding.py`.
