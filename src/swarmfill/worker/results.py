@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import itertools
+import math
 import weakref
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
@@ -92,13 +93,21 @@ class Update:
     farewells: Mapping[str, int] = field(default_factory=dict, repr=False)
     """For the `Sampler`: what those of `departed` that were not killed said as they went."""
 
+    _lifted: tuple[bytes, float] | None = field(default=None, repr=False, compare=False)
+    """The sum and the weight times a power of two, if the weights are too small for `payload`."""
+
     @classmethod
     def of(cls, stepped: Stepped, scope: tuple[str, ...], partial: bool, means: Means) -> Update:
+        payload, lifted = stepped.payload if stepped.contributors else bytes(stepped.length), None
+        if stepped.lift:
+            lifted = payload, math.ldexp(stepped.weight, stepped.lift)
+            with np.errstate(under="ignore"):
+                payload = np.ldexp(np.frombuffer(payload, np.float32), -stepped.lift).tobytes()
         return cls(
             stepped.step,
             stepped.contributors,
             stepped.weight,
-            stepped.payload if stepped.contributors else bytes(stepped.length),
+            payload,
             stepped.sizes,
             stepped.ranks,
             stepped.size,
@@ -113,6 +122,7 @@ class Update:
             stepped.reduction,
             means,
             stepped.farewells,
+            lifted,
         )
 
     @functools.cached_property
@@ -125,9 +135,9 @@ class Update:
             raise TypeError("This run gathers its contributions: read `update.contributions`.")
         if self.reduction not in ("mean", "gather"):
             return quantized.decode(self.payload, self.reduction) / np.float32(self.weight or 1)
-        total = np.frombuffer(self.payload, np.float32)
-        mean = self._means.take(len(self.payload), self.step)
-        weight = np.float32(self.weight or 1)
+        payload, divisor = self._lifted or (self.payload, self.weight)
+        total, weight = np.frombuffer(payload, np.float32), np.float32(divisor or 1)
+        mean = self._means.take(len(payload), self.step)
         in_pieces(lambda at: np.divide(total[at], weight, out=mean[at]), len(total), total.itemsize)
         return mean
 

@@ -222,8 +222,9 @@ class Replica:
             self._next_round(record)
 
     def _next_round(self, record: Record) -> None:
-        opening = not (record.update or record.audit)
-        self.round = Round(self._context, self._trainer, opening, recalled=record.audit)
+        again = record.audit or record.lift is not None
+        opening, recalled = not (record.update or again), again and self._context.view.audited
+        self.round = Round(self._context, self._trainer, opening, recalled)
         self._trainer.restart()
         early, self._early = self._early, {}
         for (name, direct), (incarnation, part, payload) in early.items():
