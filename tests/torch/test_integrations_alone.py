@@ -15,6 +15,7 @@ import torch
 from swarmfill import ConfigError
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
+from swarmfill.worker import blame
 from tests.torch import job
 from tests.torch.test_integrations import (
     DATA,
@@ -397,6 +398,40 @@ def drops_a_spike(loop, batch):
 def test_an_accelerate_loops_calls(group, turn, loading):
     ours, plain = (Loop(each, loading=loading).run(turn) for each in (group(), None))
     assert_near(ours, plain)
+
+
+@pytest.mark.parametrize("inside", [False, True])
+def test_a_zero_grad_at_the_top_of_a_loop_that_accumulates(group, inside):
+    def turn(loop, batch):
+        if not inside:
+            loop.first.zero_grad()
+        with loop.accelerator.accumulate(loop.models):
+            if inside:
+                loop.first.zero_grad()
+            loop.usual(batch)
+
+    data = list(torch.randn(12, 2))
+    ours, plain = (Loop(g, data, gradient_accumulation_steps=3).run(turn) for g in (group(), None))
+    assert_near(ours, plain)
+
+
+def test_drop_last_gives_up_only_the_end_of_an_epoch_and_keeps_batches_full(group):
+    seen = []
+
+    def turn(loop, batch):
+        seen.append(batch[:, 0].tolist())
+        loop.usual(batch / 10)
+
+    data = Unreadable(torch.arange(9.0)[:, None].expand(9, 2))
+    Loop(group(), data, {"drop_last": True}).run(turn, epochs=1)
+    assert sorted(seen) == [[0, 1], [2, 3], [4, 4], [6, 7]]
+
+
+def test_drop_last_does_not_end_a_run_while_a_small_batch_is_still_out(group):
+    (loop := Loop(group(), loading={"drop_last": True})).run(epochs=1)
+    replica = loop.group.replica
+    replica.sampler.state["returned"] = [blame.new_case(4, 5)]
+    assert replica.steps_left() == 1
 
 
 def steps_no_scheduler(loop, batch):

@@ -103,6 +103,7 @@ def test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint(together, wh
         def hold_up(*_):
             if own.step == 3 and own.leads:
                 hear(f"{1 - index} done")
+                time.sleep(1.1)  # `Trainer` goes by the files' times once they differ by 1 s.
 
         if where == "before it writes":
             trainer.add_callback(hooks(on_step_end=hold_up))
@@ -176,6 +177,27 @@ def test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others(together):
     assert sorted(os.listdir("out")) == ["checkpoint-10", "checkpoint-2"]
     state = json.loads(Path("out/checkpoint-10/trainer_state.json").read_text())
     assert state["best_model_checkpoint"] == "out/checkpoint-2"
+
+
+@pytest.mark.parametrize("tool", ["transformers", "lightning"])
+def test_all_stop_early_with_one_model_though_their_evaluations_differ(together, tool):
+    class Biased(Judged):
+        def validation_step(self, batch):
+            self.log("loss", -float(self.global_step * self.trainer.strategy.group.founds))
+
+    def work(group, index):
+        if tool == "lightning":
+            stopper = lightning.pytorch.callbacks.EarlyStopping("loss", patience=1)
+            module = fit(group(), Biased, callback=lambda: stopper, max_epochs=200)
+            return module.trainer.global_step, module.state_dict()
+        options = {"eval_strategy": "steps", "eval_steps": 2, "metric_for_best_model": "loss"}
+        trainer = trainer_of(group(), max_steps=600, save_strategy="no", **options)
+        trainer.add_callback(transformers.EarlyStoppingCallback(1, 9.0 if index else -9.0))
+        if not index:
+            trainer.callback_handler.callbacks[-1].early_stopping_patience = 1000
+        return trainer.train().global_step, trainer.model.state_dict()
+
+    torch.testing.assert_close(*together(work), rtol=0, atol=0)
 
 
 def test_a_second_stage_does_not_join_the_end_of_the_first(together):

@@ -99,6 +99,7 @@ class Accelerator(accelerate.Accelerator):
         placed = self.device_placement if device_placement is None else device_placement
         self._optimizers.append(prepared := _Optimizer(optimizer, placed, self.scaler))
         prepared.on_step = functools.partial(self._on_step, prepared)
+        prepared.may_clear = self._may_clear
         return prepared
 
     def prepare_scheduler(self, scheduler: Any) -> Any:
@@ -276,8 +277,14 @@ class Accelerator(accelerate.Accelerator):
             raise _unscheduled()
         self._turn.scheduled[id(scheduler)] += 1
 
+    def _may_clear(self) -> bool:
+        """Until `accumulate` is entered, Accelerate goes by the batch before this one."""
+        return not (turn := self._turn) or not turn.at or turn.entered or turn.backward
+
     def _do_sync(self) -> None:
         """`batches` has decided."""
+        if self._turn:
+            self._turn.entered = True
 
 
 @dataclasses.dataclass
@@ -285,6 +292,7 @@ class _Turn:
     """What the loop has done with one batch. Optimizers and schedulers go by their `id`."""
 
     at: int
+    entered: bool = False
     backward: bool = False
     due: set[int] = dataclasses.field(default_factory=set)
     stepped: set[int] = dataclasses.field(default_factory=set)
@@ -293,6 +301,11 @@ class _Turn:
 
 class _Optimizer(AcceleratedOptimizer):
     on_step: Callable[[], None]
+    may_clear: Callable[[], bool]
+
+    def zero_grad(self, set_to_none: Any = None) -> None:
+        if self.may_clear():
+            super().zero_grad(set_to_none)
 
     def step(self, closure: Any = None) -> None:
         if closure:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import random
 import time
@@ -20,7 +21,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.state import codec
 from swarmfill.torch.integrations import stages
 from swarmfill.torch.integrations.folders import Stamp
-from swarmfill.torch.integrations.planned import Plan, PlannedReplica
+from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
 from swarmfill.torch.wrappers import bare
@@ -122,7 +123,8 @@ class Group:
         self._loading["collate_fn"] = _Split(
             loader.collate_fn, micro, loader.batch_sampler.drop_last
         )
-        sampler = Sampler(
+        dropped = _dropped_by(loader)
+        sampler = (functools.partial(TrimmedSampler, dropped) if dropped else Sampler)(
             len(self._dataset),
             micro * accumulate,
             epochs=None if epochs is None else math.ceil(epochs),
@@ -132,7 +134,7 @@ class Group:
         saved = saved if self.founds else None
         if saved:
             saved.load(sampler, self._objects())
-        plan = Plan(steps, epochs, micro * accumulate, tuple(paces), _dropped_by(loader))
+        plan = Plan(steps, epochs, micro * accumulate, tuple(paces), dropped)
         options = {"clip_norm": clip_norm or None, **self.options, **(further or {})}
         self.replica = PlannedReplica(plan, sampler, model, optimizer, schedulers, scaler, options)
         if self.founds:
@@ -187,7 +189,14 @@ class Group:
 
     def save(self) -> Saved:
         """What a tool's checkpoint lacks: the used samples, the average and `extra` objects."""
-        return Saved.of(self.worker.core, self.replica, self._objects())
+        return Saved.of(self.step, self.worker.core, self.replica, self._objects())
+
+    def stop_early(self) -> None:
+        """Ends the run on every worker, whatever their own evaluations have given."""
+        self.replica.asks_to_stop, before = True, None
+        while self.running and self.replica.steps_left() and before != self.worker.step:
+            before = self.worker.step
+            self.worker.commit(None, NO_WEIGHT)
 
     def end(self) -> None:
         """Leaves a run that has ended, or that the program has asked to stop."""
@@ -202,7 +211,7 @@ class Group:
 
     @property
     def step(self) -> int:
-        return self.worker.step
+        return self.worker.step - self.replica.stopped
 
     @property
     def leads(self) -> bool:
@@ -278,13 +287,17 @@ class _Split(NamedTuple):
 
     collate: Callable[[Any], Any]
     size: int
-    drop_last: bool
+    fills: bool
+    """With `drop_last`, a batch that has lost bad samples is filled with repeats of the others."""
 
     def __call__(self, samples: Sequence[Any]) -> list[Micro]:
         pieces = (samples[at : at + self.size] for at in range(0, len(samples), self.size))
-        kept = (piece for piece in pieces if len(piece) == self.size or not self.drop_last)
-        micros = (Micro(self.collate(piece), len(piece)) for piece in kept)
+        micros = (Micro(self.collate(self._filled(piece)), len(piece)) for piece in pieces)
         return [micro for micro in micros if micro.batch is not None]
+
+    def _filled(self, piece: Sequence[Any]) -> Sequence[Any]:
+        short = self.fills and len(piece) < self.size
+        return [piece[at % len(piece)] for at in range(self.size)] if short else piece
 
 
 def _dropped_by(loader: Any) -> int:

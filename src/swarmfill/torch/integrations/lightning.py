@@ -146,6 +146,7 @@ class Strategy(SingleDeviceStrategy):
         self._follow_steps(self.group.step - 1)  # The loop counts this one.
         trainer.fit_loop.epoch_loop.batch_progress.is_last_batch = not self.group.share
         self._validation.after_step()
+        trainer.should_stop |= bool(self.group.replica.stopped)
         return result
 
     def on_train_end(self) -> None:
@@ -186,6 +187,10 @@ class Strategy(SingleDeviceStrategy):
         asked = trainer.should_stop or self._limits != (trainer.max_steps, trainer.max_epochs)
         if group.running and group.replica.steps_left() and not asked:
             raise _skipped_epoch(group.step)
+        reasons = {each.stopping_reason.name for each in trainer.early_stopping_callbacks}
+        if group.running and trainer.should_stop and reasons - {"NOT_STOPPED"}:
+            group.stop_early()
+            self._follow_steps(group.step)
         group.end()
 
     def _batches(self) -> Iterator[Any]:

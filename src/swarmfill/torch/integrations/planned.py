@@ -20,8 +20,8 @@ from swarmfill.worker import api, blame
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
-_IDLE, _TOLD = b"\2i", b"\2t"
-"""How a note begins: its worker had no batch, or it tells what came of an evaluation."""
+_IDLE, _STOP, _TOLD = b"\2i", b"\2s", b"\2t"
+"""How a note begins: its worker had no batch, ends the run, or tells of an evaluation."""
 _TOLD_HEAD = struct.Struct("<2sQH")
 """Then the step of the tally that it builds on, and the size of the new one."""
 
@@ -37,6 +37,17 @@ class Plan(NamedTuple):
     the last epoch follows the data."""
     dropped: int = 0
     """The samples at the end of each epoch that `drop_last` leaves out."""
+
+
+class TrimmedSampler(Sampler):
+    """Never hands out the last samples of an epoch's order."""
+
+    def __init__(self, dropped: int, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._kept = self.length - dropped
+
+    def _order(self, case: blame.Case) -> Sequence[int]:
+        return super()._order(case)[: max(self._kept - case["start"] % self.length, 0)]
 
 
 class PlannedReplica(Replica):
@@ -68,6 +79,7 @@ class PlannedReplica(Replica):
         """For what this worker alone keeps of each step, also of one that its loop never sees."""
         self.telling: tuple[int, bytes] | None = None
         """A new `tally` for the next commit, with the step of the one that it builds on."""
+        self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
         self._epoch = self._epoch_before = 0
         self._before, self._sits_out = Fraction(0), False
@@ -78,6 +90,11 @@ class PlannedReplica(Replica):
         return str(self.state.notes.get("leader", ""))
 
     @property
+    def stopped(self) -> int:
+        """How many of the group's steps have changed nothing, since a worker had ended the run."""
+        return int(self.state.notes.get("stopped", 0))
+
+    @property
     def tally(self) -> tuple[int, bytes]:
         """What the tool keeps of its evaluations, and the step that last changed it."""
         step, content = self.state.notes.get("tally", (0, b""))
@@ -86,10 +103,14 @@ class PlannedReplica(Replica):
     @property
     def progress(self) -> Fraction:
         """In epochs."""
-        state, used = self.sampler.state, self.sampler.length - self._plan.dropped
-        out = sum(case["stop"] - case["start"] for case in state["returned"])
-        epoch, rest = divmod(int(state["next"] - out), self.sampler.length)
-        return epoch + Fraction(min(rest, used), used)
+        state, kept = self.sampler.state, self.sampler.length - self._plan.dropped
+
+        def before(position: int) -> int:
+            epoch, rest = divmod(position, self.sampler.length)
+            return epoch * kept + min(rest, kept)
+
+        out = sum(before(case["stop"]) - before(case["start"]) for case in state["returned"])
+        return Fraction(before(state["next"]) - out, kept)
 
     @property
     def epoch_step(self) -> int:
@@ -108,7 +129,7 @@ class PlannedReplica(Replica):
 
     def steps_left(self, size: int = 1) -> int:
         """If the group keeps this size. 0 only once the run has ended."""
-        plan, left = self._plan, []
+        plan, left = self._plan, [0] * self.stopped
         if plan.steps is not None:
             left.append(plan.steps - self.sampler.state["steps"])
         if plan.epochs is not None:
@@ -185,10 +206,13 @@ class PlannedReplica(Replica):
             if self.telling:
                 step, content = self.telling
                 head += _TOLD_HEAD.pack(_TOLD, step, len(content)) + content
-            self.note = head + self.note
+            self.note = (_STOP if self.asks_to_stop else head) + self.note
         return super().send(core, gradient, weight)
 
     def apply(self, update: Update) -> None:
+        if self.stopped or any(note.startswith(_STOP) for note in update.notes.values()):
+            self.state.notes["stopped"] = self.stopped + 1  # The model stays the evaluated one.
+            return
         self._epoch_before, self._before = self.sampler.epoch, self.progress
         self.rate = float(next(iter(self._optimizers.values())).param_groups[0]["lr"] or 0)
         super().apply(update)

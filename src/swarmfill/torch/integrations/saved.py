@@ -38,13 +38,15 @@ class Saved(NamedTuple):
     """The average and the program's own objects, in a form that `weights_only` loads."""
 
     @classmethod
-    def of(cls, core: api.Worker, replica: PlannedReplica, objects: Mapping[str, Any]) -> Saved:
+    def of(
+        cls, step: int, core: api.Worker, replica: PlannedReplica, objects: Mapping[str, Any]
+    ) -> Saved:
         notes, sampler = replica.state.notes, replica.sampler.state_dict()
         revoked = core._engine.credentials.revocations
         with contextlib.suppress(OSError, CredentialsError):
             revoked.reread()
         later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
-        counts = _Counts(core.step, replica.epoch_step, sampler, *later)
+        counts = _Counts(step, replica.epoch_step, sampler, *later)
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():
             states["ema"] = average

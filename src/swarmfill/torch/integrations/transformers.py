@@ -128,7 +128,7 @@ class Trainer(Saving):
         super().log(logs, *args, **kwargs)
 
     @property
-    def stoppers(self) -> list[Any]:
+    def _stoppers(self) -> list[Any]:
         kind = transformers.EarlyStoppingCallback
         return [each for each in self.callback_handler.callbacks if isinstance(each, kind)]
 
@@ -149,9 +149,19 @@ class Trainer(Saving):
         return super()._run_epoch(*args, **given)
 
     def _catch_up(self) -> None:
-        """Does what is due at a step that this worker has sat out, or has joined at."""
+        """Does what is due at a step that this worker has sat out."""
         if self._flow.catch_up(self.args, self.state, self.control):
             self._maybe_log_save_evaluate(self._tr_loss, None, *self._of_epoch)
+
+    def _evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        metrics = super()._evaluate(*args, **kwargs)
+        spent = (
+            c.early_stopping_patience_counter >= c.early_stopping_patience for c in self._stoppers
+        )
+        if self.control.should_training_stop and any(spent):
+            self.group.stop_early()
+            self.state.global_step = self.group.step
+        return metrics
 
     def _finalize_training(self, *args: Any, **kwargs: Any) -> Any:
         """The loop has summed only this worker's losses, and divides by the group's steps."""
@@ -175,12 +185,12 @@ class Trainer(Saving):
 
     def _read_tally(self) -> tuple[float | None, int | None, list[int]]:
         best = None if self.state.best_metric is None else float(self.state.best_metric)
-        counts = [each.early_stopping_patience_counter for each in self.stoppers]
+        counts = [each.early_stopping_patience_counter for each in self._stoppers]
         return best, self.state.best_global_step, counts
 
     def _write_tally(self, tally: tuple[float | None, int | None, list[int]]) -> None:
         self.state.best_metric, self.state.best_global_step, counts = tally
-        for each, count in zip(self.stoppers, counts, strict=False):
+        for each, count in zip(self._stoppers, counts, strict=False):
             each.early_stopping_patience_counter = count
 
 
@@ -188,21 +198,13 @@ class _Flow(transformers.TrainerCallback):
     """Gives the loop the group's counts."""
 
     def __init__(self, trainer: Trainer) -> None:
-        self._trainer, self._step, self._unjudged = trainer, 0, False
+        self._trainer, self._step = trainer, 0
         self.idle = self.stops = False
         """Whether this worker has had no batch in the epoch, and was asked to stop before one."""
 
     def on_train_begin(self, args: Any, state: Any, control: Any, **given: Any) -> None:
-        trainer, group = self._trainer, self._trainer.group
-        trainer.enter(given["train_dataloader"])
+        self._trainer.enter(given["train_dataloader"])
         self._follow(state)
-        # The others may be evaluating this very step, and then stop.
-        due = {
-            "steps": not self._step % (state.eval_steps or 1),
-            "epoch": not group.replica.epoch_step,
-        }
-        joins_late = not group.founds and self._step > 0 and bool(trainer.stoppers)
-        self._unjudged = joins_late and due.get(args.eval_strategy, False)
 
     def on_epoch_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         self._trainer.group.begin_epoch()
@@ -230,11 +232,9 @@ class _Flow(transformers.TrainerCallback):
 
     def catch_up(self, args: Any, state: Any, control: Any) -> bool:
         """Whether the group has taken steps that the loop has not seen."""
-        unjudged, self._unjudged = self._unjudged, False
-        control.should_evaluate |= unjudged
         if moved := self._trainer.group.step != self._step:
             self.on_step_end(args, state, control)
-        return unjudged or moved
+        return moved
 
     def on_epoch_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         """The loop takes an epoch in which this worker had no batch for the end of the data."""
