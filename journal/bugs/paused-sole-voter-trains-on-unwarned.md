@@ -8,10 +8,10 @@ recover` had moved its partner, and both runs went on with no word of it.
 **Cause.** A run that has its majority ignored every call from its successor, and a sole voter
 always has one.
 
-**Fix.** A sole voter obeys the call, on the same terms as any survivor: it is at most two steps
-ahead. After a pause it decides nothing until a member has answered or a second has passed, so that
-the call comes first. A run that is further ahead, or has several live voters, still goes on, since
-moving it would lose confirmed steps. It logs an error that says so.
+**Fix.** A sole voter that hears no other member obeys the call, on the same terms as any survivor:
+it is at most two steps ahead. After a pause it decides nothing until a member has answered or a
+second has passed, so that the call comes first. A run that is further ahead, or has other live
+members, still goes on, since moving it would lose confirmed steps. It logs an error that says so.
 
 **Cost.** A sole voter whose partners died during its pause takes up to a second longer to go on.
 

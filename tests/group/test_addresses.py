@@ -66,6 +66,16 @@ def test_a_dial_that_another_worker_answers_has_failed_and_costs_that_one_nothin
     play(story)
 
 
+def test_a_replacement_that_advertises_a_former_members_very_address_is_reached(play):
+    async def story(a, b):
+        a.members["gone"] = b.address
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: a.refusals or b.got)
+        assert b.got
+
+    play(story)
+
+
 def test_a_dial_has_failed_if_the_member_has_come_back_under_another_address(play):
     async def story(a, b):
         a.members["b"] = b.address
@@ -73,6 +83,7 @@ def test_a_dial_has_failed_if_the_member_has_come_back_under_another_address(pla
         a.links.send(b.address, numbered(0), b"")
         await until(lambda: a.refusals or a.introductions)
         assert (a.refusals, a.introductions) == ([(b.address, True)], [])
+        assert not (b.greetings or b.got)
 
     play(story)
 

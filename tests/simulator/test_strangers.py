@@ -42,6 +42,19 @@ def test_a_sole_voter_that_was_paused_during_the_recovery_joins_the_new_run():
     assert {*view(world).ranked} == {"w0", "w1"}
 
 
+def test_a_sole_voter_that_still_has_a_partner_is_not_moved():
+    world = group("aa", step_s=15)
+    spare = world.join(Host("spare"), standby=True)
+    world.timeline.run(2)
+    run = view(world).run
+    world.cut(["spare"], world.workers)
+    world.timeline.run(5)
+    world.recover([spare])
+    world.heal()
+    world.timeline.run(5)
+    assert world.workers["w0"].sidecar.node.context.run == run != spare.life.run
+
+
 def test_a_run_that_trains_on_beside_its_successor_says_so_once(caplog):
     world = group("aa")
     world.cut(["w0"], ["w1"])

@@ -31,16 +31,22 @@ def way_to(address: str) -> str:
 
 
 async def reach(
-    address: str, names: Collection[str], connect: Callable[[str], Awaitable[Link]]
+    address: str,
+    names: Collection[str],
+    connect: Callable[[str], Awaitable[Link]],
+    inherited: bool = False,
 ) -> Link:
-    """A link to one of those workers, or to anybody if none is named. Raises `OSError`."""
+    """A link to one of those workers, or to anybody if none is named. Raises `OSError`.
+
+    If the address may be `inherited`, whoever answers at that very one will do.
+    """
     detours = [each for each, advertised in _advertised.items() if advertised == address]
     errors: dict[str, OSError] = {}
     for way in dict.fromkeys((way_to(address), address, *detours)) if names else (address,):
         try:
             link = await connect(way)
-            if names and link.peer.name not in names:
-                link.close()  # After a `Hello`, it would give up the link that it has from here.
+            if names and link.peer.name not in names and not (inherited and way == address):
+                link.close()
                 raise Impostor(f"{link.peer.name} answers there")
         except OSError as error:
             errors[way] = error

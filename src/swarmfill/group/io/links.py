@@ -52,6 +52,8 @@ class Hello(Message, frozen=True):
     joining: bool = False
     run: Digest = b""
     incarnation: int = 0
+    meant: Text = ""
+    """The dialler's word that it wants only a worker which advertises this address."""
 
 
 _HELLO = msgspec.msgpack.Decoder(Hello)
@@ -197,6 +199,9 @@ class Links:
                 hello, _ = await asyncio.wait_for(link.receive(_HELLO), WARM_S)
         if self._closed:
             return
+        if hello.meant not in ("", self._address):  # Its earlier links are none the worse.
+            link.send(Hello(self._address, 0))
+            return
         if holder := self._holder(hello.address, link.peer.name):
             log.warning(
                 "%s advertises %s, which is %s's address.", link.peer.name, hello.address, holder
@@ -258,7 +263,8 @@ class Links:
 
     async def _reach(self, address: str) -> Link:
         connect = functools.partial(dialing.dial, credentials=self._credentials)
-        return await detours.reach(address, self._receiver.advertisers(address), connect)
+        names, unlabelled = self._receiver.advertisers(address), "#" not in address
+        return await detours.reach(address, names, connect, inherited=unlabelled)
 
     async def _knock(self, connection: Connection) -> None:
         """Across a cut, TCP tries ever more rarely, and may not notice a heal for many seconds.
@@ -300,12 +306,16 @@ class Links:
         self._served.add(connection)
         try:
             token = connection.streams.token
-            link.send(Hello(self._address, token, joining, *self._receiver.identity()))
+            meant = address if not hello and self._receiver.advertisers(address) else ""
+            link.send(Hello(self._address, token, joining, *self._receiver.identity(), meant))
             if hello:
                 self._greeted(connection, hello)
             self._add(connection)
             if hello is None:
-                self._greeted(connection, (await link.receive(_HELLO))[0])
+                answer, _ = await link.receive(_HELLO)
+                if meant not in ("", answer.address):
+                    raise detours.Impostor(f"the worker there advertises {answer.address}")
+                self._greeted(connection, answer)
             await connection.serve()
         except ProtocolError as error:
             log.warning("Dropped the link to %s: %s", link.peer.name, error)
@@ -321,8 +331,6 @@ class Links:
 
     def _greeted(self, connection: Connection, hello: Hello) -> None:
         if hello.address != connection.address:
-            if self._receiver.advertisers(connection.address):
-                raise ConnectionRefusedError(f"it has been restarted, as {hello.address}")
             self._remove(connection)
             detours.note(connection.address, hello.address)
             self._receiver.on_introduced(connection.address, hello.address)
