@@ -314,3 +314,36 @@ def test_a_loop_that_loads_its_own_batches_is_given_each_once(configs, scheme):
             seen += (indices := sampler.batch(worker.rank, worker.size))
             job.step(worker) if indices else worker.commit()
     assert sorted(seen) == list(range(50))
+
+
+@both_dilocos
+def test_a_gradient_that_was_unscaled_and_then_dropped_leaves_no_trace(configs, scheme):
+    job = Job(scheme, scaler=(scaler := torch.amp.GradScaler("cpu", 4.0)))
+    with job.replica.found(configs[0]) as worker:
+        for _ in range(2):
+            scaler.scale(job.model(torch.ones(5)).sum()).backward()
+            scaler.unscale_(job.optimizer)
+            job.replica.discard(worker.core)
+
+
+class Optimistic(torch.optim.Optimizer):
+    def __init__(self, params, lr=0.01):
+        super().__init__(params, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for param in self.param_groups[0]["params"]:
+            last = self.state[param].get("last", param.grad)
+            param.sub_((2 * param.grad - last) * self.param_groups[0]["lr"])
+            self.state[param]["last"] = param.grad
+
+
+def test_an_optimizer_may_keep_a_gradient(configs):
+    job, alone = Job("replica", Optimistic), Job("diloco", Optimistic)
+    with job.replica.found(configs[0]) as worker:
+        for factor in (1.0, 3.0, -2.0):
+            job.step(worker, factor)
+            (alone.model(torch.ones(5)).sum() * factor).backward()
+            alone.optimizer.step()
+            alone.optimizer.zero_grad()
+    torch.testing.assert_close(job.weights(), alone.weights())

@@ -205,3 +205,15 @@ def test_ranks_train_on_a_restored_batch_only_in_the_parts_that_lack_it(lab):
     weights, _ = lab.run(2, sharded, lab.config("a"), "saved", None)
     assert weights[:, weights.amin(0) > -1.5].sub(-1).abs().max() < 0.2
     assert (weights.amin(0) <= -1.5).sum() == LENGTH % 2  # Both ranks train on a last, odd one.
+
+
+def test_syncs_that_were_missed_before_a_roll_back_are_forgotten(configs, tmp_path):
+    founder, other = Trainer(403), Trainer(403)
+    with founder.replica.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+        other.run(other.replica.join(configs[1]), each=lambda n: 1 if n < 12 else None)
+        wait_for(lambda: founder.replica._synced.syncs >= 8)
+        founder.replica._synced.missed[0].fill_(1)  # As if it had trained before it paused.
+    step = swarmfill.restore(founder.replica.state, path)
+    with founder.replica.found(configs[0], step=step):
+        assert not founder.model[0].any()

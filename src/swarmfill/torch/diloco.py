@@ -17,7 +17,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config
-from swarmfill.torch import optim
+from swarmfill.torch import optim, stepping
 from swarmfill.torch.caller import Caller, Offer, Round
 from swarmfill.torch.components import Stateful
 from swarmfill.torch.division import Division
@@ -221,6 +221,8 @@ class DiLoCo(LocalTraining[Caller]):
             self.division.count_step(vector.hand_out(only))
             with self._sized_momentum(update.size):
                 self._outer.step()
+            if self._names_outer:
+                stepping.copy_kept_gradients(self._outer)
             vector.clear()
         return finite
 

@@ -99,6 +99,7 @@ class Inner:
 
     def zero_grad(self) -> None:
         self._watch.take(self.params)
+        unscale(self.scaler, ())  # The loop may have unscaled a gradient that was then dropped.
         for optimizer in self._optimizers:
             optimizer.zero_grad()
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import deque
 from typing import NoReturn
 
 import torch
@@ -25,6 +26,29 @@ def step(optimizer: Optimizer, seed: int) -> None:
     else:
         with seeded(seed, {param.device for param in params_of(optimizer)}):
             optimizer.step()
+        copy_kept_gradients(optimizer)
+
+
+def copy_kept_gradients(optimizer: Optimizer) -> None:
+    """Under PyTorch it may keep a gradient itself, but here the next is written over the last."""
+    grads = (param.grad for param in params_of(optimizer))
+    shared = {_memory_of(each) for each in grads if each is not None} - {0}
+
+    def own(value: torch.Tensor) -> torch.Tensor:
+        return value.clone() if _memory_of(value) in shared else value
+
+    for state in (each for layer in layers(optimizer) for each in layer.state.values()):
+        for key, value in state.items() if isinstance(state, dict) else ():
+            if torch.is_tensor(value):
+                state[key] = own(value)
+            elif isinstance(value, list | deque):
+                for at, each in enumerate(list(value)):
+                    value[at] = own(each) if torch.is_tensor(each) else each
+
+
+def _memory_of(tensor: torch.Tensor) -> int:
+    plain = type(tensor) is torch.Tensor and tensor.layout is torch.strided
+    return tensor.untyped_storage().data_ptr() if plain else 0
 
 
 def step_scheduler(scheduler: LRScheduler, loss: float) -> None:

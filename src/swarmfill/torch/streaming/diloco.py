@@ -354,6 +354,6 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _reset(self, part: int) -> None:
         """Without a sampler, a sync that changes the part meanwhile has it reset again."""
         synced = self._synced
-        keeps = self._dealer and self._delegate
+        keeps = self._dealer and (self._delegate or part in synced.missed)
         self._live.write(part, synced.take_weights(part) if keeps else synced.weights(part))
         self._work[part] = Work()
