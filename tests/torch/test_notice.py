@@ -3,14 +3,16 @@
 import os
 import signal
 import threading
+import time
 from pathlib import Path
 
 import pytest
+import torch
 import torch.distributed as dist
 
 import swarmfill
 from swarmfill import checkpoint
-from swarmfill.worker import notice
+from swarmfill.worker import notice, saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
 
 
@@ -97,3 +99,33 @@ def test_a_survivor_with_no_majority_saves_on_its_notice(lab, scheme):
     lab.ends(first)
     tell(lab.folder / "dead")
     assert checkpoint.read(*lab.results(second), "read")[0].step
+
+
+def beside_a_repair(config, scheme, folder):
+    job, name = Job(scheme, "plain"), config.credentials.name
+    with (
+        job.replica.join(config)
+        if config.neighbors
+        else job.replica.found(config, size=3) as worker
+    ):
+        while name != "c" or worker.step < 24:
+            job.step(worker)
+            if (folder / "saved").exists():
+                return None
+        flipped = next(each for key, each in job.replica.state.tensors.items() if "frozen" in key)
+        flipped.data.view(-1).view(torch.uint8)[0] ^= 1
+        while not job.replica._delegate._reloading:
+            time.sleep(0.02)
+        saver._WAIT_S = 20.0
+        path = worker.save(folder / "own")
+        for _ in range(8):
+            job.step(worker)
+        tell(folder / "saved")
+        return path
+
+
+@pytest.mark.parametrize("scheme", ["streaming", "diloco"])
+def test_a_save_lets_the_repair_begin_that_it_waits_for(lab, scheme):
+    configs = lab.config("a"), lab.config("b", "a"), lab.config("c", "a")
+    started = [lab.start(1, beside_a_repair, each, scheme, lab.folder) for each in configs]
+    assert lab.results(started[-1]) == [lab.folder / "own"]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Mapping
 
 import click
 
@@ -28,7 +29,7 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     asyncio.run(exchange(config.neighbors, credentials))
     found = asyncio.run(survey(config.neighbors, credentials))
     origin, survivors = asyncio.run(choose_origin(found, credentials, wanted))
-    address = next(at for at, status in survivors.items() if status.name == origin.name)
+    address = _address_of(origin.name, survivors)
     best = survivors[address].group
     names = sorted({status.name for status in survivors.values()})
     missing = [member.name for member in best.members if member.name not in names]
@@ -50,3 +51,11 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     request = wire.Recover(best.run, tuple(others.values()))
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
     click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")
+
+
+def _address_of(name: str, found: Mapping[str, wire.Status]) -> str:
+    """Its own, if it answered there. A given one may be a name that leads to several workers."""
+    groups = [status.group for status in found.values()]
+    own = {each.address for group in groups for each in group.members if each.name == name}
+    own |= {each.address for group in groups for each in group.learners if each.name == name}
+    return max((at for at, status in found.items() if status.name == name), key=own.__contains__)

@@ -153,6 +153,10 @@ class Training(ABC):
         """Spans the life of a `Worker`."""
         yield
 
+    def saving(self) -> contextlib.AbstractContextManager[None]:
+        """Spans a `save`, which may have to wait for another thread's repair."""
+        return contextlib.nullcontext()
+
     @abstractmethod
     def update_bytes(self) -> int: ...
 
@@ -286,7 +290,8 @@ class Worker:
 
     def save(self, path: Path | str) -> Path:
         """Writes this worker's copy of the group's state as a checkpoint, and says where."""
-        return self.core.save(path)
+        with self._training.saving():
+            return self.core.save(path)
 
     def statistics(self) -> Statistics:
         return self.core.statistics()

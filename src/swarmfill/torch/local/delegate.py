@@ -5,12 +5,13 @@ It never touches the model, so it answers the group on time whatever the trainer
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import math
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeVar
 
 import msgspec
@@ -67,6 +68,20 @@ class Delegate(ABC):
         self._owner.require()
         if self._failure:
             raise self._failure
+
+    @contextlib.contextmanager
+    def resting(self) -> Iterator[None]:
+        """The trainer leaves the model alone meanwhile, so a reload may begin, and then ends."""
+        self._owner.require()
+        with self._changed:
+            self._waiting = True
+            self._changed.notify_all()
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._changed.wait_for(lambda: self._failure or not self._reloading)
+                self._waiting = False
 
     def _wait(self, free: Callable[[], object]) -> None:
         """Called with the lock. Only a trainer that is in here lets a reload begin."""

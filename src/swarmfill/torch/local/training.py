@@ -108,6 +108,9 @@ class LocalTraining(Training, Generic[D]):
             self._delegate = self.state.before_load = None
             self._borrower.close()
 
+    def saving(self) -> contextlib.AbstractContextManager[None]:
+        return self._delegate.resting() if self._delegate else super().saving()
+
     def step_of(self, core: api.Worker) -> int:
         return self._step
 
