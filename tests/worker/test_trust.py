@@ -21,7 +21,7 @@ from swarmfill.group.status import GroupStatus, Traffic
 from swarmfill.net import authority, revocation
 from swarmfill.net.authority import Authority, throwaway_run
 from swarmfill.net.credentials import Credentials
-from swarmfill.net.link import Service
+from swarmfill.net.link import Service, connect
 from swarmfill.net.listener import Listener
 from swarmfill.ops import revoking, trust, wire
 from swarmfill.transfer import Server, pull
@@ -303,6 +303,39 @@ def test_a_neighbor_that_has_expired_is_no_fault_of_the_joiners(run):
         wait_until(lambda: time.time() > credentials.identity.expires_at_s + 1)
         with pytest.raises(swarmfill.JoinRefused, match="has expired"):
             pull({}, run.keys["b"], [server.address], patience_s=1)
+
+
+def test_going_back_to_an_earlier_file_keeps_a_later_revocation(run):
+    with run.found("a") as a:
+        checkpoint.pull(run.config("timer", a), run.file)
+        run.revoke("thief", a)
+        a.commit(np.ones(4))
+        run.file = checkpoint.pull(run.config("timer", a), run.file)[1].kept
+    with run.found("b", restore=True) as b:
+        run.assert_thief_is_refused(b)
+
+
+@pytest.mark.parametrize(("days", "closed"), [(1, False), (8, True), (400, False)])
+def test_a_valid_worker_hangs_up_on_one_that_expired_a_week_ago(run, monkeypatch, days, closed):
+    monkeypatch.setattr(trust, "_LOOK_EVERY_S", 0.001)
+    run.authority.issue(folder := run.keys["a"].with_name("brief"), "brief", days=0.01)
+    ours, then_s = Credentials.load(run.keys["a"]), time.time() + days * 86400
+
+    async def main():
+        with contextlib.closing(Listener("127.0.0.1:0", Credentials.load(folder))) as listener:
+            listener.handle(Service.STATUS, lambda _: asyncio.sleep(60))
+            listener.start()
+            link = await connect(f"127.0.0.1:{listener.port}", Service.STATUS, ours)
+            looks, group = [], GroupStatus("a", Traffic(), member=True)
+            monkeypatch.setattr(time, "time", lambda: looks.append(None) or then_s)
+            watching = asyncio.create_task(trust.end_with_certificate(ours, lambda: group))
+            while len(looks) < 10:
+                await asyncio.sleep(0.001)
+            watching.cancel()
+            assert link.closed == closed
+            link.close()
+
+    uvloop.run(main())
 
 
 def test_a_server_takes_up_a_renewal(run, tmp_path):

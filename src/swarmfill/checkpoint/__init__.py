@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
+import glob
+import os
+from collections.abc import Iterator
 from pathlib import Path
 
 from swarmfill.checkpoint import file_format as form
@@ -27,13 +31,22 @@ def restore(state: State, path: Path | str) -> int:
             f"{path} was written to while it was restored. The state may be a mixture: do not "
             "train on it. Restore it again once the writer has finished."
         )
-    revocation.restored.update(contents.revocations)
+    revocation.restored.update(contents.revocations, _revoked_beside(Path(path)))
     return contents.step
 
 
 def read(path: Path | str, purpose: str) -> tuple[form.Contents, list[memoryview]]:
     """A checkpoint whose every byte has been checked, and each tensor's bytes in its file."""
     return _open(path, purpose)[1:]
+
+
+def _revoked_beside(path: Path) -> Iterator[revocation.Revocation]:
+    """Going back to an earlier file must not undo what the later ones know. Each is signed."""
+    real = Path(os.path.realpath(path))
+    for each in real.parent.glob(f"{glob.escape(real.name.partition('.')[0])}*"):
+        with contextlib.suppress(OSError, ValueError):
+            if each != real and each.is_file():
+                yield from form.read(form.Stored(each)).revocations
 
 
 def _open(path: Path | str, purpose: str) -> tuple[form.Stored, form.Contents, list[memoryview]]:

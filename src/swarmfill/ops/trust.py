@@ -20,6 +20,8 @@ log = logging.getLogger(__name__)
 
 COMPARE_EVERY_S = 10.0
 WARN_BEFORE_S = 30 * 86400
+GRACE_S = 7 * 86400
+"""For so long after its end, a certificate is accepted on the connections that are open."""
 _WARN_EVERY_S = 3600.0
 _MOST_ASKED = 8
 _PATIENCE_S = 3.0
@@ -54,15 +56,27 @@ async def end_with_certificate(credentials: Credentials, status: Callable[[], Gr
     Until then it trains on over its open ones: certificates that were signed together expire
     together, and ending them all at that moment would end the run. A renewed one is taken up.
     """
+    sweep_at = 0.0
     looks, renewing = 0, asyncio.create_task(credentials.keep_current())
     try:
         while looks < _CUT_OFF_LOOKS:
             await asyncio.sleep(_LOOK_EVERY_S)
             expires_at_s = credentials.identity.expires_at_s
+            if time.time() < expires_at_s and time.monotonic() > sweep_at:
+                sweep_at = time.monotonic() + _CUT_OFF_LOOKS * _LOOK_EVERY_S
+                _drop_the_long_expired(credentials)
             looks = looks + 1 if time.time() > expires_at_s and _cut_off(status()) else 0
     finally:
         renewing.cancel()
     raise CredentialsError(expiry_warning(credentials.name, expires_at_s, time.time()))
+
+
+def _drop_the_long_expired(credentials: Credentials) -> None:
+    """Only for a worker whose own certificate is valid, so that a copy of the state stays."""
+    for link in list(Link.live):
+        ours = link.credentials is credentials and not link.closed
+        if ours and time.time() > link.peer.expires_at_s + GRACE_S:
+            link.close()  # One that has been renewed dials again.
 
 
 def _cut_off(group: GroupStatus) -> bool:
