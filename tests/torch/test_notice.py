@@ -64,8 +64,8 @@ def test_a_save_that_fails_leaves_the_ranks_in_the_group(lab):
     assert lab.run(2, save_twice, lab.config("a"), path) == [path] * 2
 
 
-def sole_voter(config, scheme, folder):
-    job = Job(scheme, "plain")
+def sole_voter(config, scheme, folder, length):
+    job = Job(scheme, "plain", length=length)
     with job.replica.found(config, size=2) as worker:
         while not Path(folder / "trained").exists():
             job.step(worker)
@@ -73,8 +73,8 @@ def sole_voter(config, scheme, folder):
         die()
 
 
-def survivor(config, scheme, folder):
-    job, noticed, notice.WAIT_S = Job(scheme, "plain"), listen(), 0.1
+def survivor(config, scheme, folder, length):
+    job, noticed, notice.WAIT_S = Job(scheme, "plain", length=length), listen(), 0.1
 
     def give_notice():
         hear(folder / "dead")
@@ -85,6 +85,9 @@ def survivor(config, scheme, folder):
 
     with job.replica.join(config) as worker:
         threading.Thread(target=give_notice, daemon=True).start()
+        if length:  # It is never dealt a batch, so the loop's body does not run.
+            job.sampler.batch = lambda *_: tell(folder / "trained") if worker.step > 8 else None
+            assert not list(worker.batches(torch.arange(length)))
         while not noticed.is_set():
             job.step(worker)
             if worker.step > 8:
@@ -92,10 +95,12 @@ def survivor(config, scheme, folder):
         return worker.save(folder / "saved")
 
 
-@pytest.mark.parametrize("scheme", SCHEMES)
-def test_a_survivor_with_no_majority_saves_on_its_notice(lab, scheme):
-    first = lab.start(1, sole_voter, lab.config("a"), scheme, lab.folder)
-    second = lab.start(1, survivor, lab.config("b", "a"), scheme, lab.folder)
+@pytest.mark.parametrize(
+    ("scheme", "length"), [*((each, None) for each in SCHEMES), ("replica", 10**6)]
+)
+def test_a_survivor_with_no_majority_saves_on_its_notice(lab, scheme, length):
+    first = lab.start(1, sole_voter, lab.config("a"), scheme, lab.folder, length)
+    second = lab.start(1, survivor, lab.config("b", "a"), scheme, lab.folder, length)
     lab.ends(first)
     tell(lab.folder / "dead")
     assert checkpoint.read(*lab.results(second), "read")[0].step

@@ -16,7 +16,7 @@ from click.testing import CliRunner
 
 import swarmfill
 from swarmfill import checkpoint
-from swarmfill.checkpoint import writers
+from swarmfill.checkpoint import retention, writers
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.cli import main
 from swarmfill.net.authority import throwaway_run
@@ -277,6 +277,15 @@ def test_a_file_that_is_overwritten_during_a_restore_is_refused(site, monkeypatc
     monkeypatch.setattr(restoring, "restore", overwritten)
     with pytest.raises(swarmfill.SwarmfillError, match="written to while it was restored"):
         swarmfill.restore(noise(1), site.path)
+
+
+@pytest.mark.parametrize("damaged", [False, True])
+def test_a_copy_in_doubt_takes_no_name_that_is_free_or_a_damaged_files(site, damaged):
+    draft = site.save(2).rename(site.folder / "draft")
+    if damaged:
+        site.path.write_bytes(site.save(1).read_bytes()[:-1] + b"!")
+    placed = retention.place(draft, site.path, doubt="it is tied")
+    assert (placed.reason, placed.path == site.path) == ("it is tied", False)
 
 
 def test_a_damaged_file_does_not_become_an_earlier_one(site):

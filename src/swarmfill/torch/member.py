@@ -9,6 +9,7 @@ import gc
 import logging
 import math
 import sys
+import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -41,7 +42,7 @@ _NEVER = (1 << 31) - 1
 
 
 class GaveUp(WorkerClosed):
-    """The trainer has left a wait for its delegate in the middle of a step. It can only save."""
+    """The trainer has left a wait for a stopped group, after a notice. It can only save."""
 
     def __str__(self) -> str:
         return "This worker gave up on a group that had stopped, after a SIGTERM. Join again."
@@ -227,7 +228,7 @@ class Worker:
         return self._batches(sampler, loader.load)
 
     def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
-        while not self._training.finished():
+        while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
             if not (batch := sampler.batch(*place)):
                 self._sit_out()
@@ -244,8 +245,14 @@ class Worker:
                 )
 
     def _sit_out(self) -> None:
+        """The program cannot act on a notice of preemption from in here, so `batches` ends."""
+        began = time.monotonic()
         with self._committing():
-            self._training.sit_out(self.core)
+            try:
+                self._training.sit_out(self.core)
+                self._gave_up = self.core._gives_up(began)
+            except GaveUp:
+                self._gave_up = True
 
     @contextlib.contextmanager
     def _committing(self) -> Iterator[None]:

@@ -1,0 +1,16 @@
+# A standby was ended 10 s after its certificate, with its links up
+
+Subject: Operators. Rank 2. Fixed.
+
+**Found by.** An independent test of certificates and networks, by a model.
+
+**How it showed.** It raised `CredentialsError` while the members trained on, and its copy was lost.
+
+**Cause.** Not being a member counted as being cut off.
+
+**Fix.** One that has a run and a link is cut off only if it has no majority or is stranded.
+
+**Cost.** None.
+
+**Test.**
+`tests/worker/test_trust.py::test_an_expired_standby_is_not_cut_off_while_it_follows`
