@@ -9,9 +9,9 @@ Subject: Operators. Rank 1. Fixed.
 
 **Cause.** With no member free of a stall, the highest step of any run won.
 
-**Fix.** `pull` takes the run that can go on, or else the one that took a step last. That does not help if only the
-leftover answers, or saves itself. So a checkpoint also says when its step was taken, and a step of another run that is
-older than `FILE`'s goes beside it. The file's own modification time lost, since a copy or a second pull changes it.
+**Fix.** `pull` takes the run that can go on, or else the one that was entered last. That does not help if only the
+leftover answers, or saves itself. So a checkpoint also says when its run was the present one, and a step of a run that
+came before `FILE`'s goes beside it. The file's own modification time lost, since a copy or a second pull changes it.
 
 **Cost.** A new, optional key in the metadata. Between two writers it rests on their clocks: one that is behind by more
 than a restart takes can send a new run's save beside `FILE` for that long.

@@ -103,7 +103,9 @@ def limit(monkeypatch, folder, megabytes, quota=False):
     allocate = os.posix_fallocate
 
     def free_bytes():
-        return int(megabytes * 2**20) - sum(path.stat().st_size for path in folder.iterdir())
+        while True:
+            with contextlib.suppress(FileNotFoundError):  # Another writer has renamed one.
+                return int(megabytes * 2**20) - sum(p.stat().st_size for p in folder.iterdir())
 
     def limited(descriptor, start, size):
         if size - os.fstat(descriptor).st_size > free_bytes():

@@ -40,11 +40,13 @@ def test_what_a_person_might_choose_is_saved(held, saved):
 
 
 @pytest.mark.parametrize(
-    ("cause", "idle_s"), [("waiting", 900), ("founding", 20), ("majority", 20)]
+    ("cause", "idle_s"), [("waiting", 900), ("founding", 20), ("majority", 20), ("majority", 900)]
 )
 def test_the_present_run_is_saved_and_not_a_former_one_at_a_later_step(monkeypatch, cause, idle_s):
     def status(name, **group):
-        return SimpleNamespace(name=name, unit="step", group=GroupStatus(name, Traffic(), **group))
+        trainer = {"entered_at_s": 1000.0 if name == "new" else 500.0}
+        group = GroupStatus(name, Traffic(), **group)
+        return SimpleNamespace(name=name, unit="step", group=group, trainer=trainer)
 
     given = {
         "old": status("old", run="x", step=400, stall_cause="majority", idle_s=300),

@@ -6,6 +6,8 @@ import fcntl
 import os
 import resource
 import shutil
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
@@ -16,6 +18,7 @@ from click.testing import CliRunner
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import retention, writers
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.cli import main
@@ -69,6 +72,38 @@ def test_a_save_waits_for_the_room_that_another_draft_gives_back(site, monkeypat
     monkeypatch.setattr(writers.time, "sleep", lambda _: other.close())
     site.save(3)
     assert steps_in(site.folder) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("steps", [[9] * 5, [9, 8, 9, 8, 9]])
+def test_slow_saves_at_once_cost_no_more_history_than_in_turn(site, monkeypatch, steps):
+    for step in range(1, 8):
+        site.save(step)
+    limit(monkeypatch, site.folder, 8.3)
+    allocate, alone, write = os.posix_fallocate, threading.Lock(), form.write
+
+    def atomic(*arguments):
+        with alone:
+            allocate(*arguments)
+
+    monkeypatch.setattr(os, "posix_fallocate", atomic)
+    monkeypatch.setattr(form, "write", lambda *arguments: (time.sleep(0.3), write(*arguments)))
+    with ThreadPoolExecutor(5) as pool:
+        list(pool.map(site.save, steps))
+    assert swarmfill.restore(noise(1), site.path) == 9
+    assert len(steps_in(site.folder)) >= 7
+
+
+def test_a_save_is_waited_for_as_long_as_it_lives_and_no_longer(site, monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(writers, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    with contextlib.closing(Draft(site.path, resume=False, own=True)) as other:
+        other.load(Tree(noise(1)).capture().describe())
+        others = writers.Others(site.path)
+        for clock.now in (0, 100, 200):
+            os.utime(other._path, (clock.now + 1,) * 2)
+            assert others.are_busy(None)
+        clock.now = 300
+        assert not others.are_busy(None)
 
 
 def test_a_dead_writers_draft_goes_first_unless_it_is_whole(site, monkeypatch):
@@ -298,9 +333,11 @@ def test_a_damaged_file_does_not_become_an_earlier_one(site):
 def test_a_former_runs_later_step_does_not_take_the_name(site):
     leftover = Saver(Credentials.load(site.config.credentials), "step", lambda: b"x" * 16)
     leftover.publish(900, Tree(noise(1)).capture())
-    leftover._stepped_at_s -= 60
+    leftover.entered_at_s = leftover._stepped_at_s = time.time() - 60
     site.save(20, b"y")
     assert leftover.save(site.path) != site.path
+    leftover.publish(901, Tree(noise(1)).capture())  # As one that has thawed does.
+    assert leftover.save(site.path, stalled=True) != site.path
     assert swarmfill.restore(noise(1), site.path) == 20
 
 

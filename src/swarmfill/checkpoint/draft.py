@@ -12,6 +12,7 @@ import mmap
 import os
 import shutil
 import stat
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO, Any, NoReturn
@@ -28,6 +29,10 @@ log = logging.getLogger(__name__)
 _PAGE_BYTES = 4096
 
 
+class _Saved(Exception):
+    """Another writer has saved the same, so nothing need be deleted to save it again."""
+
+
 class Draft:
     """A `State` that takes any layout, in `PATH.partial`. A failed pull leaves that to resume.
 
@@ -42,6 +47,9 @@ class Draft:
         self._path: Path | None = None
         self._file: IO[Any]
         self._worthless = False
+        self._saving: form.Contents | None = None
+        self._placed: Placed | None = None
+        self._beating = contextlib.ExitStack()
         try:
             self._target = _target_of(path)
             self._through_link = self._target.name != path.name
@@ -110,7 +118,15 @@ class Draft:
         self._begin(description := contents.description)
         text, tail = form.header(contents := self._noted(contents, None)), form.tail(description)
         room = _room_for(text)
-        self._reserve(form.LENGTH.size + room + description.nbytes + sum(map(len, tail.values())))
+        self._saving = contents
+        try:
+            self._reserve(
+                form.LENGTH.size + room + description.nbytes + sum(map(len, tail.values()))
+            )
+        except _Saved as saved:
+            self._placed = saved.args[0]
+            return contents
+        self._beating.enter_context(writers.beating(self._file))
         try:
             with open(self._file.fileno(), "wb", closefd=False) as file:
                 form.write(file, room, text, itertools.chain(tensors, tail.values()))
@@ -120,6 +136,8 @@ class Draft:
 
     def place(self, contents: form.Contents, doubt: str = "") -> Placed:
         assert self._path
+        if self._placed:
+            return self._placed
         if self._room() > form.LIBRARY_HEADER_BYTES:
             log.warning("With so many tensors, the safetensors library cannot open the checkpoint.")
         try:
@@ -182,6 +200,7 @@ class Draft:
                     shutil.copyfileobj(last, copy, 1 << 20)
 
     def _release(self) -> None:
+        self._beating.close()
         if self._path and not self._file.closed:
             fcntl.flock(self._file, fcntl.LOCK_UN)  # A mapping would keep the lock alive.
             self._file.close()
@@ -224,15 +243,32 @@ class Draft:
                 return False
             return roomy
 
-        try:
-            if fits() or any(fits() for _ in writers.await_others(target, self._path)):
-                return
+        def clear() -> bool:
+            """False if another writer was quicker, or has taken the room that was made."""
+            if others.are_busy(self._path):
+                return False
+            if self._saving and (held := retention.holder(target, self._saving)):
+                raise _Saved(held)
             writers.tidy(target, short_of_room=True)
-            with writers.turn(target):
+            try:
                 if not fits():
                     found = retention.expendable(target)
                     found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, folder, size, take)
+            except OSError as error:
+                if error.errno in history.FULL and others.are_busy(self._path):
+                    return False
+                raise
+            return True
+
+        others = writers.Others(target)
+        try:
+            done = fits()
+            while not done:
+                while others.are_busy(self._path):
+                    time.sleep(writers.LOOK_EVERY_S)
+                with writers.turn(target):
+                    done = clear()
         except OSError as error:
             self._give_up(f"{what} in {folder}", error)
 

@@ -67,7 +67,7 @@ class Contents:
     unit: str = ""
     """What `step` counts. Empty if no donor said, and in files of earlier releases."""
     time_ms: int = 0
-    """When the run took this step, by the writer's clock. 0 if that is unknown."""
+    """A time at which its run was the present one, which orders runs. 0 if none is known."""
     keep: int | None = None
     """How many earlier files a writer of this name was last told to keep."""
     linked_as: str = ""

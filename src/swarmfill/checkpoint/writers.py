@@ -7,6 +7,7 @@ import fcntl
 import glob
 import logging
 import os
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,7 +20,7 @@ log = logging.getLogger(__name__)
 
 TURN_S = 10.0
 """How long one writer waits for another, whose machine may be gone."""
-_LOOK_EVERY_S = 0.02
+LOOK_EVERY_S = 0.02
 _ABANDONED_S = 3600.0
 """A file system may hide other machines' locks, so a draft that has none may still be in use."""
 
@@ -52,7 +53,7 @@ def turn(target: Path) -> Iterator[bool]:
             try:
                 stack.enter_context(file := _lock(path, os.O_RDWR | os.O_CREAT))
             except BlockingIOError:
-                time.sleep(_LOOK_EVERY_S)
+                time.sleep(LOOK_EVERY_S)
                 continue
             except OSError:
                 break
@@ -64,17 +65,42 @@ def turn(target: Path) -> Iterator[bool]:
         yield ours
 
 
-def await_others(target: Path, own: Path | None) -> Iterator[None]:
-    """Yields now and then while others' drafts take room, most of which they will give back."""
-    busy: list[Path] = []
-    give_up_at = 0.0
-    while now := [path for path in _drafts(target) if path != own and _is_filling(path)]:
-        if now != busy:
-            busy, give_up_at = now, time.monotonic() + TURN_S
-        if time.monotonic() > give_up_at:
-            return
-        time.sleep(_LOOK_EVERY_S)
+class Others:
+    """The drafts of other writers, which take room now and will give most of it back."""
+
+    def __init__(self, target: Path) -> None:
+        self._target = target
+        self._signs: list[tuple[Path, int]] = []
+        self._give_up_at = 0.0
+
+    def are_busy(self, own: Path | None) -> bool:
+        """A save is waited for while it lives. A pull may itself be waiting, for this worker."""
+        signs = [
+            (path, 0 if path.suffix == ".partial" else beat_ns)
+            for path in _drafts(self._target)
+            if path != own and (beat_ns := _last_beat_ns(path))
+        ]
+        if signs != self._signs:
+            self._signs, self._give_up_at = signs, time.monotonic() + TURN_S
+        return bool(signs) and time.monotonic() < self._give_up_at
+
+
+@contextlib.contextmanager
+def beating(file: IO[Any]) -> Iterator[None]:
+    """A lock outlives a machine that is frozen or gone, and a long sync shows no progress."""
+    done = threading.Event()
+
+    def beat() -> None:
+        while not done.wait(TURN_S / 10):
+            with contextlib.suppress(OSError, ValueError):
+                os.utime(file.fileno())
+
+    (thread := threading.Thread(target=beat, name="swarmfill-save", daemon=True)).start()
+    try:
         yield
+    finally:
+        done.set()
+        thread.join()
 
 
 def tidy(target: Path, short_of_room: bool = False) -> None:
@@ -95,13 +121,17 @@ def _drafts(target: Path) -> list[Path]:
     return sorted([*target.parent.glob(name), *target.parent.glob(f"{name}.{'[0-9a-f]' * 12}")])
 
 
-def _is_filling(path: Path) -> bool:
+def _last_beat_ns(path: Path) -> int:
+    """0 unless a writer has this draft, and it takes room."""
     try:
         if path.stat().st_size:
             _lock(path, os.O_RDONLY).close()
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
+    except BlockingIOError:
+        with contextlib.suppress(OSError):
+            return path.stat().st_mtime_ns
+    except OSError:
+        pass
+    return 0
 
 
 def _lock(path: Path, flags: int) -> IO[Any]:

@@ -198,7 +198,7 @@ class Engine:
 
     def save(self, path: Path) -> Path:
         self._require_open()
-        return self._saver.save(path)
+        return self._saver.save(path, bool(self.life.stalled))
 
     def statistics(self) -> Statistics:
         return Statistics(self._keeper.max_pause_s, self.life.pulls - self._pulls_at_join)
@@ -328,6 +328,7 @@ class Engine:
         self._published_step, self._repairing = step, False
         self._hasher.published(capture, spot)
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}
+        figures["entered_at_s"] = self._saver.entered_at_s
         figures |= self._cadence.figures() | {"parts": len(self._parts.names) if self._parts else 1}
         self.sidecar.tell(pipe.Figures(figures | dataclasses.asdict(self.statistics())))
 

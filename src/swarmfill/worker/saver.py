@@ -35,12 +35,17 @@ class Saver:
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
         self._step, self._stepped_at_s = -1, 0.0
+        self._entered: bytes | None = None
+        self.entered_at_s = 0.0
+        """When it first held a state of its present run."""
 
     def publish(self, step: int, capture: Capture) -> None:
         with self._changed:
             self._whole = step, capture
             if step != self._step:
                 self._step, self._stepped_at_s = step, time.time()
+            if not self.entered_at_s or self._run() != self._entered:
+                self._entered, self.entered_at_s = self._run(), time.time()
             self._changed.notify_all()
 
     def withdraw(self) -> None:
@@ -52,10 +57,11 @@ class Saver:
     def ready(self) -> bool:
         return self._whole is not None
 
-    def save(self, path: Path) -> Path:
+    def save(self, path: Path, stalled: bool = False) -> Path:
+        """One that has `stalled` may have been frozen, and applied its last step long after."""
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:
-                contents = self._copy(*self._await_whole(), draft)
+                contents = self._copy(*self._await_whole(), draft, stalled)
             placed = draft.place(contents)
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
@@ -69,13 +75,14 @@ class Saver:
             raise SwarmfillError("Cannot save while other weights are swapped into the model.")
         return whole
 
-    def _copy(self, step: int, capture: Capture, draft: Draft) -> Contents:
+    def _copy(self, step: int, capture: Capture, draft: Draft, stalled: bool) -> Contents:
         description = capture.describe()
         with contextlib.suppress(OSError, CredentialsError):
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
         held = step, self._run() or b"", root_of(capture)
-        contents = Contents(description, *held, *own, self._unit, int(self._stepped_at_s * 1000))
+        alive_at_s = self.entered_at_s if stalled else self._stepped_at_s
+        contents = Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
         return draft.write(contents, _tensors(capture, description))
 
 
