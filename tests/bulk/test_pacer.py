@@ -136,6 +136,14 @@ def test_a_fast_joiner_is_limited_at_once_and_leaves_the_queue_short():
     assert through > 0.95 and lost == 0 and nic.longest_s < 0.007
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it reaches up to 7 ms")
+def test_a_fast_joiners_queue_stays_under_5_ms():
+    nic = fast_nic()
+    nic.run(0.25)
+    nic.run(3)
+    assert nic.longest_s < 0.005
+
+
 def test_a_fast_queue_that_stands_is_drained_though_nothing_is_lost():
     pacer = Pacer()
     for tick in range(4):

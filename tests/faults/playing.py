@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from swarmfill.lab import scenario
 from swarmfill.lab.cast import Options
+from swarmfill.lab.checker.findings import Promise
 from swarmfill.lab.director import play
 from swarmfill.lab.history import Applied, Committed, Corrupted, Ended, Offered
 from swarmfill.lab.report import report_of
@@ -64,15 +65,20 @@ def settled(run):
 
 
 class Played:
-    """A run that settled with no promise broken, and with all the living on the same bytes."""
+    """A run that settled with no promise broken, and with all the living on the same bytes.
 
-    def __init__(self, played, keep):
+    Unless it is `timed`, the caller judges what broke the promise of a quick join, in `late`.
+    """
+
+    def __init__(self, played, keep, timed=True):
         self.run = play(played, Options(until=settled, keep=keep, log_level="INFO"))
         self.report = report_of(self.run)
         self.joins = {each.host: each for each in self.report.joins}
         self.workers = {each.host: each for each in self.report.workers}
         self.logs = "".join(path.read_text() for path in sorted(keep.glob("*.log")))
-        assert self.report.violations == [], f"{self.report.violations}\n{self.logs}"
+        broken = self.report.violations
+        self.late = [each for each in broken if not timed and each.promise is Promise.QUICK]
+        assert broken == self.late, f"{self.report.violations}\n{self.logs}"
         assert self.run.ms(self.run.end_s) < played.duration_ms, f"never settled\n{self.logs}"
         self.survivors = {each.host for each in self.run.members_at(self.run.end_s)}
         digests = {self.workers[host].final_digest for host in self.survivors}

@@ -4,8 +4,18 @@ import pytest
 
 from swarmfill.lab.history import Applied, Progressed
 
+FAULTS = ["dies", "vanishes", "freezes", "leaves", "slows"]
 
-@pytest.mark.parametrize("fault", ["dies", "vanishes", "freezes", "leaves", "slows"])
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_with_the_real_margin_a_failing_donor_may_cost_a_retry_and_nothing_else(played, fault):
+    result = played(f"donor-{fault}")
+    assert result.joins["j0"].outcome == "committed"
+    assert ("w1" in result.survivors) == (fault in ("freezes", "slows"))
+    assert {"w0", "j0"} <= result.survivors
+
+
+@pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.usefixtures("wide_margin")
 def test_its_shards_move_to_others_and_verified_ones_are_kept(played, fault):
     result = played(f"donor-{fault}")

@@ -49,8 +49,33 @@ def test_no_gradient_counts_after_a_bit_flips_in_a_small_state(played):
     assert {host for host, each in result.workers.items() if each.reloads} == {"w1"}
 
 
+SOLE_JUROR = pytest.mark.xfail(
+    reason="until step 2 the founder is the only juror, so its flipped bit stops the others",
+    raises=AssertionError,
+    strict=False,
+)
+
+
+@pytest.mark.parametrize(
+    ("host", "step"),
+    [("w1", None), ("w1", 1), ("w0", 2), pytest.param("w0", None, marks=SOLE_JUROR)],
+)
+def test_a_bit_that_flips_in_a_runs_first_steps_is_repaired(played, host, step):
+    flip = scenario.Corrupt(at_ms=0, hosts=(host,), from_step=step)
+    early = replace(load("bit-flips-in-small-state"), step_ms=1000, events=(flip,))
+    result = played(replace(early, duration_ms=12_000) if (host, step) == ("w0", None) else early)
+    assert not any(used for _, _, used in flawed_offers(result))
+    assert result.survivors == {"w0", "w1", "w2"}
+    assert {name for name, each in result.workers.items() if each.reloads} == {host}
+
+
 def test_a_pair_repairs_one_that_fell_behind_the_kept_updates(played):
     full = scenario.load(FOLDER / "pair-falls-apart.json")  # Smaller updates would all be kept.
     result = played(replace(load("pair-falls-apart"), update_bytes=full.update_bytes))
     assert result.survivors == {"w0", "w1"}
     assert {host for host, each in result.workers.items() if each.reloads} == {"w0"}
+
+
+def test_a_pair_goes_on_if_its_only_juror_hangs_in_the_first_step(played):
+    pause = scenario.Pause(at_ms=0, hosts=("w0",), for_ms=5000, trainer_only=True)
+    assert played(replace(load("pair-falls-apart"), events=(pause,))).survivors == {"w0", "w1"}

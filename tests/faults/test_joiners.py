@@ -29,11 +29,14 @@ def test_a_frozen_joiner_wakes_and_joins_at_a_current_step(played):
     assert result.survivors >= MEMBERS
 
 
-@pytest.mark.usefixtures("wide_margin")
-def test_a_transfer_that_outlasts_20_steps_commits(played):
+@pytest.mark.parametrize("margin", ["wide", "real"])
+def test_a_transfer_that_outlasts_20_steps_commits(played, request, margin):
+    if margin == "wide":
+        request.getfixturevalue("wide_margin")
     result = played("long-transfer")
     join = result.joins["j0"]
-    assert (join.outcome, join.retries) == ("committed", 0)
+    assert join.outcome == "committed"
+    assert join.retries == 0 or margin == "real"  # A busy donor may hear of the step too late.
     assert join.commit_step > join.snapshot_step
 
 

@@ -14,7 +14,7 @@ import uvloop
 from swarmfill import _native
 from swarmfill.group import bits, events
 from swarmfill.group.io import exchanger, step_streams
-from swarmfill.group.log.records import Member, genesis
+from swarmfill.group.log.records import Member, digest, genesis
 from swarmfill.group.messages import StripePlan
 from swarmfill.group.reduce import stripes, tree
 from swarmfill.group.status import Traffic
@@ -314,3 +314,42 @@ def test_a_member_that_comes_back_does_not_write_into_its_former_streams(tmp_pat
         again.close()
 
     play(tmp_path, story)
+
+
+def spoil_the_leaders_total(tmp_path, monkeypatch, hashed):
+    """Once. The four others hold the right total, and `play` checks what each was given."""
+    report, wrong = exchanger.Exchanger._report, bytes(4 * VALUES)
+
+    async def story(group, workers):
+        spoiled, names = [], {each.service._exchanger: f"w{each.number}" for each in workers}
+
+        def spoil(self, job):
+            if job.summed and job.exchange.plan.leader == names[self] and spoiled in ([], [job]):
+                job.summed = job.summed._replace(payload=wrong, digest=hashed(wrong))
+                spoiled[:] = [job]
+            report(self, job)
+
+        monkeypatch.setattr(exchanger.Exchanger, "_report", spoil)
+        await group.until(lambda: spoiled)
+        for _ in range(2):
+            await asyncio.wait_for(group.train(workers), 8)
+
+    play(tmp_path, story)
+
+
+@pytest.mark.xfail(
+    reason="the members take the leader's total, however many of them hold another",
+    raises=(AssertionError, TimeoutError),
+    strict=True,
+)
+def test_a_leader_whose_total_differs_gets_the_members(tmp_path, monkeypatch):
+    spoil_the_leaders_total(tmp_path, monkeypatch, digest)
+
+
+@pytest.mark.xfail(
+    reason="it proposes the same record for ever, and every member refuses it",
+    raises=TimeoutError,
+    strict=False,
+)
+def test_a_leader_whose_total_fits_no_hash_does_not_stop_the_run(tmp_path, monkeypatch):
+    spoil_the_leaders_total(tmp_path, monkeypatch, lambda _: bytes(16))

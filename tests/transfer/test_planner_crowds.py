@@ -36,7 +36,7 @@ def test_a_fast_pull_wastes_little_however_late_its_turns(seed, tuned):
         Donor(25 ** dice.random(), dice.choice((4, 30, 50, 75)), tuned=tuned) for _ in range(8)
     ]
     run = Run(lognormal(FAR_BYTES, seed=seed), donors, seed, nic_gbps=100, late_s=0.02).finish()
-    assert run.now < run.bound_s + (0.21 if tuned else 0.35) and run.waste < 0.04
+    assert run.now < run.bound_s + (0.15 if tuned else 0.35) and run.waste < 0.04
 
 
 @hosts
@@ -101,10 +101,10 @@ def test_donors_copy_little_that_they_do_not_send():
 def test_far_donors_are_left_out_while_near_ones_fill_the_joiners_link(tuned):
     donors = [Donor(10, rtt_ms, tuned=tuned) for rtt_ms in (2, 2, 70, 70, 80, 80, 80)]
     run = Run(lognormal(FAR_BYTES), donors, nic_gbps=5, late_s=0.02, queue_s=0.1).finish()
-    assert run.now < 1.2 * run.bound_s and run.waste < 0.05
+    assert run.now < 1.2 * run.bound_s and run.waste < 0.04
 
 
-@pytest.mark.xfail(strict=True, reason="with a large host's streams it wastes over 5%")
+@pytest.mark.xfail(strict=True, reason="with a large host's streams it wastes more")
 @pytest.mark.parametrize(
     ("cores", "check"),
     [

@@ -78,6 +78,12 @@ def test_only_three_donors_hash_the_whole_step(rig):
     assert len(rig.pull(blank(STATE), members).witnesses) == 3
 
 
+def test_with_the_real_waits_two_or_three_donors_vouch_for_the_step(rig):
+    members = rig.start(*[STATE] * 6, budget_bytes=SIZE // 6)
+    pulled = rig.pull(ours := blank(STATE), members)
+    assert same(ours, STATE) and len(pulled.witnesses) in (2, 3)
+
+
 @pytest.mark.parametrize("wrong", [0, 4])
 def test_a_corrupt_donor_is_left_out_whether_it_votes_or_not(rig, wrong):
     states = [{**make_state(6, SIZE), "step": 5} if at == wrong else STATE for at in range(5)]
