@@ -132,3 +132,11 @@ def test_the_manuals_example_is_a_scenario():
     page = (FOLDER.parent / "docs" / "scenarios.md").read_text()
     example = page.split("```json")[1].split("```")[0]
     assert len(scenario.parse(example.encode()).events) == 2
+
+
+@pytest.mark.parametrize(
+    "where", [(), ("hosts", 0), ("links", 0), ("events", 2), ("events", 1, "when")], ids=str
+)
+def test_an_unknown_key_is_refused_by_name(where):
+    with pytest.raises(ConfigError, match="unknown field `event`"):
+        scenario.parse(changed((*where, "event"), []))

@@ -27,7 +27,11 @@ Size = Annotated[int, Meta(ge=4, le=1 << 44)]
 _Key = TypeVar("_Key", bound=Hashable)
 
 
-class Host(Struct, frozen=True, omit_defaults=True):
+class _Strict(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """A misspelt key would otherwise leave out a fault, and the run would pass."""
+
+
+class Host(_Strict, frozen=True):
     name: Name
     region: Name
     nic_gbps: Annotated[float, Meta(gt=0, le=100_000)]
@@ -37,7 +41,7 @@ class Host(Struct, frozen=True, omit_defaults=True):
     stable: bool = False
 
 
-class Link(Struct, frozen=True, omit_defaults=True):
+class Link(_Strict, frozen=True):
     """A symmetric link between two hosts, or between any two hosts of two regions."""
 
     a: Name
@@ -47,12 +51,12 @@ class Link(Struct, frozen=True, omit_defaults=True):
     loss: Fraction = 0.0
 
 
-class When(Struct, frozen=True):
+class When(_Strict, frozen=True):
     host: Name
     progress: Fraction
 
 
-class _Event(Struct, frozen=True, kw_only=True, omit_defaults=True, tag_field="do"):
+class _Event(_Strict, frozen=True, kw_only=True, tag_field="do"):
     at_ms: Milliseconds | None = None
     when: When | None = None
     after_ms: Milliseconds = 0.0
@@ -124,7 +128,7 @@ Event = (
 )
 
 
-class Scenario(Struct, frozen=True, kw_only=True, omit_defaults=True):
+class Scenario(_Strict, frozen=True, kw_only=True):
     name: Annotated[str, Meta(max_length=200)] = "scenario"
     seed: int = 0
     state_bytes: Size
@@ -193,6 +197,8 @@ def parse(data: bytes) -> Scenario:
     try:
         # In two passes, so that a whole number may be written as 3e8.
         document = msgspec.json.Decoder(float_hook=_number).decode(data.decode("utf-8-sig"))
+        if isinstance(document, dict):
+            document.pop("comment", None)
         scenario = msgspec.convert(document, Scenario)
     except UnicodeDecodeError:
         raise ConfigError("it is not UTF-8 text") from None
