@@ -109,14 +109,24 @@ class Config:
         """Reads `path` or `$SWARMFILL_CONFIG`, then `SWARMFILL_*`, then `overrides`. Last wins."""
         for name in overrides:
             _require_known(name, _RULES, "Config.load")
-        path = path or os.environ.get(FILE_VARIABLE)
-        settings = (_from_file(Path(path)) if path else {}) | _from_environment() | overrides
+        path = path or os.environ.get(FILE_VARIABLE, "").strip()
+        filed, exported = _from_file(Path(path)) if path else {}, _from_environment()
+        settings = filed | exported | overrides
         if "credentials" not in settings:
             raise ConfigError(
                 "No credentials are set. Name their folder as `credentials` in the settings file, "
                 f"or in {_PREFIX}CREDENTIALS."
             )
-        return cls(**settings)
+        try:
+            return cls(**settings)
+        except _WrongSettingError as error:
+            sources = dict.fromkeys(filed, str(path)) | {x: _PREFIX + x.upper() for x in exported}
+            said = (
+                f" The value of {name} came from {sources[name]}."
+                for name in dict.fromkeys((error.setting, "listen"))
+                if name in sources.keys() - overrides.keys() and name in str(error)
+            )
+            raise ConfigError(f"{error}{''.join(said)}") from None
 
 
 def _from_file(path: Path) -> dict[str, Any]:
@@ -138,9 +148,10 @@ def _from_environment() -> dict[str, Any]:
     names = {_PREFIX + name.upper(): name for name in _RULES}
     settings = {}
     foreign = _LAB_PREFIX, _BUILD_VARIABLE, *_kubernetes_prefixes()
-    for variable, text in os.environ.items():
+    for variable, given in os.environ.items():
         if variable.startswith(_PREFIX) and not variable.startswith(foreign):
             _require_known(variable, [*names, FILE_VARIABLE], "the environment")
+            text = given.strip()  # A file of variables that was saved on Windows leaves a CR.
             if text and (name := names.get(variable)):
                 value = text.replace(",", " ").split() if name == "neighbors" else text
                 settings[name] = _convert(name, value, variable, strict=False)
@@ -179,9 +190,15 @@ def _dialable(address: str) -> str:
     return host
 
 
+class _WrongSettingError(ConfigError):
+    setting = ""
+
+
 @contextmanager
 def _blaming(setting: str) -> Iterator[None]:
     try:
         yield
     except ConfigError as error:
-        raise ConfigError(f"The setting {setting} is wrong: {error}") from None
+        wrong = _WrongSettingError(f"The setting {setting} is wrong: {error}")
+        wrong.setting = setting
+        raise wrong from None

@@ -130,3 +130,24 @@ def test_the_page_lists_every_setting_and_its_example_runs(tmp_path, monkeypatch
     Path("worker.toml").write_text(blocks["toml"])
     exec(blocks["python"], {})
     assert Config.load(ROOT / "deploy/worker.toml").metrics_address == "127.0.0.1:7401"
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("advertise", "0.0.0.0:7400"), ("neighbors", "a"), ("metrics", "7400"), ("listen", "7400")],
+)
+def test_a_wrong_address_is_blamed_on_its_source(tmp_path, monkeypatch, name, value):
+    written = f'["{value}"]' if name == "neighbors" else f'"{value}"'
+    (path := tmp_path / "worker.toml").write_text(f'credentials = "keys"\n{name} = {written}')
+    with pytest.raises(ConfigError, match=f"{name} came from {path}"):
+        Config.load(path)
+    monkeypatch.setenv(variable := f"SWARMFILL_{name.upper()}", value)
+    with pytest.raises(ConfigError, match=f"{name} came from {variable}"):
+        Config.load(path)
+
+
+def test_variables_from_a_file_with_windows_line_ends_read_like_clean_ones(monkeypatch):
+    for name, value in {"REGION": "eu", "STABLE": "true", "LISTEN": "a:1", "CONFIG": ""}.items():
+        monkeypatch.setenv(f"SWARMFILL_{name}", f"{value}\r")
+    clean = Config(credentials="keys", region="eu", stable=True, listen="a:1")
+    assert Config.load(credentials="keys") == clean
