@@ -11,13 +11,15 @@ from pathlib import Path
 
 import pytest
 
-from swarmfill.net import tuning
+from swarmfill.lab.network import tenants
+from swarmfill.net import follower, routes, tuning
 from swarmfill.net.authority import throwaway_run
 from tests.lab.test_network import PIPES, rig
 
 IP = shutil.which("ip") or "/usr/sbin/ip"
 PROBE = [sys.executable, str(Path(__file__).with_name("tuning_probe.py"))]
 TUNE = [sys.executable, "-m", "swarmfill", "tune"]
+WITHOUT_FOLLOWER = "from swarmfill.net import routes; routes.tune(7400)"
 WIDE, PACE = tuning.FIRST_WINDOW_SEGMENTS, tuning.START_BYTES_PER_S
 ADDRESSES = "10.1.0.1", "fd01::1"
 BUSY_HOST = """
@@ -79,9 +81,13 @@ class Host:
         print(json.dumps([address, port, wide]), file=caller.stdin)
         return json.loads(caller.stdout.readline())
 
-    def route(self, address, port=7400):
-        argv = [IP, "-json", "route", "get", address, "ipproto", "tcp", "sport", str(port)]
-        output, status = self.run(argv)
+    def look(self, argv):
+        """Not in the middle of a refresh."""
+        return self.run(["flock", routes.NAMESPACE, *argv])
+
+    def route(self, address, port=7400, *more):
+        argv = [IP, "-json", "route", "get", address, "ipproto", "tcp", "sport", str(port), *more]
+        output, status = self.look(argv)
         found = {"error": output} if status else json.loads(output)[0]
         metrics = found.get("metrics", [{}])[0]
         return {key: found.get(key) for key in ("error", "gateway", "dev")} | metrics
@@ -93,7 +99,7 @@ class Host:
             for family in ("-4", "-6")
             for what in (["rule"], ["route", "show", "table", "all"])
         ]
-        entries = [each for argv in shows for each in json.loads(self.run(argv)[0])]
+        entries = [each for argv in shows for each in json.loads(self.look(argv)[0])]
         return [
             each | {"expires": None}
             for each in entries
@@ -187,7 +193,7 @@ def test_each_port_is_undone_alone_or_all_at_once(host):
 
 def test_later_routes_and_rules_win_with_no_refresh(host):
     host.ip("route add default via 10.1.0.2\nroute add ::/0 via fd01::2")
-    host.tune()
+    assert host.run([sys.executable, "-c", WITHOUT_FOLLOWER]) == ("", 0)
     host.ip(
         "route add 128.0.0.0/1 via 10.1.0.3\nroute add 10.1.0.64/26 via 10.1.0.4\n"
         "route add fd07::/16 via fd01::3\n"
@@ -222,6 +228,87 @@ def test_watching_follows_a_new_gateway_and_restores_the_host(host, tmp_path):
     watcher.terminate()
     watcher.communicate()
     assert (watcher.returncode, host.routing()) == (0, before)
+
+
+def followers(host):
+    return [pid for pid, _ in tenants.find(host.net._token) if follower._follows(pid)]
+
+
+def test_a_port_that_was_tuned_once_follows_a_new_gateway_and_a_new_rule_until_undone(host):
+    host.ip("route add default via 10.1.0.2")
+    host.tune()
+    host.ip("route replace default via 10.1.0.3")
+    wanted = {"error": None, "gateway": "10.1.0.3", "dev": "cable", "initcwnd": WIDE}
+    eventually(lambda: host.route("192.0.2.1") == wanted)
+    host.ip("route add default via 10.1.0.5 table 5\nrule add priority 32765 table 5")
+    eventually(lambda: host.route("192.0.2.1")["gateway"] == "10.1.0.5")
+    host.tune("--undo")
+    eventually(lambda: not followers(host))
+    assert not any(each.get("sport") for each in host.routing())
+
+
+def test_routes_for_a_type_of_service_or_a_source_are_undone_too(host):
+    host.ip("route add 10.11.0.0/16 tos 0x10 via 10.1.0.7")
+    host.ip("route add fd06::/64 from fd01::/64 via fd01::2")
+    before = host.routing()
+    host.tune()
+    host.tune("--undo")
+    assert host.routing() == before
+
+
+def test_a_fallback_that_forwards_nothing_leaves_the_real_route_tuned(host):
+    host.ip("route add default via 10.1.0.2\nroute add unreachable default metric 4000")
+    host.ip("route add blackhole 10.7.0.0/16\nroute add 10.7.0.0/16 via 10.1.0.2 metric 9")
+    host.tune()
+    assert host.route("192.0.2.1")["initcwnd"] == WIDE
+    assert host.route("10.7.0.1") == host.route("10.7.0.1", 7401)
+
+
+def test_what_the_host_only_forwards_keeps_its_routes(host):
+    host.ip("route add default via 10.1.0.2")
+    host.run(["sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward"])
+    host.tune()
+    through = "from", "10.1.0.9", "iif", "cable"
+    assert host.route("192.0.2.1", 7400, *through) == host.route("192.0.2.1", 7401, *through)
+
+
+def test_several_commands_at_once_leave_the_port_tuned(host):
+    host.ip(BUSY_HOST)
+    script = "from swarmfill.net import routes; print(); input(); routes.tune(7400)"
+    argv = [sys.executable, "-u", "-c", script]
+    children = [host.net.popen("h0", argv, admin=True, **PIPES) for _ in range(4)]
+    for child in children:
+        child.stdout.readline()
+    for child in children:
+        print(file=child.stdin)
+    assert [child.wait() for child in children] == [0] * 4
+    assert host.route("192.0.2.1")["initcwnd"] == WIDE
+
+
+VANISHING = """
+from swarmfill.net import routes
+
+change, looks = routes._change, routes.follow(7400)
+next(looks)
+
+def after_a_container_has_gone(family, commands):
+    if any("route del" in each or "route flush" in each for each in commands):
+        routes._change = change
+        change("-4", ["link delete pod"])
+    change(family, commands)
+
+routes._change = after_a_container_has_gone
+change("-4", ["route add default via 10.1.0.2"])
+next(filter(None, looks))
+looks.close()
+"""
+
+
+def test_watching_outlives_a_route_that_goes_during_a_refresh(host):
+    host.ip("link add name pod type veth peer name in\nlink set dev pod up\nlink set dev in up")
+    host.ip("route add 10.244.0.1/32 dev pod")
+    assert host.run([sys.executable, "-c", VANISHING]) == ("", 0)
+    assert host.route("192.0.2.1")["initcwnd"] == WIDE
 
 
 WITHOUT_IP = "import shutil, swarmfill.cli as cli; shutil.which = lambda *a, **k: None; cli.main()"

@@ -10,13 +10,11 @@ from __future__ import annotations
 import contextlib
 import os
 import re
-import signal
 import socket
-import sys
 
 import click
 
-from swarmfill.net import routes, tuning
+from swarmfill.net import follower, routes, tuning
 
 _DEFAULT_PORT = 7400
 
@@ -31,7 +29,7 @@ def tune(port: int | None, watch: bool, undo: bool) -> None:
     """Let the connections that the worker's port accepts skip TCP's slow start. Needs root.
 
     It adds routing rules for that port alone, and a copy of the host's routes. They last until the
-    next boot. Run it again after a gateway has changed, or leave it running with --watch.
+    next boot, and a background process keeps the copy current. With --watch this one does.
     """
     if undo and watch:
         raise click.UsageError("Give --undo or --watch, not both.")
@@ -43,15 +41,16 @@ def tune(port: int | None, watch: bool, undo: bool) -> None:
     if watch:
         _watch(port)
     else:
-        _describe(port, routes.tune(port))
+        outcome = routes.tune(port)
+        follower.start(port, outcome.seen)
+        _describe(port, outcome)
 
 
 def _watch(port: int) -> None:
-    for number in signal.SIGTERM, signal.SIGHUP:
-        signal.signal(number, lambda *_: sys.exit(0))
+    follower.exit_on_signals()
     try:
         with contextlib.closing(routes.follow(port)) as outcomes:
-            for outcome in outcomes:
+            for outcome in filter(None, outcomes):
                 _describe(port, outcome)
                 _tell_systemd()
     finally:
@@ -69,7 +68,8 @@ def _describe(port: int, outcome: routes.Outcome) -> None:
     if not outcome.copied:
         click.echo(f"Port {port} is not tuned: the host has no route that could be copied.")
     else:
-        click.echo(f"Port {port} is tuned.")
+        partly = outcome.left_out or outcome.earlier_tables
+        click.echo(f"Port {port} is tuned{' for some traffic only' if partly else ''}.")
     if outcome.left_out:
         click.echo(f"Routes to {', '.join(outcome.left_out)} keep the usual window.")
     if outcome.earlier_tables:

@@ -7,6 +7,8 @@ VPN's or a cloud's rules still win.
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
 import json
 import os
 import re
@@ -18,11 +20,14 @@ from collections.abc import Collection, Generator, Iterable, Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import xxhash
+
 from swarmfill.errors import ConfigError, SwarmfillError
-from swarmfill.net.tuning import FIRST_TABLE, FIRST_WINDOW_SEGMENTS
+from swarmfill.net.tuning import FIRST_TABLE, FIRST_WINDOW_SEGMENTS, is_tuned
 
 Rule = dict[str, Any]
 
+NAMESPACE = "/proc/self/ns/net"
 _MAIN_TABLE, _UNICAST = 254, "1"
 _PROTOCOL = "213"
 """Marks the rules as Swarmfill's. No routing daemon has this number."""
@@ -34,7 +39,10 @@ _REPORTED = re.compile(
 )
 """What `ip` prints of a route and a copy must not say. An accepted socket has its source."""
 _ENTRY = re.compile(r"(\S+) (\S+)(.*) table (\d+)(.*)")
-_SETTLE_S, _RECHECK_S = 0.05, 30.0
+_SELECTORS = re.compile(r" (?:tos|from|metric) \S+")
+"""What tells the routes to one destination apart."""
+_SETTLE_S, _RECHECK_S = 0.05, 10.0
+_FLUSHES = 20
 
 
 class RoutingError(SwarmfillError):
@@ -48,6 +56,8 @@ class Outcome(NamedTuple):
     """Those whose routes could not be copied. They work as before."""
     earlier_tables: list[str]
     """What other rules send to these tables keeps the usual window."""
+    seen: str
+    """Stands for the host's routing as it was left."""
 
 
 class _Route(NamedTuple):
@@ -60,40 +70,35 @@ class _Route(NamedTuple):
 def tune(port: int) -> Outcome:
     """Replaces what an earlier call made. If it fails, the port is left as on a stock host."""
     _refuse_shared(port)
-    undo(port)
-    try:
-        outcomes = [_tune_family(family, port) for family in _families()]
-    except BaseException:
-        undo(port)
-        raise
-    return Outcome(*(sorted(set().union(*each)) for each in zip(*outcomes, strict=True)))
+    with locked():
+        return _refresh(port)
 
 
 def undo(port: int | None = None) -> list[int]:
     """Of one port, or of all. Returns the ports that were tuned."""
-    found, ports = set(), _PORTS if port is None else (port,)
-    for family in _families():
-        rules = [each for each in _rules(family) if _is_ours(each) and each["sport"] in ports]
-        routes = [each for each in _routes(family) if each.table - FIRST_TABLE in ports]
-        _remove(family, routes)  # First, so that none is left without the rule that guards it.
-        _change(family, [f"rule del protocol {_PROTOCOL} sport {each['sport']}" for each in rules])
-        found |= {each.table - FIRST_TABLE for each in routes} | {each["sport"] for each in rules}
-    return sorted(found)
+    with locked():
+        return _undo(port)
 
 
-def follow(port: int) -> Generator[Outcome, None, None]:
-    """Tunes the port, and again whenever the host's routes or rules have changed."""
+def follow(port: int, seen: str = "") -> Generator[Outcome | None, None, None]:
+    """Tunes the port, and again whenever the host's routes or rules have changed.
+
+    It yields after each look: what it did, or None. With an earlier call's `seen` it only keeps up
+    that call's work, and ends if anybody undoes it.
+    """
+    _refuse_shared(port)
     # The kernel announces no IPv4 route that goes with its link or its address.
-    argv = [_program(), "monitor", "route", "rule", "link", "address"]
+    argv, revives = [_program(), "monitor", "route", "rule", "link", "address"], not seen
     with subprocess.Popen(argv, stdout=subprocess.PIPE) as monitor:
         try:
-            events, known = monitor.stdout.fileno() if monitor.stdout else -1, None
+            events = monitor.stdout.fileno() if monitor.stdout else -1
             while True:
-                theirs, ours = _observe(port)
-                if (theirs, ours) != known:
-                    outcome = tune(port)
-                    known = theirs, _observe(port)[1]  # A change meanwhile shows next time.
-                    yield outcome
+                with locked():
+                    if not (revives or is_tuned(port)):
+                        return
+                    outcome = None if "".join(_observe(port)) == seen else _refresh(port)
+                seen = outcome.seen if outcome else seen
+                yield outcome
                 if select.select([events], [], [], _RECHECK_S)[0]:
                     time.sleep(_SETTLE_S)
                     if not os.read(events, 1 << 20):
@@ -102,8 +107,44 @@ def follow(port: int) -> Generator[Outcome, None, None]:
             monitor.kill()
 
 
-def _observe(port: int) -> tuple[list[object], list[object]]:
-    """What the copy is made from, and the copy, which a network manager may have cleared away."""
+@contextlib.contextmanager
+def locked() -> Iterator[None]:
+    """One command at a time changes a network namespace's copies."""
+    with open(NAMESPACE, "rb") as namespace:
+        fcntl.flock(namespace, fcntl.LOCK_EX)
+        yield
+
+
+def _refresh(port: int) -> Outcome:
+    """It tries again for as long as it fails while the host's routes change under it."""
+    while True:
+        _undo(port)
+        theirs, _ = _observe(port)  # A change from here on shows at the next look.
+        try:
+            lists = zip(*[_tune_family(family, port) for family in _families()], strict=True)
+        except BaseException as error:
+            _undo(port)
+            if not isinstance(error, RoutingError) or theirs == _observe(port)[0]:
+                raise
+        else:
+            copied, left_out, tables = (sorted(set().union(*each)) for each in lists)
+            return Outcome(copied, left_out, tables, theirs + _observe(port)[1])
+
+
+def _undo(port: int | None) -> list[int]:
+    found, ports = set(), _PORTS if port is None else (port,)
+    for family in _families():
+        rules = [each for each in _rules(family) if _is_ours(each) and each["sport"] in ports]
+        tables = {each.table for each in _routes(family) if each.table - FIRST_TABLE in ports}
+        for table in tables:  # First, so that no route is left without the rule that guards it.
+            _flush(family, table)
+        _change(family, [f"rule del protocol {_PROTOCOL} sport {each['sport']}" for each in rules])
+        found |= {table - FIRST_TABLE for table in tables} | {each["sport"] for each in rules}
+    return sorted(found)
+
+
+def _observe(port: int) -> tuple[str, str]:
+    """Digests of what the copy is made from, and of the copy, which others may clear away."""
     table = FIRST_TABLE + port
     theirs: list[object] = []
     ours: list[object] = []
@@ -111,10 +152,13 @@ def _observe(port: int) -> tuple[list[object], list[object]]:
         rules = _rules(family)
         theirs += [_routes(family, _MAIN_TABLE), [each for each in rules if not _is_ours(each)]]
         ours += [_routes(family, table), [each for each in rules if each.get("sport") == port]]
-    return theirs, ours
+    return xxhash.xxh3_64_hexdigest(ascii(theirs).encode()), xxhash.xxh3_64_hexdigest(
+        ascii(ours).encode()
+    )
 
 
-def _tune_family(family: str, port: int) -> Outcome:
+def _tune_family(family: str, port: int) -> tuple[list[str], list[str], list[str]]:
+    """Returns the first fields of an `Outcome`."""
     table, rules = FIRST_TABLE + port, _rules(family)
     main = next((each for each in rules if _takes_all_to_main(each)), None)
     if not main or not main["priority"]:
@@ -124,10 +168,11 @@ def _tune_family(family: str, port: int) -> Outcome:
         )
     copied, left_out = _copy(family, table)
     lengths = sorted({_length(family, prefix) for prefix in copied}, reverse=True)
-    match = f"rule add priority {main['priority'] - 1} protocol {_PROTOCOL} ipproto 6 sport {port}"
+    own = f"iif lo ipproto 6 sport {port}"  # What the host only forwards is not the worker's.
+    match = f"rule add priority {main['priority'] - 1} protocol {_PROTOCOL} {own}"
     _change(family, [f"{match} {each}" for each in _lookups(family, table, lengths)])
     earlier = [each for each in rules[1 : rules.index(main)] if not _is_ours(each)]
-    return Outcome(copied, left_out, [each["table"] for each in earlier if "table" in each])
+    return copied, left_out, [each["table"] for each in earlier if "table" in each]
 
 
 def _lookups(family: str, table: int, lengths: Iterable[int]) -> Iterator[str]:
@@ -142,32 +187,47 @@ def _lookups(family: str, table: int, lengths: Iterable[int]) -> Iterator[str]:
 
 
 def _copy(family: str, table: int) -> tuple[list[str], list[str]]:
-    """A destination gets all of its routes, or a `throw`, which leaves it to the main table."""
+    """A destination gets all of its routes, or a `throw`, which leaves it to the main table.
+
+    A route that forwards nothing, such as a fallback `unreachable`, is a `throw` in its place.
+    """
     routes = [each for each in _routes(family, _MAIN_TABLE) if each.prefix != "fe80::/64"]
-    special = {each.prefix for each in routes if each.kind != _UNICAST}
     # Appended IPv6 routes of one metric would merge into a multipath route.
     verb = "append" if family == "-4" else "add"
-    settings = f"table {table} initcwnd {FIRST_WINDOW_SEGMENTS}"
     copies: dict[str, list[str]] = {}
-    for _, _, prefix, details in routes:
-        if prefix not in special:
-            copies.setdefault(prefix, []).append(f"route {verb} {prefix} {settings} {details}")
+    for _, kind, prefix, details in routes:
+        if kind == _UNICAST:
+            copy = f"{prefix} table {table} initcwnd {FIRST_WINDOW_SEGMENTS} {details}"
+        else:
+            copy = f"throw {prefix} table {table}{''.join(_SELECTORS.findall(details))}"
+        copies.setdefault(prefix, []).append(f"route {verb} {copy}")
 
-    def accepts(prefixes: Collection[str]) -> bool:
+    def accepts(prefixes: Collection[str], *only: str) -> bool:
         try:
             _change(family, [command for prefix in prefixes for command in copies[prefix]])
         except RoutingError:
-            _remove(family, [each for each in _routes(family, table) if each.prefix in prefixes])
+            _flush(family, table, *only)
             return False
         return True
 
-    left_out = [] if accepts(copies) else [each for each in copies if not accepts([each])]
-    _change(family, [f"route add throw {each} table {table}" for each in (*special, *left_out)])
-    return [each for each in copies if each not in left_out], left_out
+    left_out = [] if accepts(copies) else [each for each in copies if not accepts([each], each)]
+    _change(family, [f"route add throw {each} table {table}" for each in left_out])
+    forwarded = {each.prefix for each in routes if each.kind == _UNICAST}
+    return [each for each in copies if each in forwarded and each not in left_out], left_out
 
 
-def _remove(family: str, routes: Iterable[_Route]) -> None:
-    _change(family, [f"route del {each.prefix} table {each.table}" for each in routes])
+def _flush(family: str, table: int, prefix: str | None = None) -> None:
+    """`ip` hands the kernel its own words for each route, and fails if one has gone meanwhile."""
+    for tries_left in reversed(range(_FLUSHES)):
+        if not any(prefix in (None, each.prefix) for each in _routes(family, table)):
+            return
+        try:
+            _change(family, [f"route flush table {table}" + (f" exact {prefix}" if prefix else "")])
+        except RoutingError:
+            if not tries_left:
+                raise
+        else:
+            return
 
 
 def _routes(family: str, table: int | None = None) -> list[_Route]:

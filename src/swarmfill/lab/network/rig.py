@@ -204,7 +204,9 @@ class Network:
     def _tune(self) -> None:
         def tune(host: str) -> subprocess.Popen[str]:
             _, port = addresses.parse(self.listen_address(host))
-            argv = [sys.executable, "-P", "-m", "swarmfill", "tune", "--port", str(port)]
+            # A rig's routes never change, so no process has to stay and follow them.
+            program = f"from swarmfill.net import routes; routes.tune({port})"
+            argv = [sys.executable, "-P", "-c", program]
             output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
             return self.popen(host, argv, admin=True, env=os.environ | _ONE_THREAD, **output)
 
