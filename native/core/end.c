@@ -1,6 +1,7 @@
 /* What a sending end and a receiving end share: a key, and streams that are dialed or accepted. */
 #include "core.h"
 
+#include <linux/tcp.h>
 #include <netdb.h>
 
 enum { FIRST_WINDOW_BYTES = 4 << 20 };
@@ -24,6 +25,8 @@ static void start_threads(End *self, int count) {
 static void open_window(int fd) {
     setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){FIRST_WINDOW_BYTES}, sizeof(int));
     setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof(int));
+    /* Older kernels also take that size for the connection's largest window. */
+    setsockopt(fd, IPPROTO_TCP, TCP_WINDOW_CLAMP, &(int){0}, sizeof(int));
 }
 
 static void *call(void *argument) {

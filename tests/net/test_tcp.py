@@ -55,3 +55,15 @@ def test_bbr_is_left_only_if_it_can_be_had_again(monkeypatch, locked, allowed, c
     with socket.socket() as sock:
         tcp.restart_bbr(sock)
     assert made == changes
+
+
+def test_a_wide_first_window_is_no_cap_on_a_kernel_that_clamps_to_the_low_water_mark():
+    class Older(socket.socket):
+        def setsockopt(self, level, option, value):
+            super().setsockopt(level, option, value)
+            if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVLOWAT) and value > 1:
+                super().setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, value)
+
+    with Older() as sock:
+        tcp.open_window(sock, 2 << 20)
+        assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP) == 0

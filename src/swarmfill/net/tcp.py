@@ -53,6 +53,8 @@ def open_window(sock: socket.socket, size_bytes: int) -> None:
     privilege, and leaves the kernel free to enlarge it more."""
     for lowest in (size_bytes, 1):
         prefer(sock, socket.SOL_SOCKET, socket.SO_RCVLOWAT, lowest)
+    # Older kernels also take that size for the connection's largest window.
+    prefer(sock, socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, 0)
 
 
 def pace(sock: socket.socket, bytes_per_s: float) -> None:
