@@ -1,5 +1,6 @@
 """Streaming DiLoCo on real groups, with a thread for each trainer."""
 
+import asyncio
 import copy
 import dataclasses
 import itertools
@@ -17,6 +18,8 @@ from torch import nn
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import wire
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.local import delegate
 from swarmfill.torch.streaming import diloco, syncer
@@ -603,3 +606,22 @@ def test_a_loaders_process_keeps_no_copy_of_the_synced_weights(configs):
     with replica.found(configs[0]):
         assert not child_has_them()
     assert child_has_them()
+
+
+@pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
+def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
+    founder, hung = Trainer(), Trainer()
+    for each in (founder, hung):
+        each.replica = scheme(each.model, each.optimizer, inner_steps=6)
+
+    def lagging():
+        keys = Credentials.load(configs[2].credentials)
+        seen = asyncio.run(wire.ask(configs[0].listen, keys, wire.AskStatus(), wire.Status))
+        return [each.name for each in seen.group.members if each.lagging]
+
+    with Run() as run:
+        run.start(founder, founder.replica.found(configs[0]))
+        with run.join(hung, configs[1]) as worker:
+            hung.until(worker, counts("w1"))
+            wait_for(lambda: all(lagging() == ["w1"] for _ in range(20)))
+            hung.until(worker, lambda _: not lagging())

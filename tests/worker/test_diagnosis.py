@@ -4,7 +4,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from swarmfill.ops.diagnosis import GBPS, Measured, Neighbor, Sample, Updates, diagnose
+from swarmfill.ops.diagnosis import GBPS, Measured, Neighbor, Room, Sample, Updates, diagnose
 from swarmfill.ops.wire import Host
 from swarmfill.worker.cadence import Cadence
 
@@ -116,3 +116,32 @@ def test_a_trainer_times_only_the_updates_that_it_waited_for():
         cadence.sent(second)
         cadence.applied(0 if second % 10 else 800, second + 0.5, second + 0.75)
     assert Updates.of(cadence.figures()) == Updates(800, 10, 0.5, 0.25)
+
+
+@pytest.mark.parametrize(
+    ("room", "limit", "refused"),
+    [
+        (Room((10**9, 10**9)), "budget", False),
+        (Room((10**9, 10**9), part_bytes=3 * 10**9), "budget", True),
+        (Room((10**9, 10**9), part_bytes=2 * 10**9), "links", False),
+        (Room((10**9, None)), "links", False),
+    ],
+)
+def test_budgets_that_cannot_hold_a_step_are_the_limit(room, limit, refused):
+    diagnosis = diagnose(dataclasses.replace(measured(4, sample(8)), room=room), STATE_BYTES)
+    assert (diagnosis.limit, diagnosis.join_s == math.inf) == (limit, refused)
+
+
+def test_the_time_to_connect_is_not_taken_for_links_that_cannot_carry_the_updates():
+    brief = Sample(((0.08, 400_000),), 400_000, 0.5)
+    links = Measured(TUNED, (Neighbor("a", "a:1", 1e-4, TUNED, brief),), brief, {})
+    diagnosis = diagnose(dataclasses.replace(links, updates=Updates(400_000, 0.03)), 400_000)
+    assert math.isnan(diagnosis.join_s) and diagnosis.limit != "updates"
+    assert "too short" in diagnosis.advice[-1]
+
+
+def test_small_buffers_that_let_the_state_through_and_not_the_updates_are_named():
+    links = measured(0.1, sample(0.2), Host("bbr", 32768, 6 << 20, 8))
+    diagnosis = diagnose(dataclasses.replace(links, updates=Updates(262144, 0.4)), 300_000_000)
+    assert math.isnan(diagnosis.join_s) and diagnosis.limit == "kernel buffers"
+    assert "tcp_wmem" in diagnosis.advice[0]

@@ -69,11 +69,12 @@ def doctor(
     """
     credentials = Credentials.load(config.credentials)
     _, port = addresses.parse(config.listen)
-    measured = measure(credentials, config.neighbors, sample_s, sample_size, port)
+    measured = measure(credentials, config.neighbors, sample_s, sample_size, port, config.discovery)
     updates = replace(measured.updates, update_bytes=update_size or measured.updates.update_bytes)
     if step_s:
         updates = replace(updates, period_s=step_s, sync_s=0.0, apply_s=0.0)
-    measured = replace(measured, updates=updates)
+    room = replace(measured.room, part_bytes=0) if config.shards else measured.room
+    measured = replace(measured, updates=updates, room=room)
     diagnosis = diagnose(measured, state_size or measured.together.state_bytes)
     if not as_json:
         _show(measured, diagnosis)
@@ -84,7 +85,7 @@ def doctor(
         for each in measured.neighbors
     ]
     facts = {"host": measured.host, "neighbors": neighbors, "failures": measured.failures}
-    echo_json({key: None if v == math.inf else v for key, v in asdict(diagnosis).items()} | facts)
+    echo_json(asdict(diagnosis) | facts)  # A number that is not finite becomes null.
 
 
 def _show(measured: Measured, diagnosis: Diagnosis) -> None:
@@ -117,6 +118,12 @@ def _show(measured: Measured, diagnosis: Diagnosis) -> None:
 
 def _join_line(diagnosis: Diagnosis) -> str:
     alone = f"The state alone takes {diagnosis.transfer_s:.2f} s."
+    if math.isnan(diagnosis.join_s):
+        return f"These samples cannot tell how long a join would take among the updates. {alone}"
+    if diagnosis.limit == "budget":
+        refused = diagnosis.join_s == math.inf
+        fate = "be refused" if refused else f"stop training for about {diagnosis.transfer_s:.2f} s"
+        return f"A join of {decimal(diagnosis.state_bytes)} would {fate}. {alone}"
     if diagnosis.join_s == math.inf:
         return (
             f"A join of {decimal(diagnosis.state_bytes)} would never gain on the updates. {alone}"

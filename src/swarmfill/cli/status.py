@@ -57,13 +57,23 @@ class Unreachable(msgspec.Struct, tag=True):
 
 
 def _ask(addresses: list[str], credentials: Credentials) -> Status:
-    """A member knows only the joiners near it, so the proposer's are added if it answers."""
+    """A member knows only the joiners near it, so the proposer's are added if it answers.
+
+    Only one that trains knows whose trainers are overdue, so a standby's answer gets those too.
+    """
     seen = asyncio.run(ask_first(addresses, credentials, AskStatus(), Status, _PATIENCE_S))
-    for member in seen.group.members:
-        if member.name == seen.group.proposer != seen.name and not seen.group.stalled:
-            with contextlib.suppress(SwarmfillError):
-                more = asyncio.run(ask(member.address, credentials, AskStatus(), Status, 1.0))
-                seen = _with_learners(seen, more)
+    members = () if seen.group.stalled else seen.group.members
+    for member in (each for each in members if each.name == seen.group.proposer != seen.name):
+        with contextlib.suppress(SwarmfillError):
+            more = asyncio.run(ask(member.address, credentials, AskStatus(), Status, 1.0))
+            seen = _with_learners(seen, more)
+    ranked = {each.name: each for each in members if each.rank is not None}
+    if seen.name not in ranked:
+        others = [each.address for each in ranked.values() if not (each.hidden or each.lagging)]
+        with contextlib.suppress(SwarmfillError):
+            more = asyncio.run(ask_first(others[:2], credentials, AskStatus(), Status, 1.0))
+            late = {each.name for each in more.group.members if each.lagging}
+            seen = msgspec.structs.replace(seen, group=seen.group.with_lagging(late))
     return seen
 
 
@@ -84,8 +94,10 @@ def _watch(last: Status, config: Config, creds: Credentials) -> Iterator[Status 
     while True:
         time.sleep(_WATCH_S)
         members = sorted(last.group.members, key=lambda member: member.name != last.name)
+        dialable = [member.address for member in members if not member.hidden]
+        hidden = [member.address for member in members if member.hidden]
         try:
-            last = _ask([*(member.address for member in members), *config.neighbors], creds)
+            last = _ask(list(dict.fromkeys([*dialable, *config.neighbors, *hidden])), creds)
             yield last
         except SwarmfillError as error:
             yield Unreachable(str(error))

@@ -57,9 +57,10 @@ class Admin:
         config: Config,
         group: GroupService,
         donor: Donor,
-        trainer: Callable[[], dict[str, float]],
+        trainer: Callable[[], tuple[dict[str, float], tuple[str, ...]]],
         unit: str,
     ) -> None:
+        """`trainer` gives its latest figures, and the members that it knows to be overdue."""
         self._credentials, self._config, self._port = credentials, config, listener.port
         self._group, self._donor, self._trainer = group, donor, trainer
         self._unit = unit
@@ -74,7 +75,8 @@ class Admin:
                 tasks.create_task(self._serve_metrics(address))
 
     def status(self) -> wire.Status:
-        group, donor = self._group.status(), self._donor.statistics()
+        figures, overdue = self._trainer()
+        group, donor = self._group.status().with_lagging(overdue), self._donor.statistics()
         ready = {each.name for each in group.learners if each.unready_s is None}
         return wire.Status(
             self._credentials.name,
@@ -82,11 +84,12 @@ class Admin:
             tuple(entry.name for entry in self._credentials.revocations.entries),
             group,
             donor,
-            self._trainer(),
+            figures,
             this_host(self._port),
             tuple(sorted({*donor.joins, *(each.name for each in group.learners)} - ready)),
             tuple(sorted({*ready, *(each.name for each in group.members if each.standby)})),
             self._unit,
+            budget_bytes=self._config.snapshot_budget_bytes,
         )
 
     def _learners(self) -> list[tuple[str, str]]:

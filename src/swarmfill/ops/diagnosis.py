@@ -8,9 +8,13 @@ from dataclasses import dataclass, fields
 from typing import Literal
 
 from swarmfill.bulk.streams import stream_count
+from swarmfill.group.events import STRIPED_BYTES
 from swarmfill.ops.wire import Host
+from swarmfill.transfer.division import shard_bytes
 
-Limit = Literal["round trips", "processor", "shared link", "kernel buffers", "links", "updates"]
+Limit = Literal[
+    "round trips", "processor", "shared link", "kernel buffers", "links", "updates", "budget"
+]
 
 GBPS = 125e6
 """In bytes a second."""
@@ -19,10 +23,15 @@ _ADMISSION_ROUND_TRIPS = 3
 _SYNC_ROUND_TRIPS = 3
 """With the nearest member: the plan, the sum, and the vote."""
 _SIDECAR_START_S = 0.2
-_STEADY_S = 0.05
-_STEADY_ROUND_TRIPS = 20
+_STEADY_S, _STEADY_BYTES = 0.05, 1 << 20
+_STEADY_ROUND_TRIPS = 16
+"""From a sample's first bytes to its last."""
 _FAR_S = 0.01
 _SLOW_OPENSSL = "3.0."
+_BUFFERED_UPDATES = (
+    "They may be too small for the updates, which have one stream from each neighbor. A join "
+    "can then take many times as long as the state alone."
+)
 
 
 @dataclass(frozen=True)
@@ -62,7 +71,9 @@ class Neighbor:
     @property
     def steady(self) -> bool:
         """False if the sample ended too soon to fill the link, which is then faster than seen."""
-        return self.alone.curve[-1][0] > max(_STEADY_S, _STEADY_ROUND_TRIPS * self.rtt_s)
+        span_s = self.alone.curve[-1][0] - self.alone.curve[0][0]
+        long = span_s > max(_STEADY_S, _STEADY_ROUND_TRIPS * self.rtt_s)
+        return long and self.alone.curve[-1][1] >= _STEADY_BYTES
 
 
 @dataclass(frozen=True)
@@ -85,12 +96,29 @@ class Updates:
 
 
 @dataclass(frozen=True)
+class Room:
+    """What the donors can hold of one step."""
+
+    budgets_bytes: tuple[int | None, ...] = (None,)
+    part_bytes: int = 0
+    """Of the largest part. 0 if the state is pulled at one step."""
+
+    def lacks(self, state_bytes: int) -> bool:
+        each = shard_bytes(state_bytes)
+        shards = sum(
+            math.ceil(budget / each) if budget else math.inf for budget in self.budgets_bytes
+        )
+        return shards < math.ceil((self.part_bytes or state_bytes) / each)
+
+
+@dataclass(frozen=True)
 class Measured:
     host: Host
     neighbors: tuple[Neighbor, ...]
     together: Sample
     failures: Mapping[str, str]
     updates: Updates = Updates()
+    room: Room = Room()
 
 
 @dataclass(frozen=True)
@@ -100,7 +128,8 @@ class Diagnosis:
     transfer_s: float
     """Of the state alone."""
     join_s: float
-    """With the updates that pass meanwhile. Infinite if a joiner would never gain on them."""
+    """With the updates that pass meanwhile. Infinite if a joiner would never gain on them, or
+    would be refused. NaN if the samples cannot tell."""
     update_bytes: int
     sync_s: float
     """How long one update would take with a member here."""
@@ -120,8 +149,18 @@ def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
     quiet_s = max(transfer_s, _SIDECAR_START_S) + _ADMISSION_ROUND_TRIPS * far_s
     join_s = _among_updates(quiet_s, updates, rate)
     limit, explanation = _limit(measured, state_bytes, quiet_s)
-    if join_s > 2 * quiet_s:
-        limit, explanation = "updates", _blame_updates(updates, rate)
+    buffered = _buffers_hold_updates(measured)
+    if measured.room.lacks(state_bytes):
+        limit, explanation = "budget", _blame_budgets(measured.room, state_bytes)
+        join_s = math.inf if measured.room.part_bytes else quiet_s
+    elif join_s > 2 * quiet_s:
+        steady = any(each.steady for each in measured.neighbors)
+        if steady or _among_updates(quiet_s, updates, math.inf) > 2 * quiet_s:
+            limit, explanation = "updates", _blame_updates(updates, rate)
+        else:
+            join_s = math.nan  # The rate that was seen is mostly the time to connect.
+    elif buffered:
+        limit, explanation, join_s = "kernel buffers", _BUFFERED_UPDATES, math.nan
     near_s = min(neighbor.rtt_s for neighbor in measured.neighbors)
     sync_s = 2 * updates.update_bytes / rate + _SYNC_ROUND_TRIPS * near_s  # Out and back.
     return Diagnosis(
@@ -135,8 +174,15 @@ def diagnose(measured: Measured, state_bytes: int) -> Diagnosis:
         overlapped_step_s=max(updates.period_s, sync_s + updates.apply_s),
         limit=limit,
         explanation=explanation,
-        advice=tuple(_advice(measured, state_bytes, quiet_s)),
+        advice=tuple(_advice(measured, state_bytes, quiet_s, buffered)),
     )
+
+
+def _buffers_hold_updates(measured: Measured) -> bool:
+    """The state has many streams from each neighbor, and updates that are not striped have one."""
+    updates = measured.updates
+    rate = sum(_stream_rate(each, measured.host) for each in measured.neighbors)
+    return rate * updates.period_s < updates.update_bytes < STRIPED_BYTES
 
 
 def _among_updates(quiet_s: float, updates: Updates, rate: float) -> float:
@@ -149,6 +195,16 @@ def _among_updates(quiet_s: float, updates: Updates, rate: float) -> float:
         join_s /= 1 - apply_s / period_s
     # The last one overlaps with nothing. A short join may meet none.
     return join_s + min(join_s / period_s, 1) * (fetch_s + apply_s)
+
+
+def _blame_budgets(room: Room, state_bytes: int) -> str:
+    what = "The largest part" if room.part_bytes else "The state has no parts to roll in, and it"
+    outcome = "A join is refused" if room.part_bytes else "Training would wait for the whole pull"
+    return (
+        f"{what} has {room.part_bytes or state_bytes:,} bytes, and the donors' budgets hold "
+        f"{sum(filter(None, room.budgets_bytes)):,} together. {outcome}. Raise "
+        "`snapshot_budget_bytes` on the members, or declare smaller `parts`."
+    )
 
 
 def _blame_updates(updates: Updates, rate: float) -> str:
@@ -180,12 +236,16 @@ def _limit(measured: Measured, state_bytes: int, join_s: float) -> tuple[Limit, 
     return "links", "Each neighbor gives what it can. More or faster ones would help."
 
 
-def _fills_its_buffers(neighbor: Neighbor, here: Host) -> bool:
+def _stream_rate(neighbor: Neighbor, here: Host) -> float:
     """The kernel counts its bookkeeping against a buffer, and that takes most of a small one."""
     buffer_bytes = min(neighbor.host.send_buffer_bytes, here.receive_buffer_bytes)
     usable_bytes = buffer_bytes * (0.5 if buffer_bytes >= 1 << 20 else 0.15)
+    return usable_bytes / neighbor.rtt_s if usable_bytes and neighbor.rtt_s else math.inf
+
+
+def _fills_its_buffers(neighbor: Neighbor, here: Host) -> bool:
     streams = stream_count(neighbor.rtt_s, neighbor.alone.state_bytes)
-    return neighbor.alone.bytes_per_s * neighbor.rtt_s / streams > usable_bytes > 0
+    return neighbor.alone.bytes_per_s / streams > _stream_rate(neighbor, here)
 
 
 def _tuning_advice(measured: Measured) -> Iterator[str]:
@@ -203,11 +263,12 @@ def _tuning_advice(measured: Measured) -> Iterator[str]:
         yield "This machine cannot receive a join that skips slow start. That needs Linux 6.10."
 
 
-def _advice(measured: Measured, state_bytes: int, join_s: float) -> Iterator[str]:
+def _advice(measured: Measured, state_bytes: int, join_s: float, buffered: bool) -> Iterator[str]:
+    """`buffered` says that TCP's buffers hold back the updates."""
     here = measured.host
     for neighbor in measured.neighbors:
         there = neighbor.host
-        if _fills_its_buffers(neighbor, here):
+        if buffered or _fills_its_buffers(neighbor, here):
             sender = there.send_buffer_bytes <= here.receive_buffer_bytes
             setting, where = ("wmem", neighbor.name) if sender else ("rmem", "this machine")
             size = max(4 * min(there.send_buffer_bytes, here.receive_buffer_bytes), 64 << 20)
@@ -229,9 +290,8 @@ def _advice(measured: Measured, state_bytes: int, join_s: float) -> Iterator[str
             "times faster on processors with AVX-512. There, install a wheel from `make wheel`, "
             "or build again with SWARMFILL_OPENSSL=conda-forge."
         )
-    sampled_bytes = measured.together.curve[-1][1]
-    if state_bytes > sampled_bytes and not all(each.steady for each in measured.neighbors):
-        yield "The samples were too short to fill every link, so the real join may be faster."
+    if not all(each.steady for each in measured.neighbors):
+        yield "The samples were too short to fill every link, so a join or a step may be faster."
     if join_s > 2:
         yield (
             f"A 2 s join needs over {state_bytes / 2 / GBPS:.3g} Gbps. A standby fetches the state "

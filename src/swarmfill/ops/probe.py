@@ -13,7 +13,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
 from swarmfill.ops import wire
 from swarmfill.ops.desk import this_host
-from swarmfill.ops.diagnosis import Measured, Neighbor, Sample, Updates
+from swarmfill.ops.diagnosis import Measured, Neighbor, Room, Sample, Updates
 from swarmfill.ops.sampling import Sampling
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.puller import Drive
@@ -21,7 +21,12 @@ from swarmfill.transfer.fetch.roster import Terms
 
 
 def measure(
-    credentials: Credentials, addresses: Sequence[str], most_s: float, most_bytes: int, port: int
+    credentials: Credentials,
+    addresses: Sequence[str],
+    most_s: float,
+    most_bytes: int,
+    port: int,
+    discovery: bool = True,
 ) -> Measured:
     """Each neighbor alone, which shows its link, then all at once, which shows what they share.
 
@@ -53,7 +58,19 @@ def measure(
         together = _sample(credentials, members, most_s, most_bytes)
     seen = [Updates.of(statuses[each.address].trainer) for each in neighbors]
     updates = min(seen, key=lambda each: (not each.update_bytes, each.sync_s))  # It waited least.
-    return Measured(this_host(port), tuple(neighbors), together, failures, updates)
+    room = _room(credentials, [statuses[each.address] for each in neighbors], discovery)
+    return Measured(this_host(port), tuple(neighbors), together, failures, updates, room)
+
+
+def _room(credentials: Credentials, donors: list[wire.Status], discovery: bool) -> Room:
+    """A joiner whose neighbors have too little turns to the other members."""
+    if discovery and all(each.budget_bytes for each in donors):
+        known = {each.name for each in donors}
+        others = [m.address for m in donors[0].group.members if not (m.hidden or m.name in known)]
+        answers, _ = asyncio.run(wire.ask_all(others, credentials, wire.AskStatus(), wire.Status))
+        donors = [*donors, *answers.values()]
+    budgets = {each.name: each.budget_bytes for each in donors}
+    return Room(tuple(budgets.values()), donors[0].donor.part_bytes)
 
 
 async def _round_trip_s(address: str, credentials: Credentials) -> float:

@@ -86,6 +86,8 @@ class Status(Message, frozen=True):
     """What the run's steps are to its program, such as `round` for DiLoCo."""
     held: tuple[int, bytes] | None = None
     """If it was examined and holds a verified state: its step and root."""
+    budget_bytes: int | None = None
+    """Its `snapshot_budget_bytes`."""
 
 
 class Shared(Message, frozen=True):
@@ -147,13 +149,26 @@ async def ask_first(
     kind: type[Answer],
     patience_s: float = PATIENCE_S,
 ) -> Answer:
-    """Tries each address in turn. If none answers, raises the first one's error."""
+    """Tries the first address, and then ever more at once, since each that is silent costs the
+    whole patience. Of those that answer, the earliest in the list counts. If none does, it raises
+    the first one's error."""
     errors: list[SwarmfillError] = []
-    for address in addresses:
+    waiting, count = list(addresses), 1
+    while waiting:
+        batch, waiting, count = waiting[:count], waiting[count:], min(8 * count, _AT_ONCE)
+        asks = [
+            asyncio.create_task(ask(at, credentials, request, kind, patience_s)) for at in batch
+        ]
         try:
-            return await ask(address, credentials, request, kind, patience_s)
-        except SwarmfillError as error:
-            errors.append(error)
+            for answer in asks:
+                try:
+                    return await answer
+                except SwarmfillError as error:
+                    errors.append(error)
+        finally:
+            for answer in asks:
+                answer.cancel()
+            await asyncio.gather(*asks, return_exceptions=True)
     raise errors[0] if errors else NoAnswer("There is nobody to ask.")
 
 

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Callable
+import numbers
+from collections.abc import Callable, Iterable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
@@ -13,6 +14,7 @@ from swarmfill import checkpoint
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
+from swarmfill.group.consensus.proposer import MAX_MEMBERS
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
@@ -22,6 +24,7 @@ from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.promotion import PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
+from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
 
@@ -160,6 +163,10 @@ class Worker(_Peer):
             self._engine.resume(wait)
         return Commit(life.step, False, (), life.pulls > pulls)
 
+    def _tell_overdue(self, names: Iterable[str]) -> None:
+        """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
+        self._engine.sidecar.tell(pipe.Overdue(tuple(names)))
+
     def _gives_up(self, waiting_since: float) -> bool:
         """For a trainer that waits while another thread commits: it has a notice, and no group."""
         notice = self._engine.notice
@@ -225,14 +232,18 @@ def found(
         raise ConfigError(
             f"The reduction is 'mean', 'gather', 'quantized4' or 'quantized2', not {reduction!r}."
         )
-    if size < 1 or step < 0:
-        raise ConfigError(f"Cannot found a run of {size} members at step {step}.")
+    whole = isinstance(size, numbers.Integral) and isinstance(step, numbers.Integral)
+    if not (whole and 1 <= size <= MAX_MEMBERS and 0 <= step < 1 << 63):
+        raise ConfigError(
+            f"Cannot found a run of {size!r} members at step {step!r}. Both are whole numbers, and "
+            f"a group has 1 to {MAX_MEMBERS:,} members."
+        )
     source = _as_state(state, seeded, parts)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, apply, config), on_start)
-    engine.run(engine.life.found(events.Found(step, reduction, size, state_bytes)))
+    engine.run(engine.life.found(events.Found(int(step), reduction, int(size), state_bytes)))
     return Worker(engine)
 
 

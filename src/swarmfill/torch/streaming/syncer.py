@@ -186,6 +186,7 @@ class Syncer(Delegate):
                 staged = self._staged.get(sync)
             if staged and staged.offer is not None and self._core.name in outcome.contributors:
                 shift = rule.shift(self._synced.weights(self._schedule.part(sync)), staged.base)
+        self._core._tell_overdue(name for name, each in outcome.headers.items() if each.hung)
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=sync is not None)

@@ -49,6 +49,8 @@ class DonorStatistics(msgspec.Struct, frozen=True):
     snapshots: tuple[int, ...]
     """The steps of which some shards are held."""
     streams: int
+    part_bytes: int = 0
+    """As `PoolMade` has it."""
 
 
 @dataclass(eq=False)
@@ -112,6 +114,7 @@ class Donor:
             sent_bytes=self._closed_bytes + sum(sent_bytes for _, sent_bytes in counters),
             snapshots=self._desk.snapshots,
             streams=sum(streams for streams, _ in counters),
+            part_bytes=pool.made.part_bytes if (pool := self._desk.orders.pool) else 0,
         )
 
     async def examine(self) -> tuple[int, bytes] | None:

@@ -103,6 +103,8 @@ class PoolMade(Message, frozen=True):
     """The most slots for a checkpoint, which can do without."""
     most: int
     obstacle: str
+    part_bytes: int = 0
+    """Of the largest part that a joiner rolls in. 0 if the state is pulled at one step."""
 
 
 class Resized(Message, frozen=True):

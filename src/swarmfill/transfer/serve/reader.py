@@ -54,7 +54,8 @@ class Layout:
         sizes = pool.sizes(shape.nbytes, shards, not obstacle, budget_bytes, on_device)
         sizes = sizes.within(shared.spare_addresses())
         self._slot_bytes = each = sizes.slot_bytes
-        made = ipc.PoolMade(self.serial, shape.layout, shape.nbytes, *sizes, obstacle)
+        part_bytes = max(self.parted.shape.bundle_bytes[1:], default=0) if self.parted else 0
+        made = ipc.PoolMade(self.serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes)
         memory, serial = shared.share(channel, made, sizes.most * each), self.serial
         self._memory = memoryview(memory)
         self.pages = shared.Pages(

@@ -43,6 +43,12 @@ class Figures(events.Event, frozen=True):
     values: dict[str, float]
 
 
+class Overdue(events.Event, frozen=True):
+    """The members that take part in the steps while their trainers hang, as under DiLoCo."""
+
+    names: tuple[str, ...]
+
+
 class AskAddresses(events.Event, frozen=True):
     pass
 
@@ -88,7 +94,7 @@ class Long(events.Event, frozen=True):
     size_bytes: int
 
 
-ToSidecar = events.Command | Figures | Fingerprints | AskAddresses | Lent | Long
+ToSidecar = events.Command | Figures | Overdue | Fingerprints | AskAddresses | Lent | Long
 ToTrainer = events.Notice | Addresses | Fingerprints | Following | Revoked | Logged | Lent | Long
 
 _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30

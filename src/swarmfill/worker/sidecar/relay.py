@@ -47,6 +47,7 @@ class Relay:
         self._trainer = trainer
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._figures: dict[str, float] = {}
+        self._overdue: tuple[str, ...] = ()
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
         self._admitted = asyncio.Event()
@@ -97,7 +98,11 @@ class Relay:
 
         ends = self._listener, self._keeper
         await services.run(
-            self._start, self._credentials, self._group, *ends, lambda: self._figures
+            self._start,
+            self._credentials,
+            self._group,
+            *ends,
+            lambda: (self._figures, self._overdue),
         )
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:
@@ -128,11 +133,18 @@ class Relay:
         self._commands.put_nowait(None)
 
     def _obey(
-        self, message: events.Command | pipe.Figures | pipe.Fingerprints | pipe.AskAddresses
+        self,
+        message: events.Command
+        | pipe.Figures
+        | pipe.Overdue
+        | pipe.Fingerprints
+        | pipe.AskAddresses,
     ) -> None:
         match message:
             case pipe.Figures(values=values):
                 self._figures = values
+            case pipe.Overdue(names=names):
+                self._overdue = names
             case pipe.Fingerprints(step=step, digests=digests, peers=names):
                 self._group.show(Fingerprints(step, digests), names)
             case pipe.AskAddresses():

@@ -23,7 +23,7 @@ async def run(
     group: GroupService,
     listener: Listener,
     keeper: socket.socket,
-    figures: Callable[[], dict[str, float]],
+    figures: Callable[[], tuple[dict[str, float], tuple[str, ...]]],
 ) -> None:
     donor = Donor(keeper, listener, group, headroom.free_memory_bytes)
     admin = Admin(listener, credentials, Config(**start.config), group, donor, figures, start.unit)
