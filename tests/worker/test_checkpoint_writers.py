@@ -86,7 +86,8 @@ def test_slow_saves_at_once_cost_no_more_history_than_in_turn(site, monkeypatch,
             allocate(*arguments)
 
     monkeypatch.setattr(os, "posix_fallocate", atomic)
-    monkeypatch.setattr(form, "write", lambda *arguments: (time.sleep(0.3), write(*arguments)))
+    monkeypatch.setattr(writers, "TURN_S", 1.0)
+    monkeypatch.setattr(form, "write", lambda *arguments: (time.sleep(1.5), write(*arguments)))
     with ThreadPoolExecutor(5) as pool:
         list(pool.map(site.save, steps))
     assert swarmfill.restore(noise(1), site.path) == 9
