@@ -6,12 +6,13 @@ without the loop, so all of that must belong to `Replica`. A callback that only 
 ## One core
 
 `Group` takes the tool's loader apart, builds the `Sampler` and the `Replica`, and gives out one share at a time. A share is all the batches
-that are accumulated for a step, so that a death hands all of them out again. It takes the next share inside `commit`, because each tool
-decides on validation and checkpoints right after a step, and must know by then whether the epoch has ended.
+that are accumulated for a step, so that a death hands all of them out again. Lightning takes the next share right after `commit`, because it
+decides on validation then, and must know whether the epoch has ended. The other two take it when their loop asks for a batch, so that the loop sees
+each step that it took part in.
 
 | tool | hook | private names that it needs |
 | --- | --- | --- |
-| `Trainer` | A subclass with two callbacks | `_clip_grad_norm`, and two counters of the logged steps |
+| `Trainer` | A subclass with a callback | The methods that its module lists, and the counters of the logged steps |
 | Accelerate | A subclass whose `prepare` gives a loader and an optimizer that follow the group | `_do_sync`, and its lists of prepared objects |
 | Lightning | A `Strategy` | The loop's progress counters, its fetcher's length, and its calls of hooks |
 
@@ -39,7 +40,7 @@ and the fetcher is then told to forget it.
 
 ## Checkpoints
 
-Under `Trainer`, the worker with the least name among a step's contributors writes. Rank 0 would not do: when workers leave at the end,
+[tools-checkpoints.md](tools-checkpoints.md) has how they are written and deleted. Under `Trainer`, the worker with the least name among those that had a batch for a step writes. Rank 0 would not do: when workers leave at the end,
 two can hold it at one step. Lightning's `ModelCheckpoint` keeps its own list of files, which would be wrong on a worker that skipped
 writing, so each worker writes its own.
 

@@ -203,6 +203,7 @@ def test_a_checkpoint_of_028297a_loses_the_wrappers_names(tmp_path):
         ("schedulefree", "AdamWScheduleFreeReference"),
         ("schedulefree", "ScheduleFreeWrapper"),
         ("pytorch_optimizer", "ScheduleFreeAdamW"),
+        ("pytorch_optimizer", "SPlus"),
         ("pytorch_optimizer", "ScheduleFreeWrapper"),
     ],
 )

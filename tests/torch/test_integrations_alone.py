@@ -434,6 +434,12 @@ def test_drop_last_does_not_end_a_run_while_a_small_batch_is_still_out(group):
     assert replica.steps_left() == 1
 
 
+def test_a_step_with_no_gradient_after_the_loop_does_nothing(group):
+    (loop := Loop(group())).run(epochs=1)
+    loop.first.step()
+    assert loop.group.step == 7
+
+
 def steps_no_scheduler(loop, batch):
     loop.backward(batch)
     loop.first.step()

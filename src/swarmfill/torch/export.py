@@ -172,8 +172,11 @@ def _evaluated(
                     found[_MODEL + name] = saved[f"{state}x"].to(weight.dtype)
                 elif base is not None and beta:
                     found[_MODEL + name] = weight.lerp(base.to(weight.dtype), 1 - 1 / float(beta))
+                elif f"{state}ema" in saved and "ema_rate" in group:  # SPlus.
+                    bias = 1.0 - group["ema_rate"] ** group["step"]
+                    found[_MODEL + name] = saved[f"{state}ema"].to(weight.dtype).mul(1.0 / bias)
                 else:
-                    unknown |= base is not None or f"{state}ema" in saved
+                    unknown |= base is not None
         if unknown:
             log.warning(
                 "These are the weights that %s trains at. For those of its eval(), restore the "

@@ -266,6 +266,8 @@ class Accelerator(accelerate.Accelerator):
         return self._turn
 
     def _on_step(self, optimizer: _Optimizer) -> None:
+        if not (self._turn or _with_gradients(optimizer)):  # As after an epoch's last batch.
+            return
         turn = self._require_turn("optimizer.step()")
         if self.sync_gradients and not turn.stepped:
             turn.due = {id(each) for each in self._optimizers if _with_gradients(each)}

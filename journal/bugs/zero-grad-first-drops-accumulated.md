@@ -1,0 +1,16 @@
+# A `zero_grad()` before `accumulate` threw away all but a step's last batch
+
+Subject: Connectors. Rank 2. Fixed.
+
+**Found by.** An independent test of this round's fixes, by a model.
+
+**How it showed.** 48 of 64 samples had no effect.
+
+**Cause.** The fix of the ignored `zero_grad` let it follow `sync_gradients`, which the connector sets earlier than
+Accelerate does.
+
+**Fix.** In a step's later batches it does nothing until `accumulate` has been entered, or `backward` has run.
+
+**Cost.** None.
+
+**Test.** `tests/torch/test_integrations_alone.py::test_a_zero_grad_at_the_top_of_a_loop_that_accumulates`
