@@ -1,9 +1,11 @@
 """What both DiLoCos do for their inner optimizer, its schedule and its loss scale."""
 
+import contextlib
 import itertools
 import math
 import warnings
 from collections import OrderedDict, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -16,6 +18,7 @@ from swarmfill.errors import NotReproducible, UnsupportedValue
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, optim
 from tests.torch.nodes import spread, whole
 from tests.torch.support import send, together
+from tests.torch.test_streaming import wait_for
 
 
 def plain_outer(params):
@@ -297,9 +300,10 @@ def test_one_workers_wild_rounds_are_held_back(configs, caplog, unhurried):
     jobs = [Job("diloco") for _ in range(3)]
 
     def loop(index, worker):
-        before = jobs[index].run(worker, 8).weights()
-        while worker.step < 16:
-            jobs[index].step(worker, 1e3 if index == 2 else 1)
+        for end in (8, 16):
+            before = jobs[index].weights()
+            while worker.step < end:
+                jobs[index].step(worker, 1e3 if index == 2 else 1)
         return (jobs[index].weights() - before).abs().max()
 
     assert together(configs, [job.replica for job in jobs], loop)[0] < 0.1
@@ -347,3 +351,21 @@ def test_an_optimizer_may_keep_a_gradient(configs):
             alone.optimizer.step()
             alone.optimizer.zero_grad()
     torch.testing.assert_close(job.weights(), alone.weights())
+
+
+@every_scheme
+def test_a_standby_learns_which_batch_ended_the_last_member(configs, scheme):
+    job, spare = (Job(scheme, sampler=sampler_for(scheme, 40, 2, shuffle=False)) for _ in "ab")
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        with pytest.raises(IndexError), job.replica.found(configs[0]) as worker:
+            standby = stack.enter_context(spare.replica.standby(configs[1]))
+            stack.callback(pool.submit(standby.wait).exception)
+            stack.callback(standby.core.interrupt)
+            for batch in worker.batches(range(40)):
+                job.step(worker, [1.0][int(10 in batch)])
+        wait_for(lambda: any(case["raised"] for case in spare.replica.sampler.state["returned"]))
+    assert 10 not in spare.replica.sampler.batch(0, 1)
+    with job.replica.found(configs[0]) as worker:
+        for _ in worker.batches(range(40)):
+            job.step(worker)
+    assert not job.replica.sampler.skipped

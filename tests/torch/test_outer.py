@@ -72,7 +72,7 @@ def test_a_run_of_028297a_goes_on_with_its_momentum():
         assert rounds.training._outer.param_groups[0]["momentum"] == 0.9
 
 
-@pytest.mark.parametrize("streams", [False], ids=["quantized"])
+@pytest.mark.parametrize("streams", [False, True], ids=["quantized", "streaming"])
 @pytest.mark.parametrize("tied", [False, True], ids=["alone", "tied"])
 def test_the_row_for_padding_moves_only_if_it_is_trained(configs, streams, tied):
     torch.manual_seed(0)

@@ -549,13 +549,14 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog):
         StreamingDiLoCo(model, torch.optim.SGD(model.parameters(), rate), **options)
         for model, rate in zip(models, rates, strict=True)
     ]
-    synced, moves = replicas[0]._synced, []
+    synced, moves, judged_ones = replicas[0]._synced, [], []
     apply = synced.apply
 
     def spy(*arguments):
         before, judged = synced.weights(0).clone(), 0 < synced.usual[0] < 0.01
         outcome = apply(*arguments)
-        if judged and len(outcome.contributors) == 3:
+        judged_ones.extend(outcome.contributors * judged)
+        if judged and len(outcome.contributors) == 3 and judged_ones.count("w2") > 2:
             moves.append((synced.weights(0) - before).abs().max())
         return outcome
 
@@ -578,6 +579,17 @@ def test_a_joiner_with_another_overlap_computes_the_groups_leases(configs):
         return worker.statistics().reloads
 
     assert together(configs, [trainer.replica for trainer in trainers], loop) == [0, 0]
+
+
+def test_a_worker_that_left_without_the_syncs_that_were_due_says_so(configs, monkeypatch):
+    monkeypatch.setattr(syncer, "FLUSH_S", 0.1)
+    trainer = Trainer(overlap=3)
+    with trainer.replica.found(configs[0]) as worker:
+        monkeypatch.setattr(syncer.Syncer, "_send_at", lambda *_: math.inf)
+        trainer.run(worker, 2)
+    with pytest.raises(swarmfill.WorkerClosed, match="differ from the other workers'"):
+        trainer.replica.synced()
+    assert trainer.replica.synced(stale=True)
 
 
 def test_a_joins_report_covers_the_wait_for_its_first_batches(configs, monkeypatch):
@@ -625,3 +637,26 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
             hung.until(worker, counts("w1"))
             wait_for(lambda: all(lagging() == ["w1"] for _ in range(20)))
             hung.until(worker, lambda _: not lagging())
+
+
+@pytest.mark.parametrize("parts", [1, 4])
+def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplog, parts):
+    models = [nn.Linear(64, 4, bias=False) for _ in range(3)]
+    options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32}
+    replicas = [
+        StreamingDiLoCo(
+            each, torch.optim.SGD(each.parameters(), 1.0), parts=parts, sampler=sampler, **options
+        )
+        for each in models
+        for sampler in [swarmfill.Sampler(90, shuffle=False)]
+    ]
+    before = models[0].weight[3, 5].item()
+
+    def loop(index, worker):
+        for sample in worker.batches(range(90)):
+            models[index].weight.grad = torch.full((4, 64), 1e-5)
+            models[index].weight.grad[3, 5] = sample.item() == 70
+            worker.commit()
+
+    together(configs, replicas, loop)
+    assert before - replicas[0].synced()["weight"][3, 5] > 0.25 and "held back" not in caplog.text

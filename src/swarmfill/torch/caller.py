@@ -36,6 +36,7 @@ class Offer(NamedTuple):
     spoiled: bool = False
     report: Report = Report()
     size: float = 0.0
+    share: float = 1.0
 
 
 class End(NamedTuple):
@@ -183,6 +184,7 @@ class Caller(Delegate):
                 spoiled=offer.spoiled,
                 report=offer.report,
                 size=offer.size,
+                share=offer.share,
             )
         values = offer.values
         if closing and values is None and not offer.spoiled:

@@ -105,7 +105,7 @@ class DiLoCo(LocalTraining[Caller]):
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
         """For the masters and the vector, which the trainer and its delegate share."""
-        self._outliers = outliers.Outliers()
+        self._outliers, self._restraint = outliers.Outliers(), outliers.Restraint(parts=1)
         self._idle = self._failed = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
@@ -196,7 +196,7 @@ class DiLoCo(LocalTraining[Caller]):
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
         if sizes := {n: answers[n].size for n in update.contributors if n in answers}:
-            self._outliers.name(sizes, self.state.notes.get(_USUAL, 0.0))
+            self._outliers.name(sizes, {name: answers[name].share for name in sizes})
             self.state.notes[_USUAL] = outliers.usual(sizes)
         applied = self._step_outer(update)
         if not applied and (spoiled or update.contributors):
@@ -299,8 +299,9 @@ class DiLoCo(LocalTraining[Caller]):
             if not vector.finite():
                 return Offer(None, self._weight, True, report)
             size = float(torch.linalg.vector_norm(vector.values))
-            weight = self._weight * outliers.share(size, self.state.notes.get(_USUAL, 0.0))
-        return Offer(vector.whole(), weight, False, report, size)
+            usual = self.state.notes.get(_USUAL, 0.0)
+            share = self._restraint.share(self._tally.rounds, size, usual)
+        return Offer(vector.whole(), self._weight * share, False, report, size, share)
 
     def _next_round(self, caller: Caller) -> bool:
         """Whether the state was reloaded."""

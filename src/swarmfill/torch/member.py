@@ -9,6 +9,7 @@ import gc
 import logging
 import math
 import sys
+import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
@@ -20,6 +21,7 @@ import torch
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
+from swarmfill.torch import last_word
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.loader import Loader, Seen, Unreadable
@@ -60,6 +62,7 @@ class Training(ABC):
     reduction: Reduction = "mean"
     loss = math.nan
     """The contributors' mean loss in the last update."""
+    _before_last_word: dict[str, Any] | None = None
     note = b""
     """For the sampler: the batches of this worker's share that its gradient leaves out."""
 
@@ -95,7 +98,33 @@ class Training(ABC):
 
     def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
         on_start = self.team.node.links.on_death if self.team else None
-        return how(self.state, self.apply, config, on_start=on_start, **options)
+        return how(self.state, self._apply_any, config, on_start=on_start, **options)
+
+    def _apply_any(self, update: Update) -> None:
+        if self.sampler and (departure := last_word.as_departure(update)):
+            self._before_last_word = self.sampler.state_dict()
+            self.note_departure(departure)
+        else:
+            self.apply(update)
+
+    def say(self, core: api.Worker, note: bytes) -> dict[str, Any] | None:
+        """Commits the `last_word`. Gives the sampler's state before it, if the group took it."""
+        self._before_last_word = None
+        patience = threading.Timer(last_word.PATIENCE_S, core.interrupt)
+        patience.start()
+        try:
+            self._commit_note(core, note)
+        finally:
+            patience.cancel()
+        return self._before_last_word
+
+    def _commit_note(self, core: api.Worker, note: bytes) -> None:
+        core.commit(None, note=note)
+
+    def note_departure(self, update: Update) -> None:
+        """Applies a step that changes only the sampler."""
+        assert self.sampler
+        self.sampler.advance(update)
 
     def _review(self) -> None:
         require_room(self.update_bytes())
@@ -312,8 +341,18 @@ class Worker:
         # Among ranks, the error may be only that another has been killed.
         alone = not (torch.distributed.is_available() and torch.distributed.is_initialized())
         self.core.bid_farewell(batch.seed if batch and alone else None)
-        self._closed = True
-        self._exit.close()
+        closed, self._closed = self._closed, True
+        with contextlib.ExitStack() as stack:
+            if batch and alone and not closed and self.core.ranked and self.core.size == 1:
+                self._say_last_word(batch, stack)
+            self._exit.close()
+
+    def _say_last_word(self, batch: Batch, stack: contextlib.ExitStack) -> None:
+        """It is for standbys. This process may found a run again, and try the batch itself."""
+        sampler = require_sampler(self._training)
+        with contextlib.suppress(SwarmfillError):
+            if before := self._training.say(self.core, last_word.note(batch.seed)):
+                stack.callback(sampler.load_state_dict, before)
 
     def __enter__(self) -> Self:
         return self

@@ -43,6 +43,8 @@ class Answer(NamedTuple):
     report: Report = Report()
     size: float = 0.0
     """The norm of its offer."""
+    share: float = 1.0
+    """By how much it has lowered the offer's weight for that."""
 
 
 def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:

@@ -34,6 +34,9 @@ class Device:
 
     def __init__(self, place: torch.device) -> None:
         self.place = place
+        # A loader's process cannot use the device, as freeing pinned memory does. So its collector
+        # must leave alone the garbage that it inherits.
+        os.register_at_fork(after_in_child=gc.freeze)
 
     def mark(self) -> Mark:
         """Comes after everything that this thread has asked of the device."""
@@ -122,7 +125,4 @@ def _finish(device: Device) -> None:
 
 @functools.cache
 def _made(place: torch.device) -> Device:
-    # A loader's process cannot use the device, as freeing pinned memory does. So its collector
-    # must leave alone the garbage that it inherits.
-    os.register_at_fork(after_in_child=gc.freeze)
     return Cuda(place) if place.type == "cuda" else Device(place)

@@ -39,8 +39,9 @@ class Delegate(ABC):
         self._changed = threading.Condition()
         self.share = self._share()
         """The rank and the group's size."""
-        self._waiting = self._reloading = self._leaving = self._closed = False
+        self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
         self._failure: BaseException | None = None
+        self._last_note = b""
         self._thread = threading.Thread(target=self._run, name="swarmfill-sync", daemon=True)
 
     # The training thread.
@@ -55,7 +56,8 @@ class Delegate(ABC):
             with self._changed:
                 self._leaving = True
                 self._changed.notify_all()
-                self._flush()
+                if not self._closed:
+                    self._flush()
         finally:
             with self._changed:
                 self._closed = True
@@ -63,10 +65,21 @@ class Delegate(ABC):
             self._core.interrupt()
             self._thread.join()
 
+    def say_last(self, note: bytes) -> None:
+        """Has the thread commit this note and end, once the syncs that are due have been made."""
+        with self._changed:
+            self._leaving = True
+            self._changed.notify_all()
+            self._flush()
+            self._last_note, self._closed = note, True
+            self._changed.notify_all()
+        self._thread.join()
+
     def require_running(self) -> None:
         """Raises whatever has ended the thread."""
         self._owner.require()
         if self._failure:
+            self._raised = True
             raise self._failure
 
     @contextlib.contextmanager
@@ -124,6 +137,8 @@ class Delegate(ABC):
                             self._reloading = False
                             self._reloaded()
                             self._changed.notify_all()
+                if self._last_note:
+                    self._core.commit(None, note=self._last_note)
         except BaseException as error:
             with self._changed:
                 self._failure = error

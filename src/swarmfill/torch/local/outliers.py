@@ -1,4 +1,4 @@
-"""Holds back an offer that is far larger than the others', as when one worker's rate is wrong.
+"""Holds back a worker whose offers are far larger than the others', as when its rate is wrong.
 
 The group sums the offers on the way, so nobody else can leave one out. Each worker therefore says
 how large its own is, and lowers its own weight by what was usual at the last such sync.
@@ -14,7 +14,8 @@ log = logging.getLogger(__name__)
 
 _LIMIT = 5.0
 """A fresh optimizer, or a missed sync, makes an offer two or three times as large."""
-_LEAST_SHARE = 1e-6
+_LEAST_SHARE, _NOTABLE_SHARE = 1e-6, 0.25
+_LEAST_SYNCS = 3
 
 
 def usual(sizes: Mapping[str, float]) -> float:
@@ -22,11 +23,24 @@ def usual(sizes: Mapping[str, float]) -> float:
     return statistics.median_high(sizes.values())
 
 
-def share(size: float, usual_size: float) -> float:
-    """The factor of its weight. The wilder an offer is, the less it moves the mean."""
-    if not 0 < _LIMIT * usual_size < size:
-        return 1.0
-    return max((_LIMIT * usual_size / size) ** 2, _LEAST_SHARE)
+class Restraint:
+    """One worker's. A rare sample makes one part's offer large, and a wrong rate makes most."""
+
+    def __init__(self, parts: int) -> None:
+        self._most = max(parts, _LEAST_SYNCS)
+        self._excesses: dict[int, float] = {}
+
+    def share(self, sync: int, size: float, usual_size: float) -> float:
+        """The factor of its weight. The wilder its offers are, the less they move the mean."""
+        if not usual_size:
+            return 1.0
+        self._excesses[sync] = excess = size / (_LIMIT * usual_size)
+        if len(self._excesses) > self._most:
+            del self._excesses[next(iter(self._excesses))]
+        # Until it has made a few offers, those that it lacks count as sound.
+        sound = [0.0] * (_LEAST_SYNCS - len(self._excesses))
+        excess = min(excess, statistics.median_low([*self._excesses.values(), *sound]))
+        return max(1 / (excess * excess), _LEAST_SHARE) if excess > 1 else 1.0
 
 
 class Outliers:
@@ -35,11 +49,10 @@ class Outliers:
     def __init__(self) -> None:
         self._named: set[str] = set()
 
-    def name(self, sizes: Mapping[str, float], before: float) -> None:
-        """`before` was usual the last time."""
-        now = max(usual(sizes), before) if before else 0.0
+    def name(self, sizes: Mapping[str, float], shares: Mapping[str, float]) -> None:
+        """When all offers have grown together, as in a warm-up, none stands out."""
         for name in sorted(sizes.keys() - self._named):
-            if share(sizes[name], now) < 0.25:
+            if shares[name] < _NOTABLE_SHARE and 0 < _LIMIT * (now := usual(sizes)) < sizes[name]:
                 self._named.add(name)
                 log.warning(
                     "The offers of %s are held back, since they are %.0f times as large as the "

@@ -25,7 +25,7 @@ from swarmfill.torch.state import TorchState
 from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.lending import Borrower, Lender
-from swarmfill.worker.results import Commit
+from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
 D = TypeVar("D", bound=Delegate)
@@ -137,6 +137,13 @@ class LocalTraining(Training, Generic[D]):
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)
         return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
+
+    def _commit_note(self, core: api.Worker, note: bytes) -> None:
+        assert self._delegate
+        self._delegate.say_last(note)
+
+    def note_departure(self, update: Update) -> None:
+        self.apply(update)
 
     def _step_inner(
         self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()

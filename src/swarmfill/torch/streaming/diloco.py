@@ -172,8 +172,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._life.require()  # A forked child does not get their memory.
         if self._fell_short and not stale:
             raise WorkerClosed(
-                "This worker left before the syncs that were due had reached it, so its synced "
-                "weights may be older than the other workers'. Take theirs, or call "
+                "This worker left before the syncs or a repair that were due had reached it, so "
+                "its synced weights may differ from the other workers'. Take theirs, or call "
                 "synced(stale=True) for these."
             )
         copies = {
@@ -189,12 +189,13 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
-        self._life = forks.Owner("synced weights")
+        syncer, self._life = None, forks.Owner("synced weights")
         try:
             with super().training():
+                syncer, self._fell_short = self._delegate, False
                 yield
         finally:
-            self._life = None
+            self._life, self._fell_short = None, bool(syncer and syncer.fell_short)
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits only when a sync is more than `overlap` steps late."""

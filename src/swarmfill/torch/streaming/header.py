@@ -26,6 +26,8 @@ class Header(NamedTuple):
     report: Report = Report()
     size: float = 0.0
     """Of the offer: the root of the mean square of its scales."""
+    share: float = 1.0
+    """By how much it has lowered the offer's weight for that."""
     still: bool = False
     """It has not moved the part's rows for padding."""
     offered: int = 0

@@ -98,7 +98,7 @@ class Synced:
         self._name_spoiled({name for name, header in headers.items() if header.spoiled})
         outcome = Outcome(self.syncs, headers)
         if sizes := {name: headers[name].size for name in outcome.contributors}:
-            self._outliers.name(sizes, self.usual[part])
+            self._outliers.name(sizes, {name: headers[name].share for name in sizes})
             self.usual[part] = usual(sizes) if turn else 0.0
         if outcome.contributors and in_scope(self._names[part]):
             total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)

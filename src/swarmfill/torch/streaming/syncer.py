@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import dataclasses
 import math
+import statistics
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -52,6 +53,7 @@ class _Staged:
     """How many batches of the lease the trainer had been through."""
     offer: torch.Tensor | None = None
     encoded: bool = False
+    still: bool = False
 
 
 @dataclass
@@ -98,6 +100,9 @@ class Syncer(Delegate):
         self._step = schedule.step_after(synced.syncs)
         self._header = Header()
         self._resting = False
+        self._restraint = outliers.Restraint(schedule.parts)
+        self.fell_short = False
+        """It has left without a due sync or repair, and no error has told the program so."""
         self._sets_length = core.report is None
         """Only a juror settles the offers' length, and at first the founder is the only one."""
 
@@ -170,6 +175,7 @@ class Syncer(Delegate):
         """Sees through the syncs that are due, so that workers who stop together agree."""
         while self._steps_left() <= 0 and self._another_sync():
             pass
+        self.fell_short = (self._steps_left() <= 0 or self._reloading) and not self._raised
 
     def _another_sync(self) -> bool:
         syncs = self._news.syncs
@@ -249,7 +255,9 @@ class Syncer(Delegate):
                 self.give_up_lease(ruined=True)
             else:
                 size = float(scales(offer).double().square().mean().sqrt())
-                header = header._replace(weight=self._weight(sync, staged.work, size), size=size)
+                share = self._share_of(sync, size)
+                header = header._replace(size=size, share=share, still=staged.still)
+                header = header._replace(weight=self._weight(staged.work) * share)
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
@@ -260,18 +268,26 @@ class Syncer(Delegate):
         if self._core.commit(rows, header.weight or NO_WEIGHT, note=note).used:
             self._sets_length = False
 
-    def _weight(self, sync: int, work: Work, size: float) -> float:
+    def _share_of(self, sync: int, size: float) -> float:
+        """A part that most workers leave alone moves only by its decay, which is no measure."""
+        usual = self._synced.usual
+        own = usual[self._schedule.part(sync)]
+        return self._restraint.share(sync, size, own and max(own, statistics.median_high(usual)))
+
+    def _weight(self, work: Work) -> float:
         """An offer grows with its steps already, so by their sum a slow worker's samples would
         count for less than a fast one's. With a sampler, each counts the same."""
-        schedule = self._schedule
-        weight = work.weight * (schedule.inner_steps / work.steps if self.lease else 1)
-        return weight * outliers.share(size, self._synced.usual[schedule.part(sync)])
+        return work.weight * (self._schedule.inner_steps / work.steps if self.lease else 1)
 
     def _offer(self, sync: int, staged: _Staged) -> torch.Tensor | None:
         """Made once, since it changes the copy, and sent until the sync has happened."""
         if not staged.encoded:
-            weights = self._synced.weights(self._schedule.part(sync))
-            offer = self._synced.rule.offer(weights, staged.base, self._synced.rows)
+            part, base = self._schedule.part(sync), staged.base
+            weights, rows = self._synced.weights(part), self._synced.padding[part]
+            staged.still = all(torch.equal(base[each], weights[each].float()) for each in rows)
+            offer = self._synced.rule.offer(weights, base, self._synced.rows)
+            for each in rows * staged.still:
+                base[each] = weights[each]
             staged.offer, staged.encoded = None if offer is None else offer.cpu(), True
         return staged.offer
 
