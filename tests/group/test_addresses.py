@@ -7,8 +7,11 @@ import time
 import pytest
 import uvloop
 
+from swarmfill.group.context import Context
 from swarmfill.group.io import detours, dialing, links, step_streams
 from swarmfill.group.io.links import Links
+from swarmfill.group.log.records import Member
+from swarmfill.group.membership.neighbors import Neighbors
 from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.link import Service
@@ -86,6 +89,24 @@ def test_a_dial_has_failed_if_the_member_has_come_back_under_another_address(pla
         assert not (b.greetings or b.got)
 
     play(story)
+
+
+def test_a_former_members_address_is_not_dialled_again_once_its_heir_has_a_link(play):
+    async def story(a, b):
+        stale = f"{b.address}#left"
+        for number in range(3):
+            a.links.send(stale, numbered(number), b"")
+            await until(lambda: len(b.got) > number and a.introductions)  # noqa: B023
+        assert len(b.greetings) == 1
+
+    play(story)
+
+
+def test_a_neighbor_is_known_by_the_name_of_whoever_has_taken_its_machine():
+    neighbors = Neighbors(Context(Member("me", 1, "me", "")), ["host:1"])
+    neighbors.introduced("host:1", "host:1#left")
+    neighbors.introduced("host:1#left", "host:1#new")
+    assert neighbors.addresses() == ["host:1#new"]
 
 
 def test_each_end_of_a_new_link_learns_the_others_run_and_incarnation(play):

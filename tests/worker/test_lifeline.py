@@ -168,7 +168,7 @@ def test_a_death_is_noticed_while_another_process_holds_the_sidecars_ends(keys, 
         holders[0].communicate(b"\n")
 
 
-def test_a_sidecar_that_stays_to_hand_over_a_step_holds_up_only_the_exit(found, monkeypatch):
+def test_a_sidecar_that_stays_to_hand_over_a_step_holds_up_only_the_exit(found, keys, monkeypatch):
     def spawn(descriptors):
         notices.append(socket.socket(fileno=os.dup(descriptors[2])))
         return real_spawn(descriptors)
@@ -176,15 +176,17 @@ def test_a_sidecar_that_stays_to_hand_over_a_step_holds_up_only_the_exit(found, 
     notices, real_spawn = [], launcher._spawn
     monkeypatch.setattr(launcher, "_spawn", spawn)
     worker, sidecar = found()
+    address = worker.address
     sidecar.suspend()
     with notices[0]:
         notices[0].sendall(frames.pack(Lingering(), 0))
     worker.close()
     (waiter,) = (each for each in threading.enumerate() if each.name == "swarmfill-leave")
     assert sidecar.is_running() and not waiter.daemon
-    sidecar.resume()
-    waiter.join()
-    assert not sidecar.is_running()
+    threading.Timer(0.2, sidecar.resume).start()
+    monkeypatch.undo()
+    with swarmfill.found({}, id, swarmfill.Config(credentials=keys["a"], listen=address)):
+        assert not sidecar.is_running()
 
 
 def test_a_sidecar_that_cannot_start_says_why(keys, monkeypatch):

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable, Collection
 
 from swarmfill.net.link import Link
 
+_REMEMBERED = 1024
 _advertised: dict[str, str] = {}
 """What the worker that last answered at each neighbor's address calls itself."""
 _needed: set[str] = set()
@@ -20,9 +21,16 @@ class Impostor(ConnectionRefusedError):
 
 
 def note(dialled: str, advertised: str) -> None:
+    if len(_advertised) >= _REMEMBERED:  # The addresses of members that have left add up.
+        for each in _advertised.keys() - _needed:
+            del _advertised[each]
     if _advertised.get(dialled) != advertised:
         _advertised[dialled] = advertised
         _needed.discard(dialled)
+
+
+def answerer(dialled: str) -> str:
+    return _advertised.get(dialled, dialled)
 
 
 def way_to(address: str) -> str:

@@ -95,6 +95,11 @@ class Links:
         """Best effort: the protocol repairs any loss."""
         if self._closed:
             return
+        if "#" in address and address not in self._open:
+            # Its owner may have left. A second link to the heir would displace the first.
+            heir = detours.answerer(address)
+            if heir in self._open and not self._receiver.advertisers(address):
+                address = heir
         if connections := self._open.get(address):
             connections[0].send(envelope, payload)
             self.traffic.messages_sent += 1

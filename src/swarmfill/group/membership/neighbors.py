@@ -14,8 +14,9 @@ class Neighbors:
         """What the worker that last answered at each calls itself."""
 
     def introduced(self, dialled: str, advertised: str) -> None:
-        if dialled in self._aliases:
-            self._aliases[dialled] = advertised
+        for listed, known in self._aliases.items():
+            if dialled in (listed, known):
+                self._aliases[listed] = advertised
 
     def addresses(self) -> list[str]:
         """A second dial would cost a worker its link, so a name is tried again only after silence.

@@ -34,6 +34,8 @@ _FAREWELL_S = 0.2
 _EXIT_S = 10.0
 _HOLD_S = 20.0
 """A pull is then let go for a moment, since only it can tell that all its donors have died."""
+_leaving: dict[int, threading.Thread] = {}
+"""By port, what waits for an earlier worker's sidecar that is still handing over a step."""
 
 
 class Launcher:
@@ -55,10 +57,12 @@ class Launcher:
         """The sidecar has ended, or stays on to hand over the last step."""
         self._failures: list[SwarmfillError] = []  # The first is the cause.
         self._sending, self._steering = threading.Lock(), threading.Lock()
+        if leaving := _leaving.pop(addresses.parse(config.listen)[1], None):
+            leaving.join()
         listening = reserve(config.listen)
         with forks.gate:
             self._port = forks.private(listening.dup())
-        port = listening.getsockname()[1]
+        port = self._port_number = listening.getsockname()[1]
         self.address = config.advertise or advertised(config.listen, port, config.neighbors)
         self._commands, far_commands = pipe.pair()
         self._notices, far_notices = pipe.pair()
@@ -163,15 +167,18 @@ class Launcher:
 
     def close(self) -> None:
         """Waits while the sidecar leaves the group. If that takes long, the program goes on, since
-        it may have a file to save, and only its exit waits."""
+        it may have a file to save, and only its exit, or another worker on this port, waits."""
         self._port.close()
         _hang_up(self._commands)
         began = time.monotonic()
         self._parted.wait(_EXIT_S)
         if self._lingered_at:
             with contextlib.suppress(RuntimeError):  # The program is already exiting.
-                name = "swarmfill-leave"
-                threading.Thread(target=self._reap, args=[began], name=name, daemon=False).start()
+                thread = threading.Thread(
+                    None, self._reap, "swarmfill-leave", [began], daemon=False
+                )
+                thread.start()
+                _leaving[self._port_number] = thread
                 return
         self._reap(began)
 
