@@ -260,3 +260,12 @@ def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(caplog)
     take_steps(world, 2)
     world.timeline.run(1)
     assert "w2" in world.workers[view(world).proposer].sidecar.node.replica.office._steward._unfit
+
+
+def test_a_sum_ends_among_members_that_take_turns_to_starve():
+    world = striped(update_bytes=2000 << 20)
+    step = until_under_way(world, "w0")
+    for turn in range(20):
+        world.pause(f"w{1 + turn % 6}", 1.3)
+        world.timeline.run(1.0)
+    assert view(world).step >= step

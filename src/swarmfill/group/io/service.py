@@ -155,6 +155,9 @@ class GroupService:
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._node, asker)
 
+    def outvoted_at(self) -> int | None:
+        return self._node.context.conduct.outvoted.get(self._node.context.me.name)
+
     def queue_s(self) -> float:
         """What step traffic now waits in this worker's own queues. Call it again and again.
 

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from swarmfill.group import bits
@@ -17,6 +17,8 @@ class Conduct(NamedTuple):
     """Their root was not the jury's, so they may hold no state until they give another."""
     misfits: frozenset[str] = frozenset()
     """Their length was not the run's."""
+    outvoted: Mapping[str, int] = {}
+    """The step at which each that has yet to repair itself was found wrong."""
 
     def after(self, slots: Sequence[str], update: Update, verdict: Verdict | None) -> Conduct:
         losers = {*verdict.against, *verdict.outvoted} if verdict else set()
@@ -29,7 +31,11 @@ class Conduct(NamedTuple):
         absent = {*slots} - names(update.contributors) - names(update.unused)
         misfits = names(update.rejected)
         dissenters = names(update.unused) - misfits - names(update.nonfinite) | losers
-        return Conduct(self.dissenters & absent | dissenters, self.misfits & absent | misfits)
+        outvoted = {name: step for name, step in self.outvoted.items() if name in absent}
+        outvoted |= dict.fromkeys(verdict.outvoted, verdict.step) if verdict else {}
+        dissenters |= self.dissenters & absent
+        return Conduct(frozenset(dissenters), self.misfits & absent | misfits, outvoted)
 
     def without(self, names: set[str]) -> Conduct:
-        return Conduct(self.dissenters - names, self.misfits - names)
+        outvoted = {name: step for name, step in self.outvoted.items() if name not in names}
+        return Conduct(self.dissenters - names, self.misfits - names, outvoted)

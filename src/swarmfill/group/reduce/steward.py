@@ -32,7 +32,7 @@ _STILL_S = 1.0
 _OVERDUE, _OVERDUE_S = 1.5, 0.5
 _REMEMBERED_S, _REMEMBERED_STEPS = 120.0, 16
 """A slow member is remembered for both, since one step may take longer than that time."""
-_HUB_STALLS = 2
+_HUB_STALLS = _RETURNS = 2
 _GUEST_TIME = 1.5
 """Of the others' time. A guest that needs longer fetches the update as a learner does."""
 _FADING = 0.9
@@ -57,6 +57,8 @@ class Steward:
         self._stalls = 0
         self._cut = 0
         """The ranks that this round goes without."""
+        self._missed = 0
+        """Those that have fallen silent in this round."""
         self._took_s = self._usual_s = math.inf
         """How long the members with a rank took over this sum, and the last of this length."""
         self._seen: dict[str, float] = {}
@@ -79,22 +81,22 @@ class Steward:
         if earlier and (earlier.attempt[0] == view.index or round.collection.contributors):
             return
         if not earlier:
-            self._stalls = self._cut = 0
+            self._stalls = self._cut = self._missed = 0
         present = context.active & ~self._mask(given_up) & ~self._cut
         if expected := present & ~self._mask(context.absentees):
             self._begin(round, expected, present, self._guests(0), view.length, ballot)
             self._foreseen = self._plan is round.attempts.plan
 
     def collect(
-        self, round: Round, wanted: int, length: int, given_up: Iterable[str], ballot: Ballot
+        self, round: Round, wanted: int, length: int, given_up: Collection[str], ballot: Ballot
     ) -> int | None:
         """Those of the `wanted` ranks whose total everybody holds. None until then."""
         context, attempts, plan = self._context, round.attempts, self._plan
         if plan and plan.round != round.number:
-            self._stalls = self._cut = 0
+            self._stalls = self._cut = self._missed = 0
         if plan and plan.length != length:
             self._usual_s = math.inf
-        present, fresh = context.active & ~self._mask(given_up), False
+        present, fresh = self._present(given_up), False
         covered = round.collection.covered | self._mask([context.me.name])
         if plan and self._foreseen:
             self._foreseen = False
@@ -129,6 +131,14 @@ class Steward:
         guests = self._guests(round.number)
         self._begin(round, wanted & present, covered & present, guests, length, ballot, fresh)
         return None
+
+    def _present(self, given_up: Collection[str]) -> int:
+        """If the silent keep coming back, they are starved. A plan then ends only by eviction."""
+        context, silent = self._context, self._mask(given_up)
+        self._missed |= silent
+        if (self._missed & context.active & ~silent).bit_count() >= _RETURNS:
+            silent = self._mask(filter(context.lagging, {*given_up} & context.view.ranked.keys()))
+        return context.active & ~silent
 
     def _begin(
         self,

@@ -61,6 +61,9 @@ class Donor:
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._sidecar.node, asker)
 
+    def outvoted_at(self) -> int | None:
+        return self._sidecar.node.context.conduct.outvoted.get(self._sidecar.host.name)
+
     # What the desk is told.
 
     def hear(self, line: Line, request: wire.Request) -> None:

@@ -141,7 +141,7 @@ class Desk:
         match message:
             case ipc.Published(step=step, lacking=lacking):
                 self._published, self.orders.step = message, step
-                self._membership.verified = lacking is None
+                self._membership.verified, self._membership.step = lacking is None, step
                 self._cadence.observe(step, message.at or now)
                 self._trouble, self._told_at = "", 0.0
             case ipc.Withdrawn():

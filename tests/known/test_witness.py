@@ -1,0 +1,120 @@
+"""Known faults of audits, witnesses and sums. Each test asks for what would be right."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill.lab.simulator.checkpoint import Checkpoint
+from swarmfill.net.authority import throwaway_run
+from swarmfill.state.tree import Tree
+from swarmfill.transfer import Server, pull
+from swarmfill.transfer.fetch.check import Check
+from tests.group.test_exchange import encoded
+from tests.simulator.staging import (
+    contributors,
+    flip,
+    gaps_s,
+    group,
+    joined,
+    next_step,
+    take_steps,
+    view,
+)
+from tests.simulator.test_one_word import LAB, between_audits, keeps_its_first_state
+from tests.simulator.test_striped_sums import GAP_S, slow_down, striped
+from tests.transfer.test_rolling_check import landed, verdict
+
+
+def known(reason):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
+
+
+@known("A large state is checked a spot at a time.")
+def test_no_gradient_from_a_large_states_flipped_bit_counts():
+    world = between_audits("aab")
+    next_step(world)
+    flip(world, "w1")
+    step = view(world).step
+    take_steps(world, 2)
+    assert "w1" not in contributors(world, step + 1)
+
+
+@known("A newcomer whose `apply` has never matched cannot stop the run.")
+def test_the_only_jurors_flip_does_not_beat_a_newcomers_right_state():
+    world = group("a", step_s=1.5)
+    joined(world, "a", proven=False)
+    take_steps(world, 1)
+    flip(world, "w0")
+    world.timeline.run(5)
+    assert keeps_its_first_state(world)
+
+
+@known("An operator cannot ask a hidden juror.")
+def test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_jurors_flip():
+    world = between_audits(LAB, setup_s=4.0)
+    flip(world, "w0")
+    checkpoint = Checkpoint(world, "a", ("w0",))
+    world.timeline.run(10)
+    run = world.checker.runs[view(world).run]
+    assert not checkpoint.pulled or run.is_right(checkpoint.step, checkpoint.state)
+
+
+@known("The longest-serving juror could make a second program with the flipped one.")
+def test_a_flip_beside_a_hung_senior_juror_costs_one_short_gap():
+    world = group("aaaa")
+    take_steps(world, 6)
+    next_step(world)
+    since = len(world.checker.step_times) - 1
+    world.pause("w0", 20.0, trainer_only=True)
+    flip(world, "w1")
+    take_steps(world, 2)
+    assert max(gaps_s(world, since)) < GAP_S
+
+
+@known("A sum that is interrupted begins again from the start.")
+def test_an_owners_death_late_in_a_long_sum_costs_one_short_gap():
+    world = striped(update_bytes=4000 << 20)
+    usual_s = gaps_s(world, -2)[0]
+    next_step(world)
+    since = len(world.checker.step_times) - 1
+    world.timeline.run(usual_s * 0.7)
+    world.kill("w1", silent=True)
+    take_steps(world, 1)
+    assert max(gaps_s(world, since)) < max(GAP_S, usual_s + 1.5)
+
+
+@known("A member that is known to be slow is waited for.")
+def test_one_slow_uplink_does_not_set_the_pace():
+    world = striped()
+    world.job = dataclasses.replace(world.job, step_s=1.0)
+    slow_down(world, "w1", 0.4)
+    take_steps(world, 6)
+    assert gaps_s(world, -2)[0] < 1.0 / 0.7
+
+
+@known("Only a mean of float32 values has its weights lifted.")
+def test_the_mean_of_quantized_rows_with_a_tiny_weight(tmp_path):
+    means, keys = [], throwaway_run(tmp_path, ["a"])
+    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+    with swarmfill.found({}, lambda u: means.append(u.mean), config, reduction="quantized4") as a:
+        a.commit(encoded(np.full(64, 1e-20, np.float32), 4), 1e-25)
+    assert means[0] * 1e20 == pytest.approx(1, rel=0.1)
+
+
+@known("Of two that disagree, the donor is blamed.")
+def test_a_sound_donor_is_not_shunned_while_the_third_juror_is_late():
+    theirs = {"a": [b"right", b"wrong"], "b": [b"right"] * 2}
+    assert "b" not in verdict(Check(landed("b", "b")), theirs["b"], theirs, [*"ab"]).corrupt
+
+
+@known("Seeded state differs by worker, so it is in no root.")
+def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path):
+    keys = throwaway_run(tmp_path, ["a", "b", "new"])
+    with Server(keys["a"], "127.0.0.1:0") as a, Server(keys["b"], "127.0.0.1:0") as b:
+        for server, value in (a, np.nan), (b, 1.0):
+            server.publish(1, Tree({"w": np.ones(4)}, {"mean": np.full(4, value)}))
+        ours = Tree({"w": np.ones(4)}, found := {"mean": np.zeros(4)})
+        pull(ours, keys["new"], [a.address, b.address], authority=a.address)
+    assert np.isfinite(found["mean"]).all()
