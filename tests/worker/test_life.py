@@ -95,6 +95,9 @@ class World:
     def publish(self, effect):
         assert effect.step == self.step
 
+    def reseed(self, effect):
+        pass
+
     def withdraw(self, effect):
         pass
 

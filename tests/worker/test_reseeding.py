@@ -12,7 +12,7 @@ from swarmfill.transfer import Puller
 from tests.transfer.streams import wait_until
 
 
-def test_a_standby_serves_a_members_recent_seeded_state(tmp_path):
+def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path):
     keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
 
     def terms(name, *neighbors):
@@ -43,3 +43,4 @@ def test_a_standby_serves_a_members_recent_seeded_state(tmp_path):
                 waiting.result().close()
         finally:
             stop.set()
+    assert own["batches"] > first + 20

@@ -308,6 +308,23 @@ class Knocked(Message, frozen=True):
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
 
 
+class Inquire(Message, frozen=True):
+    """Asks for the root of `step` or a later one, from any juror but `donor`."""
+
+    step: Count
+    donor: Text
+    asker: Text = ""
+    """The address that it came from, if the sender only passes it on."""
+
+
+class Attest(Message, frozen=True):
+    """Answers an `Inquire`, by the way that it came."""
+
+    step: Count
+    root: Digest
+    asker: Text = ""
+
+
 class Moved(Message, frozen=True):
     """An operator has recovered the run. A worker that is past `step` must not give up its copy."""
 
@@ -352,7 +369,7 @@ class Fingerprints(Message, frozen=True):
 
 Ballots = Prepare | Promise | Vote
 Feed = Start | Decided | Listed | Fetch | Slice | TooOld
-Probing = Probe | Probed | Warm | Knocked
+Probing = Probe | Probed | Warm | Knocked | Inquire | Attest
 Body = Beat | Part | Offer | Ballots | Feed | Petition | Moved | Probing | Shipping | Fingerprints
 
 
@@ -376,6 +393,14 @@ class Knock(msgspec.Struct, frozen=True):
     """Asks the driver whether a new connection gets through to this member."""
 
     member: Member
+
+
+class Examine(msgspec.Struct, frozen=True):
+    """Asks the driver for the root of the trainer's state, at `step` or a later one."""
+
+    step: int
+    via: str
+    asker: str
 
 
 class Disconnect(msgspec.Struct, frozen=True):

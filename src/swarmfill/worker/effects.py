@@ -101,6 +101,8 @@ class Checked:
     applied: bool
     """Every part has been through `apply`, which is proven with it."""
     witnesses: tuple[str, ...] = ()
+    alone: bool = False
+    """No second juror could be asked. Otherwise one witness has checked another's bytes."""
 
 
 @dataclass(frozen=True)
@@ -118,6 +120,11 @@ class Publish:
 
     step: int
     spot: Spot = NOTHING
+
+
+@dataclass(frozen=True)
+class Reseed:
+    """A standby is about to train, and takes on the latest seeded state of a member."""
 
 
 @dataclass(frozen=True)
@@ -173,6 +180,7 @@ Effect = (
     | Rolling
     | Apply
     | Publish
+    | Reseed
     | Withdraw
     | Hash
     | Cost

@@ -240,6 +240,10 @@ class Engine:
             case effects.Publish(step=step, spot=spot):
                 self._publish(step, spot)
                 self._show_differences()
+            case effects.Reseed() if self._reseeder.is_ahead:
+                self._withdraw()
+                self._reseeder.load_into(self._state)
+                self._publish(self.life.step, events.NOTHING)
             case effects.Withdraw():
                 self._withdraw()
             case effects.Pull():

@@ -82,7 +82,7 @@ class Pulls:
                 self._account.pulled = passed.pulled
                 self._setbacks.passed()
                 self.end()
-                return effects.Checked(passed.applied, passed.pulled.witnesses)
+                return effects.Checked(passed.applied, passed.pulled.witnesses, passed.alone)
         except Restart as restart:
             return self._spoiled(restart)
         return None

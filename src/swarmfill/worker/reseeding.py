@@ -1,7 +1,8 @@
 """Keeps the seeded state that a standby serves as recent as its weights.
 
 A standby runs no forward pass, so its own BatchNorm statistics stay those of the day it joined. It
-fetches a juror's now and then, and describes itself with those to joiners and checkpoints.
+fetches a juror's now and then, and describes itself with those to joiners and checkpoints. It takes
+them on when it is promoted.
 """
 
 from __future__ import annotations
@@ -14,10 +15,12 @@ from typing import Any, NamedTuple, cast
 import msgspec
 
 from swarmfill.errors import ProtocolError
-from swarmfill.state.layout import Capture, Description, Tensor, arrangement_of
+from swarmfill.state.layout import Capture, Description, State, Tensor, arrangement_of
+from swarmfill.state.parts import finish
 from swarmfill.transfer import Puller, wire
 from swarmfill.transfer.fetch.join import Outline
 from swarmfill.transfer.fetch.witness import Describing
+from swarmfill.transfer.store import store_of
 
 _SHARE_OF_AGE = 1 / 8
 _LEAST_S, _MOST_S, _MOST_IF_SAME_S = 0.2, 10.0, 600.0
@@ -56,6 +59,11 @@ class Reseeder:
         self._asking: tuple[Puller, Describing, _Form] | None = None
         self._fetched: tuple[bytes, _Form] | None = None
 
+    @property
+    def is_ahead(self) -> bool:
+        """It holds newer seeded state than the standby itself."""
+        return self._fetched is not None
+
     def over(self, capture: Capture, step: int) -> Capture:
         """What to serve of this step. It never waits."""
         now = time.monotonic()
@@ -71,6 +79,13 @@ class Reseeder:
             puller, self._due_at = self._open_puller(), now
             self._asking = puller, puller.describe(step), _form_of(capture)
         return cast(Capture, _Reseeded(capture, *self._fetched)) if self._fetched else capture
+
+    def load_into(self, state: State) -> None:
+        """Before it trains. Its tensors are loaded with the bytes that they have."""
+        assert self._fetched
+        description = _Reseeded(state.capture(), *self._fetched).describe()
+        store_of(load := state.load(description))
+        finish(load, description)
 
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""

@@ -27,8 +27,17 @@ from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.spacing import Spacer
 from swarmfill.group.io.turns import Turns
 from swarmfill.group.log.records import Member, Payload
-from swarmfill.group.messages import Disconnect, Envelope, Fingerprints, Knock, Send, Shipping
+from swarmfill.group.messages import (
+    Disconnect,
+    Envelope,
+    Examine,
+    Fingerprints,
+    Knock,
+    Send,
+    Shipping,
+)
 from swarmfill.group.node import TICK_S, Node
+from swarmfill.group.reduce import seconds
 from swarmfill.group.reduce.attempts import Exchange, Headway
 from swarmfill.group.status import GroupStatus
 from swarmfill.net.credentials import Credentials
@@ -86,6 +95,9 @@ class GroupService:
         self._exchanger: Exchanger | None = None
         self._on_notice = on_notice
         self.on_fingerprints: Callable[[str, Fingerprints], None] = lambda name, body: None
+        self.examine: Callable[[Callable[[tuple[int, bytes] | None], None], int], None]
+        self.examine = lambda answer, step: None
+        """Has the trainer's state hashed, at this step or a later one."""
         self._sounded: list[str] = []
         self._poll_due = False
         self._turns = Turns()
@@ -297,12 +309,17 @@ class GroupService:
             elif isinstance(output, Knock):
                 self._knocks.add(task := asyncio.create_task(self._knock(output.member)))
                 task.add_done_callback(self._knocks.discard)
+            elif isinstance(output, Examine):
+                self.examine(functools.partial(self._attest, output), output.step)
             else:
                 if isinstance(output, Stepped):
                     self._step_bytes = len(output.payload)
                 self._on_notice(output)
         if (exchange := self._node.exchange) or self._exchanger:
             self._stripes().pursue(exchange)
+
+    def _attest(self, asked: Examine, held: tuple[int, bytes] | None) -> None:
+        self._tell(lambda _: seconds.answer(self._node.context, asked, held))
 
     async def _knock(self, member: Member) -> None:
         reached = await knock(member.name, member.address, self._credentials)

@@ -55,6 +55,8 @@ class Checker:
         self._spots = SpotChecker()
         self._misled: set[Worker] = set()
         """They have copied another program's state, and given no root since."""
+        self._on_one_word: dict[Worker, str] = {}
+        """Wrong copies that have yet to be compared with a second juror's."""
         self._verified: set[str] = set()
         self._next = Run(world.job, {0: world.job.first_state})
 
@@ -73,6 +75,8 @@ class Checker:
 
     def told(self, worker: Worker, command: events.Command) -> None:
         """Promise 1: only a worker with the whole, right state asks to be admitted."""
+        if isinstance(command, events.Testimony) and worker in self._on_one_word:
+            self._check_second(worker, self._on_one_word.pop(worker), command.disputes)
         if isinstance(command, events.Admit):
             self._check_state(worker, worker.life.run, worker.life.step, "1: asked for admission")
             self._verified.add(worker.name)
@@ -102,15 +106,38 @@ class Checker:
     def loaded(self, worker: Worker, run_id: bytes, step: int) -> None:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         run = self.runs[run_id]
+        self._on_one_word.pop(worker, None)
         if not (worker.corrupt or run.knows(step, worker.state)):
             what = f"promise 3: {worker.name} copied a wrong step {step}"
             if self._is_from_another_program(run, step, worker):
                 self.truth.concede(what, Doubt.UNHEARD)
                 worker.corrupt = True
                 self._misled.add(worker)
+            elif (step, worker.state) in self._wrong and self._may_ask_second(run, worker):
+                worker.corrupt, self._on_one_word[worker] = True, what
             elif (step, worker.state) in self._wrong:
                 self.truth.copied(run, worker, step, what)
         self._check_state(worker, run_id, step, "3: finished a pull")
+
+    def _may_ask_second(self, run: Run, worker: Worker) -> bool:
+        pulled = worker.pulls.pulled
+        return bool(pulled and len(pulled.witnesses) == 1 and self.truth.right_jurors(run))
+
+    def _check_second(self, worker: Worker, what: str, disputes: bool) -> None:
+        """It passes for verified only if no right juror could be asked through its donor."""
+        run, world = self.runs[worker.life.run or b""], self._world
+        if disputes or run.knows(worker.step, worker.state):
+            return
+        donor = world.workers.get(worker.lineage.donor)
+        way = donor and not donor.lane.dead and self.truth.is_juror(run.view, donor)
+        seconds = [each.name for each in self.truth.right_jurors(run) if each.lineage.compared]
+        if (
+            way
+            and seconds
+            and not any(map(world.troubled, run.view.members.keys() | {worker.name}))
+        ):
+            raise Violation(f"{what}, though {seconds[0]} could have been asked")
+        self.truth.copied(run, worker, worker.step, what)
 
     def saved(self, checkpoint: Checkpoint, outcome: Pulled | JoinRefused) -> None:
         """A checkpoint is of one step, and wrong only if all who vouched for it were."""

@@ -6,6 +6,8 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
 from swarmfill.group import status
+from swarmfill.group.messages import Examine
+from swarmfill.group.reduce import seconds
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.line import Line
 from swarmfill.transfer import wire
@@ -77,6 +79,13 @@ class Donor:
         elif line in self._visits and isinstance(request, wire.Question):
             desk.ask(self._visits[line], request, now)
         self.settle_soon()
+
+    def attest(self, asked: Examine) -> None:
+        def answer(held: tuple[int, bytes] | None) -> None:
+            held = held and (held[0], self._world.roots[held[1]])
+            seconds.answer(self._sidecar.node.context, asked, held)
+
+        self._desk.examine(answer, asked.step)
 
     def hear_keeper(self, message: ipc.ToDonor, memory: memoryview | None) -> None:
         self._desk.hear(message, memory, self._world.timeline.now)

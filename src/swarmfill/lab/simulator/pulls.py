@@ -101,7 +101,7 @@ class Pulls:
         self.setbacks.passed()
         self._world.checker.parts.checked(self._worker)
         self._loaded(passed.pulled, self._worker.life.step)
-        return effects.Checked(passed.applied, passed.pulled.witnesses)
+        return effects.Checked(passed.applied, passed.pulled.witnesses, passed.alone)
 
     def _loaded(self, pulled: Pulled, step: int) -> None:
         worker, target, self.pulled = self._worker, self.target, pulled

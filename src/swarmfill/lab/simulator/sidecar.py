@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from swarmfill.group import events, status
 from swarmfill.group.catchup.learner import LARGE_BYTES
 from swarmfill.group.log.records import Member
-from swarmfill.group.messages import Disconnect, Knock, Send
+from swarmfill.group.messages import Disconnect, Examine, Knock, Send
 from swarmfill.group.node import TICK_S, Node
 from swarmfill.group.reduce.attempts import Exchange, Headway
 from swarmfill.lab.simulator.donor import Donor
@@ -135,6 +135,8 @@ class Sidecar:
             elif isinstance(output, Knock):
                 done = functools.partial(self.node.knocked, output.member)
                 self._network.knock(self, output.member.address, done)
+            elif isinstance(output, Examine):
+                self.donor.attest(output)
             elif isinstance(output, events.Notice):
                 self._notify(output)
         self.exchanger.pursue(self.node.exchange)

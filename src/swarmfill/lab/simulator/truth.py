@@ -117,6 +117,9 @@ class Truth:
             self._wronged, self._extinct = None, wronged
         return [each for each in held if not each.corrupt]
 
+    def right_jurors(self, run: Run) -> list[Worker]:
+        return [each for each in self.copies(run) if self.is_juror(run.view, each)]
+
     def ruled(self, run: Run, view: View, verdict: Verdict) -> None:
         """A step need not wait for a copy with no rank, unless some copy is given up by it."""
         step, copies = verdict.step, self.copies(run)

@@ -113,10 +113,10 @@ class Desk:
                 visit.stay, visit.stay_until = step, now + wire.STAY_S
                 self._tell_stay(now)  # Ahead of the reads that count on it.
 
-    def examine(self, answer: Examined) -> None:
+    def examine(self, answer: Examined, min_step: int = 0) -> None:
         """The published step and its root as it is now, whatever was hashed before."""
         if self._published and self._membership.verified:
-            self._inquiries.examine(self._published.step, answer)
+            self._inquiries.examine(max(self._published.step, min_step), answer)
         else:
             answer(None)
 

@@ -24,6 +24,7 @@ from swarmfill.net.listener import Listener
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc, shared
 from swarmfill.transfer.serve.desk import Desk
+from swarmfill.transfer.serve.inquiries import Examined
 from swarmfill.transfer.serve.membership import Directory, Membership, Sounded
 from swarmfill.transfer.serve.visit import Visit
 from swarmfill.transfer.serve.warmup import Warmup
@@ -120,9 +121,12 @@ class Donor:
     async def examine(self) -> tuple[int, bytes] | None:
         """The published step and its root as it is now, whatever was hashed before."""
         answer: asyncio.Future[tuple[int, bytes] | None] = asyncio.Future()
-        self._desk.examine(lambda found: None if answer.done() else answer.set_result(found))
-        self._settling.request()
+        self.examine_then(lambda found: None if answer.done() else answer.set_result(found))
         return await answer
+
+    def examine_then(self, answer: Examined, min_step: int = 0) -> None:
+        self._desk.examine(answer, min_step)
+        self._settling.request()
 
     def _hear_keeper(self) -> None:
         """A few messages at a time, since a keeper that is copying sends them without a pause."""

@@ -26,6 +26,7 @@ async def run(
     figures: Callable[[], tuple[dict[str, float], tuple[str, ...]]],
 ) -> None:
     donor = Donor(keeper, listener, group, headroom.free_memory_bytes)
+    group.examine = donor.examine_then
     admin = Admin(listener, credentials, Config(**start.config), group, donor, figures, start.unit)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
