@@ -6,7 +6,7 @@ import pytest
 
 from swarmfill.group.lifecycle import LEAVE_S
 from swarmfill.lab.simulator.model import Host
-from tests.simulator.staging import group, hosts, run_briskly_until
+from tests.simulator.staging import group, hosts, next_step, run_briskly_until, view
 
 
 def leave_after_a_step(world, names):
@@ -53,3 +53,19 @@ def test_a_leaver_from_which_nothing_is_taken_goes():
     world.leave("w0")
     world.timeline.run(LEAVE_S + 0.3)
     assert world.workers["w0"].sidecar.lane.dead
+
+
+@pytest.mark.parametrize("leavers", [["w0"], ["w0", "w2"], ["w0", "w1"], ["w1", "w2"]])
+def test_voters_may_leave_while_gradients_take_long_to_cross(leavers):
+    world = group("aaa"[: len(leavers) + 1], update_bytes=4_000_000)
+    next_step(world)
+    for each in world.live():  # Each gradient now takes 10 s.
+        each.sidecar.host = replace(each.sidecar.host, gbps=0.003)
+    world.fault("every link", "is slow")
+    world.timeline.run(1.5)
+    step = view(world).step
+    for name in leavers:
+        world.leave(name)
+    world.timeline.run(90)
+    assert view(world).step > step + 3
+    assert all(world.workers[name].sidecar.lane.dead for name in leavers)

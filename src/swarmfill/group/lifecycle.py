@@ -33,7 +33,7 @@ class Petitioner:
         self.farewell: int | None = None
         self._leaving_since: float | None = None
         self._left = False
-        self._owed_index = -1
+        self._owed_step = self._owed_index = -1
         """The last record that its trainer may have heard of."""
         self._taken_at = self._lingered_at = 0.0
         self._petitioned: tuple[object, float] = (None, 0.0)
@@ -46,14 +46,13 @@ class Petitioner:
         if not self.leaving:
             self._leaving_since = self._taken_at = now = self._context.clock.now
             self._lingered_at = now + LEAVE_S - _LINGERING_S
-            self._owed_index = view.index if view else -1
+            self._owed_step, self._owed_index = (view.step, view.index) if view else (-1, -1)
 
     def see_off(self) -> None:
         context, now = self._context, self._context.clock.now
         if not self.leaving or self._left:
             return
-        if any(peer.gossip.taking for peer in self._lacking()):
-            self._taken_at = now
+        self._taken_at = max([self._taken_at, *(peer.heard_at for peer in self._moving())])
         if now - self._taken_at > LEAVE_S or self._may_go():
             self._left = True
             context.outputs.append(Left())
@@ -116,6 +115,16 @@ class Petitioner:
         followers = (peer for peer in self._lacking() if peer.name not in view.ranked)
         waiting = any(peer.stance.watching for peer in followers)
         return (holders >= view.majority or not view.voters) and not waiting
+
+    def _moving(self) -> list[Peer]:
+        """Those that are taking what it owes them. While it has a vote, any member with which a
+        payload moves, since the word that would take that vote may be queued behind it."""
+        context = self._context
+        moving = [peer for peer in self._lacking() if peer.gossip.taking]
+        if context.voter and context.view.step <= self._owed_step + 1:
+            members = filter(context.is_member, context.peers.table.values())
+            moving += [p for p in members if p.gossip.taking or context.peers.is_sending(p)]
+        return moving
 
     def _lacking(self) -> list[Peer]:
         """Those that it hears, and that have yet to get a record which it owes them."""

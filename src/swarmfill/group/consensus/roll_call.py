@@ -6,6 +6,7 @@ from collections.abc import Collection
 
 from swarmfill.group.context import Context
 from swarmfill.group.log.records import Member
+from swarmfill.group.membership.failure_detector import SILENCE_S
 
 
 class RollCall:
@@ -13,7 +14,7 @@ class RollCall:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.number = 0
+        self.number, self._began = 0, 0.0
         self.called: tuple[str, ...] = ()
         self._going: set[str] = set()
 
@@ -23,7 +24,8 @@ class RollCall:
     def passed(self, voters: Collection[Member], going: set[str]) -> bool:
         """Whether most of them have answered since the last of the `going` was known to go."""
         if not (self.called and going <= self._going):
-            self.number = int(self._context.clock.now * 1e6)  # No earlier call of its own had it.
+            self._began = self._context.clock.now
+            self.number = int(self._began * 1e6)  # No earlier call of its own had it.
         self._going, self.called = going, tuple(each.name for each in voters)
         return 2 * sum(map(self._answered, voters)) > len(voters)
 
@@ -33,4 +35,6 @@ class RollCall:
         if member == context.me or not context.view.has(member.name, member.incarnation):
             return True
         peer = context.peer(member.name)
-        return peer.stance.present == self.number and context.confirms(member.name)
+        # The call or its answer may be queued behind a large payload. The dead are silent by now.
+        outlasted = peer.heard_at > self._began + SILENCE_S + 2 * peer.rtt_s
+        return (peer.stance.present == self.number or outlasted) and context.confirms(member.name)

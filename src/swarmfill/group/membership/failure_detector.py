@@ -15,6 +15,7 @@ SILENCE_S = 0.7
 """Plus two round trips, and more on a machine that lags."""
 _SETTLED_S = 1.5
 _DEAF_S = 0.4
+_SENDING_S = 1.0
 _REDIAL_S = 3.0
 _FORGET_S = 8.0
 _REINCARNATIONS = 1 << 16
@@ -141,6 +142,10 @@ class Peers:
     def hears(self, peer: Peer) -> bool:
         """Bytes have arrived lately."""
         return self._clock.now - peer.heard_at <= self._patience_s(peer)
+
+    def is_sending(self, peer: Peer) -> bool:
+        """A payload's bytes have arrived lately."""
+        return self._clock.now - peer.bulk_at < _SENDING_S
 
     def silent(self, peer: Peer, longer_s: float = 0.0) -> bool:
         since = peer.watched_since

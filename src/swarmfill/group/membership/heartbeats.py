@@ -12,7 +12,6 @@ from swarmfill.group.stalls import Stalls
 
 _SCOUTS, _ASKED_NEIGHBORS = 2, 8
 _SCOUT_S = 1.5
-_TAKING_S = 1.0
 _ANY_SIZE = 1 << 32
 
 
@@ -116,7 +115,7 @@ class Beats:
             turn=self._turn(peer) if replica.office else 0,
             wanted_size=_ANY_SIZE if self.entering else context.me.wanted_size,
             tally=replica.round.attempts.tally(),
-            taking=context.clock.now - peer.bulk_at < _TAKING_S,
+            taking=context.peers.is_sending(peer),
         )
 
     def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:
