@@ -12,8 +12,8 @@ Subject: Operators. Rank 1. Fixed.
 its present name. Any other link is replaced. Going by the name alone lost, since a link to a new name on a volume would
 have worked once. A file that a link in the folder leads to is never thinned.
 
-**Cost.** A new, optional key in the metadata. A link to a file of another name that an earlier release wrote is
-replaced.
+**Cost.** A new, optional key in the metadata. The rule was
+[refined](direct-pull-cuts-link-to-volume.md) for volumes.
 
 **Test.**
 `tests/worker/test_checkpoint_writers.py::test_a_link_never_costs_a_file_with_a_name_of_the_users_own`,

@@ -6,6 +6,7 @@ import fcntl
 import os
 import resource
 import shutil
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -218,6 +219,25 @@ def test_a_link_to_a_volume_is_followed(site, tmp_path, name):
     for step in (1, 2, 3):
         site.save(step)
     assert (steps_in(volume), site.path.is_symlink()) == ([1, 2, 3], True)
+
+
+@pytest.mark.parametrize("first_through_the_link", [True, False])
+def test_a_link_outlasts_saves_straight_to_its_volume(site, tmp_path, first_through_the_link):
+    (volume := tmp_path / "volume").mkdir()
+    (link := site.path).symlink_to(real := volume / "run7.safetensors")
+    for step, site.path in enumerate([link if first_through_the_link else real, real, link]):
+        site.pull(step, noise(1), keep=0 if first_through_the_link else 6)
+    assert (swarmfill.restore(noise(1), real), link.is_symlink()) == (2, True)
+
+
+def test_a_link_to_a_kept_file_on_another_disk_is_neither_followed_nor_replaced(site):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as volume:
+        if os.stat(volume).st_dev == site.folder.stat().st_dev:
+            pytest.skip("There is no second file system.")
+        site.path.symlink_to(shutil.move(site.save(1), f"{volume}/release.safetensors"))
+        with pytest.raises(swarmfill.SwarmfillError, match="step 2 was saved as"):
+            site.save(2)
+        assert (site.path.is_symlink(), steps_in(site.folder)) == (True, [1, 2])
 
 
 @pytest.mark.parametrize("code", [errno.EIO, errno.ENOMEM])

@@ -19,7 +19,7 @@ from typing import IO, Any, NoReturn
 
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import history, retention, writers
-from swarmfill.checkpoint.copies import LONGEST_LABEL_BYTES, Copy
+from swarmfill.checkpoint.copies import EARLIER, LONGEST_LABEL_BYTES, Copy, named
 from swarmfill.checkpoint.retention import Placed
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.state.layout import Description
@@ -52,7 +52,7 @@ class Draft:
         self._beating = contextlib.ExitStack()
         try:
             self._target = _target_of(path)
-            self._through_link = self._target.name != path.name
+            self._through_link = self._target.name != path.name or _was_linked(self._target)
             self._claim()
         except OSError as error:
             if error.errno not in history.FULL:  # Otherwise `load` makes room for one more file.
@@ -147,6 +147,13 @@ class Draft:
         self._worthless = False
         try:
             writers.tidy(self._target)
+            if _leaves_its_disk(self._target):  # To replace it would take the files off a volume.
+                path = retention.set_beside(self._path, self._target)
+                raise SwarmfillError(
+                    f"{self._target} leads to a file of another name, which may be one to keep. "
+                    f"That is unchanged, and step {contents.step} was saved as {path}. "
+                    "Remove the link, or give it and that file the same name."
+                )
             with writers.turn(self._target) as ours:
                 if ours:
                     placed = retention.place(self._path, self._target, contents.keep, doubt)
@@ -300,10 +307,8 @@ def _target_of(path: Path) -> Path:
         regular = True
     if not regular:
         raise ConfigError(f"{path} is not a regular file. Name the checkpoint's file.")
-    if target.name != path.name and target.exists():
-        saved = Copy.at(target)
-        if not (saved and saved.contents.linked_as == target.name):
-            target = path.parent.resolve() / path.name
+    if target.name != path.name and target.exists() and not _is_saved_to(target):
+        target = path.parent.resolve() / path.name
     most_bytes = os.pathconf(target.parent, "PC_NAME_MAX") - LONGEST_LABEL_BYTES
     if len(os.fsencode(target.name)) > most_bytes > 0:
         raise ConfigError(
@@ -311,6 +316,22 @@ def _target_of(path: Path) -> Path:
             f"at most {most_bytes} bytes."
         )
     return target
+
+
+def _is_saved_to(path: Path) -> bool:
+    """It is the latest of a series, and no file that somebody has set aside."""
+    return _was_linked(path) or any(named(path, EARLIER))
+
+
+def _was_linked(path: Path) -> bool:
+    with contextlib.suppress(OSError):
+        if saved := Copy.at(path):
+            return saved.contents.linked_as == path.name
+    return False
+
+
+def _leaves_its_disk(link: Path) -> bool:
+    return link.is_symlink() and link.resolve().parent.stat().st_dev != link.parent.stat().st_dev
 
 
 def _room_for(header: bytes) -> int:
