@@ -11,7 +11,7 @@ import xxhash
 import swarmfill
 
 PERIOD = 5  # A gradient is a fixed ramp plus this many values of its own, repeated.
-STRIDE = 4099  # An update changes one element in this many.
+STRIDE = 4099  # An update changes one byte in about this many.
 SAMPLES, BATCH = 997, 4
 POISON = 13  # A batch with this sample gives a gradient that is not finite.
 PARTS = {
@@ -48,6 +48,8 @@ class Model:
             raw = np.full(size, 0xA5, np.uint8)
             if seed is not None:
                 raw[:] = generator.integers(0, 256, size, np.uint8)
+                if dtype[0] == "f":  # Without the exponent's top bit, a value is finite.
+                    raw.reshape(-1, int(dtype[1:]))[:, -1] &= 0xBF
             self._owners.append(part)
             self.arrays.append(raw.view(dtype).reshape(-1, columns))
             return self.arrays[-1]
@@ -98,8 +100,10 @@ class Model:
         for part, array in zip(self._owners, self.arrays, strict=True):
             if part is not None and part not in scope:
                 continue
-            raw = array.reshape(-1).view(np.uint8)
-            touched = raw[number % min(STRIDE, raw.size) :: STRIDE]
+            # Of a float only the lowest byte changes, since `pull` takes a new NaN for a ruin.
+            width = array.itemsize if array.dtype.kind == "f" else 1
+            raw, stride = array.reshape(-1).view(np.uint8)[::width], STRIDE // width
+            touched = raw[number % min(stride, raw.size) :: stride]
             touched *= 5
             touched += np.uint8(number % 251 + (part in skew))
 

@@ -173,6 +173,13 @@ def test_an_event_that_never_fires():
     assert unjudged(story.end()) == {(0, "events that never fired", None): 1}
 
 
+def test_the_end_does_not_excuse_a_worker_that_differs_with_no_flipped_bit():
+    story = trained()
+    run = story.end()
+    story.note("w1", h.Ended, "diverged", "NotReproducible")
+    assert [(each.promise, each.host) for each in check(run).violations] == [(0, "w1")]
+
+
 def test_a_failure_after_the_end():
     story = trained()
     run = story.end()

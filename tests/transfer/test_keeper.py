@@ -15,6 +15,7 @@ import xxhash
 from swarmfill import _native, transfer
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.errors import JoinRefused
+from swarmfill.state import tree
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.serve import ipc, shared
 from tests.transfer.rig import blank, make_state, resident_bytes, same, stamp
@@ -219,3 +220,13 @@ def test_a_pool_may_have_more_addresses_than_the_host_has_memory():
         memory[size - 1] = 7
         seen = shared.receive(theirs)[1]
     assert seen[size - 1] == 7 and memoryview(seen).readonly
+
+
+def test_sizing_the_pool_reads_none_of_the_state(rig, monkeypatch):
+    """On a GPU a read is a copy to the host, for which the first steps would wait."""
+    read = []
+    monkeypatch.setattr(tree._Capture, "buffers", read.append)
+    (member,) = rig.start(STATE)
+    wait_until(lambda: member.server.keeper._layouts.latest)
+    with member.server.changing():
+        assert not read

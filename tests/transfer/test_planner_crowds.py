@@ -151,3 +151,19 @@ def test_a_first_flight_that_begins_late_is_not_taken_for_a_slow_link():
 def test_bytes_that_waited_to_be_read_do_not_raise_the_pace():
     paces = first_flight(lambda s: JUMP_RATE * (0.04 if 0.04 < s < 0.064 else s), 0.07)
     assert max(paces) < 2.8 * JUMP_RATE
+
+
+@pytest.mark.parametrize(("restarts", "again"), [(0, True), (1000, False)])
+def test_a_bundle_that_was_often_begun_again_is_at_last_left_to_finish(restarts, again):
+    run = Run([30_000_000], [Donor(1, 10), Donor(1, 10)])
+    while not run.ledger.drafts:
+        run.tick()
+    (draft,) = run.ledger.drafts.values()
+    run.planner._restarts[draft.bundle] = restarts
+    run.planner._take_over(draft, 10.0, list(run.planner.donors.values()))
+    assert (not run.ledger.drafts) == again
+
+
+def test_the_last_bundles_do_not_go_to_a_donor_that_would_end_later():
+    run = Run([60_000] * 8, [Donor(0.1, 4), Donor(0.002, 4), Donor(0.002, 4)]).finish()
+    assert run.now < 0.27  # Without that rule, 0.294.

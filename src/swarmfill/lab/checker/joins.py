@@ -203,13 +203,15 @@ def small_losses(run: Run) -> Iterator[Finding]:
 def no_failures(run: Run) -> Iterator[Finding]:
     """A fault may cost time, or a refusal. It never makes another worker raise or crash."""
     excused: defaultdict[str, list[str]] = defaultdict(list)
+    flipped = any(each.first(Corrupted) for each in run.histories)
     for history in run.histories:
         ended = history.first(Ended)
         if not ended or ended.how not in ("failed", "diverged"):
             continue
         if (history.defect, ended.how) == ("apply", "diverged"):
             continue
-        if ended.at_s > run.end_s:
+        # An ending can break a worker's links, but only a flipped bit can make it differ.
+        if ended.at_s > run.end_s and (ended.how == "failed" or flipped):
             excused["the lab was ending the run"].append(history.host)
         elif ended.how == "diverged" and no_sound_majority(run, ended.at_s):
             excused["the lab had corrupted half of the members"].append(history.host)
