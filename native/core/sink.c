@@ -92,6 +92,7 @@ static PyObject *sink_expect(Sink *self, PyObject *args) {
     if (!require_own(self->generation) || !PyArg_ParseTuple(args, "nnI", &start, &stop, &version)) return NULL;
     if (start < 0 || stop < start || (size_t)stop > self->count) return PyErr_Format(PyExc_ValueError, "no such shards");
     for (Shard *shard = self->shards + start; shard < self->shards + stop && !self->sealed; shard++) {
+        if (version && !shard->staged && !shard->span.memory) return PyErr_Format(PyExc_ValueError, "a shard was released");
         shut(self, shard);
         pthread_mutex_lock(&shard->lock);
         shard->unclaimed = shard->unwritten = block_count(shard->span.bytes);
@@ -148,6 +149,17 @@ static PyObject *sink_arrived(Sink *self, PyObject *args) {
 static PyObject *sink_ring(Sink *self, PyObject *socket) {
     if ((self->bell = PyObject_AsFileDescriptor(socket)) < 0) return NULL;
     self->rings = true;
+    Py_RETURN_NONE;
+}
+
+static PyObject *sink_release(Sink *self, PyObject *args) {
+    Py_ssize_t start, stop;
+    if (!require_own(self->generation) || !PyArg_ParseTuple(args, "nn", &start, &stop)) return NULL;
+    if (start < 0 || stop < start || (size_t)stop > self->count) return PyErr_Format(PyExc_ValueError, "no such shards");
+    for (Shard *shard = self->shards + start; shard < self->shards + stop; shard++) {
+        shut(self, shard);
+        Py_CLEAR(shard->span.memory);
+    }
     Py_RETURN_NONE;
 }
 
@@ -208,5 +220,5 @@ static void sink_dealloc(Sink *self) {
 
 static PyMethodDef methods[] = {METHOD(sink, expect, METH_VARARGS), METHOD(sink, landed, METH_NOARGS),
                                 METHOD(sink, arrived, METH_VARARGS), METHOD(sink, seal, METH_NOARGS),
-                                METHOD(sink, ring, METH_O), {NULL}};
+                                METHOD(sink, ring, METH_O), METHOD(sink, release, METH_VARARGS), {NULL}};
 TYPE(Sink, sink, .tp_methods = methods);

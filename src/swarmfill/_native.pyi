@@ -101,6 +101,9 @@ class Sink:
     def expect(self, start: int, stop: int, version: int, /) -> None:
         """Empties these shards. They then take blocks of this version only, or with 0 none."""
 
+    def release(self, start: int, stop: int, /) -> None:
+        """Lets go of these shards' memory. They take no block ever again."""
+
     def ring(self, socket: int, /) -> None:
         """Before `expect`. Until `seal`, this gets a byte whenever a shard lands."""
 

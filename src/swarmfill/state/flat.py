@@ -122,11 +122,9 @@ class Memory:
     def buffers(self) -> Sequence[memoryview]:
         return with_copies(self._own, self._copied, lambda at: arrays.bytes_of(self._arrays[at]))
 
-    def write_back(self, buffers: list[memoryview], only: Iterable[int] | None = None) -> None:
-        """Those of the `buffers` that were copies."""
-        for at in self._copied if only is None else only:
-            if self._own[at] is _NONE:
-                arrays.fill(self._arrays[at], buffers[at])
+    def copied(self) -> dict[int, Array]:
+        """By place, the arrays whose `buffers` are copies."""
+        return {at: self._arrays[at] for at in self._copied}
 
 
 class _Name(str):

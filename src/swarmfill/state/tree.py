@@ -19,6 +19,7 @@ from swarmfill.state.layout import Description, Tensor, require_same
 from swarmfill.state.parts import Declaration, Parts
 from swarmfill.state.placement import Place, Placement
 from swarmfill.state.sharing import Path, Sharing
+from swarmfill.state.turnover import Turnover
 
 log = logging.getLogger(__name__)
 
@@ -64,6 +65,10 @@ class Tree:
         contents = [(spec.name, spec.dtype, spec.shape, bytes(data)) for spec, data in pairs]
         said = self._seeded.placement(flat).encode()
         return _Capture(self._replicated, (flat.values, contents, said))
+
+    def changing(self, whole: bool) -> None:
+        """`apply` is about to run, on all the parts if `whole`."""
+        self._replicated.changing(whole)
 
     def load(self, description: Description) -> _Load:
         said, seeded = _read(description.seeded)
@@ -125,6 +130,7 @@ class _Root:
         self.in_use = False
         """It has been captured, so its arrays are the run's and no longer only the caller's."""
         self._odd: _Odd = {}
+        self._turnover = Turnover()
 
     def flatten(self) -> Flat:
         with self._lock:
@@ -133,7 +139,13 @@ class _Root:
             except UnsupportedValue as error:
                 self.failure = error  # The training thread raises it at its next step.
                 raise
+            self._turnover.walked(self._flat.arrays)
             return self._flat
+
+    def changing(self, whole: bool) -> None:
+        with self._lock:
+            if not self._turnover.may_keep(whole):
+                self._flat = None
 
     def begin(self) -> Flat:
         """The tree as it was last seen. The first call notes that it began so."""
@@ -272,9 +284,19 @@ class _Filling:
         self.replaces = targets is not flat.arrays
         self._memory = Memory(targets) if self.replaces else flat.memory
         self.buffers = list(self._memory.buffers())
+        self._copied = self._memory.copied()
 
     def settle(self, tensors: Sequence[int] | None = None) -> None:
-        self._memory.write_back(self.buffers, tensors)
+        for at in self._copied if tensors is None else self._copied.keys() & tensors:
+            arrays.fill(self._copied[at], self.buffers[at])
+
+    def release(self, tensors: Sequence[int]) -> None:
+        """It would otherwise keep alive each array that `apply` replaces."""
+        with contextlib.suppress(AttributeError):
+            del self._flat, self._targets, self._memory
+        for at in tensors:
+            self.buffers[at] = memoryview(b"")
+            self._copied.pop(at, None)
 
     def take(self, values: bytes, theirs: Placement | None = None) -> None:
         said = _sharing_of(theirs) if theirs and theirs != self._theirs else None
@@ -339,6 +361,10 @@ class _Load:
 
     def settle(self, tensors: Sequence[int]) -> None:
         self._filling.settle(tensors)
+
+    def release_settled(self, tensors: Sequence[int]) -> None:
+        """From now on only `settle` and this may be called."""
+        self._filling.release(tensors)
 
     def begin(self, description: Description) -> None:
         said, seeded = _read(description.seeded)

@@ -41,6 +41,10 @@ class HostStore:
     def memory(self, places: Sequence[int]) -> Sequence[memoryview]:
         return list(map(self._buffers.__getitem__, places))
 
+    def forget(self) -> None:
+        """Some of the buffers have been taken out of the list."""
+        self._memories.clear()
+
     def staging(self) -> memoryview:
         raise NotImplementedError("every block lands in its buffer")
 

@@ -242,7 +242,7 @@ def found(
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
     state_bytes = source.capture().describe().nbytes
-    engine = _start(Engine(source, apply, config), on_start)
+    engine = _start(Engine(source, _announced(source, apply), config), on_start)
     engine.run(engine.life.found(events.Found(int(step), reduction, int(size), state_bytes)))
     return Worker(engine)
 
@@ -304,7 +304,7 @@ def _enter(
             "Cannot join: `neighbors` is empty. List a member's address, or call `found` to start "
             "a new run."
         )
-    engine = _start(Engine(state, apply, config, on_progress), on_start)
+    engine = _start(Engine(state, _announced(state, apply), config, on_progress), on_start)
     engine.run(engine.life.join(standby))
     engine.finish_join()
     return engine
@@ -317,6 +317,18 @@ def _start(engine: Engine, on_start: OnStart | None) -> Engine:
             on_start(engine.sidecar.interrupt)
         stack.pop_all()
     return engine
+
+
+def _announced(state: State, apply: Apply) -> Apply:
+    """A tree has to let go of its arrays first, since `apply` may replace them."""
+    if not isinstance(state, Tree):
+        return apply
+
+    def announced(update: Update) -> object:
+        state.changing(whole=not update.partial)
+        return apply(update)
+
+    return announced
 
 
 def _as_state(state: Any, seeded: Any, parts: Declaration | None = None) -> State:

@@ -33,6 +33,20 @@ class Loading:
             store = HostStore(buffers)
         self._store = store
         self.settled: set[int] = set()
+        self.sink: _native.Sink | None = None
+        self._released: set[int] = set()
+
+    def release(self, bundles: Iterable[int]) -> None:
+        """Nothing more is written to these, and `apply` may replace their arrays by new ones."""
+        release = getattr(self.load, "release_settled", None)
+        if not (release and self.sink and isinstance(self._store, HostStore)):
+            return
+        for bundle in {*bundles} - self._released:
+            shards = self.division.shape.shards[bundle]
+            self.sink.release(shards.start, shards.stop)
+            release(self.division.bundles[bundle].tensors)
+            self._released.add(bundle)
+        self._store.forget()
 
     def describe(self) -> Description:
         return self.description
@@ -85,7 +99,8 @@ class StateTarget:
             ranges = shards[own.start : own.stop]
             spans += ((memory, start, size) if memory else size for _, start, size in ranges)
         if not any(isinstance(each, int) for each in spans):
-            return _native.Sink(number, spans, left)
+            self.loading.sink = _native.Sink(number, spans, left)
+            return self.loading.sink
         self._flush()
         self._uploader = Uploader(store, shards)
         return _native.Sink(number, spans, left, self._uploader.stage)
@@ -114,6 +129,7 @@ class StateTarget:
             self._flush()
         if new and isinstance(loading.load, PartLoad):
             loading.load.settle([at for bundle in new for at in bundle.tensors])
+        loading.release(bundles)
         names = {name for bundle in bundles for name in division.bundles[bundle].parts}
         return tuple(name for name in self._parts.names if name in names) if self._parts else ()
 

@@ -1,0 +1,54 @@
+"""Whether `apply` replaces a tree's arrays by new ones.
+
+A tree's last walk is kept, which spares the next most of its work. But it holds every array, so
+under an `apply` that replaces them it would double the state's memory.
+"""
+
+from __future__ import annotations
+
+import weakref
+from collections.abc import Mapping
+
+from swarmfill.state.arrays import Array
+
+SLIGHT_BYTES = 32 << 20
+"""So much may be held twice."""
+_TRIALS = 4
+"""A step or two may be skipped, and so replace nothing."""
+
+
+class Turnover:
+    def __init__(self) -> None:
+        self._named: Mapping[str, Array] | None = None
+        """The arrays of the walk that is kept."""
+        self._size_bytes = 0
+        self._before: list[tuple[weakref.ref[Array], int]] = []
+        """Those of the last walk that was let go, each with its size."""
+        self._stepped = self._replaces = False
+        self._trials = 0
+
+    def walked(self, named: Mapping[str, Array]) -> None:
+        if named is self._named:
+            return
+        if self._size_bytes > SLIGHT_BYTES:
+            self._let_go()
+            ids = set(map(id, named.values()))
+            gone_bytes = sum(size for ref, size in self._before if id(ref()) not in ids)
+            self._replaces |= gone_bytes > SLIGHT_BYTES
+            self._trials, self._stepped = self._trials + self._stepped, False
+        self._named, self._before = named, []
+        self._size_bytes = sum(each.nbytes for each in named.values())
+
+    def may_keep(self, whole: bool) -> bool:
+        """Asked before `apply`. A large state's walk is kept once a few whole steps have been seen
+        to leave the arrays in place, and until one has not."""
+        if self._size_bytes <= SLIGHT_BYTES or (self._trials >= _TRIALS and not self._replaces):
+            return True
+        self._let_go()
+        self._stepped |= whole
+        return False
+
+    def _let_go(self) -> None:
+        if self._named is not None:
+            self._before = [(weakref.ref(each), each.nbytes) for each in self._named.values()]
+            self._named = None

@@ -1,0 +1,44 @@
+"""An `apply` that replaces its arrays needs no room for the old ones."""
+
+import weakref
+
+import numpy as np
+import pytest
+
+from swarmfill.state import turnover
+from swarmfill.state.tree import Tree
+from tests.worker.test_rolling import Trainer, group  # noqa: F401
+
+
+@pytest.fixture(autouse=True)
+def all_states_are_large(monkeypatch):
+    monkeypatch.setattr(turnover, "SLIGHT_BYTES", 1000)
+
+
+class Replacing(Trainer):
+    def __init__(self, **options):
+        super().__init__(**options)
+        self.kept = []
+
+    def apply(self, update):
+        for name in update.scope:
+            layer = self.state["layers"][name]
+            old, layer["w"] = weakref.ref(layer["w"]), layer["w"].copy()
+            self.kept += [(update.step, name)] * (old() is not None)
+        super().apply(update)
+
+
+def test_neither_a_member_nor_a_rolling_joiner_keeps_what_apply_has_replaced(group, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("tests.worker.test_rolling.Trainer", Replacing)
+    group.start("a")
+    joiner = Replacing(seed=9)
+    group.assert_trains_alike(group.enter("x", joiner, on_progress=group.slowly), joiner)
+    assert joiner.partial and (group.trainers["a"].kept, joiner.kept) == ([], [])
+
+
+def test_the_walk_of_a_state_that_changes_in_place_is_still_kept():
+    tree, walks = Tree({"w": np.zeros(1000)}), []
+    for _ in range(8):
+        walks.append(tree.capture()._flatten().memory)
+        tree.changing(whole=True)
+    assert walks[0] is not walks[1] and walks[-1] is walks[-2]
