@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import os
 import random
 import socket
 import types
@@ -183,3 +184,25 @@ def test_the_refused_count_as_strangers_until_they_are_gone(keys, monkeypatch):
                 assert psutil.Process().num_fds() - before < 20 + 10
 
     uvloop.run(main())
+
+
+def test_writing_to_a_peer_that_has_just_died_logs_nothing(keys, caplog):
+    async def main():
+        async def leave(link):
+            await link.receive(TEXT)
+            with socket.socket(fileno=os.dup(link.socket.fileno())) as bare:
+                bare.shutdown(socket.SHUT_WR)  # As the kernel does for a process that is killed.
+            await asyncio.sleep(60)
+
+        listener = listening.Listener("127.0.0.1:0", keys["a"])
+        listener.handle(Service.STATUS, leave)
+        listener.start()
+        link = await connect(f"127.0.0.1:{listener.port}", Service.STATUS, keys["b"])
+        while not link.closed:
+            for _ in range(10):
+                link.send("hello")
+            await asyncio.sleep(0)
+        listener.close()
+
+    uvloop.run(main())
+    assert "SSL connection is closed" not in caplog.text

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 import time
 from collections import deque
 from typing import TypeVar, cast
@@ -19,6 +20,14 @@ _CHUNK_BYTES = 256 << 10
 _READ_AHEAD_BYTES = 1 << 20
 _LINGER_S = 10.0
 _PADDING = (b"", b"")
+
+
+def _is_news(record: logging.LogRecord) -> bool:
+    """uvloop warns of writes that follow a peer's death, before it has told the writer of that."""
+    return (record.pathname, record.msg) != (__file__, "SSL connection is closed")
+
+
+logging.getLogger("asyncio").addFilter(_is_news)
 
 
 class Channel(asyncio.Protocol):
