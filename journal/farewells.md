@@ -10,7 +10,8 @@ gone. That banned sound samples after [three clean leaves](bugs/three-leaves-ban
 | A last `commit` with a note | It waits for a step, which a notice of preemption may not have time for. |
 | **A farewell on the leaver's petition, kept in the record that removes it** | It costs no wait. One that is lost reads as a silent death, which is the cautious side. |
 
-A farewell is "in good order", or the seed of the batch on which the trainer raised. It is sent only from `close`. An
+A farewell is "in good order", or the seed of the batch on which the trainer raised. It is sent only from the adapter's `close`, and
+"in good order" only [with no batch in hand](bugs/exit-on-a-batch-counts-as-good-order.md). An
 exception that cannot be traced to a batch sends none, and neither does an exit from an exception's handler. Among several
 ranks an exception may only mean that another rank was killed, so it sends none there either.
 

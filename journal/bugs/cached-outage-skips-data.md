@@ -10,13 +10,13 @@ samples were given up.
 **Cause.** The storage counted as working if any control batch loaded, and the first control was the batch that had just
 been read.
 
-**Fix.** Before a sample is blamed, 64 others are drawn at random. If far more of them fail than have so far, the worker
+**Fix.** Before a sample is blamed, up to 64 others are drawn at random, and [fewer if they are slow](probes-get-the-worker-dropped.md). If far more of them fail than have so far, the worker
 waits. What still fails after five minutes is the data's own fault, and becomes the usual share.
 
 Requiring most control batches to load lost: with 5% of bad samples nearly every batch fails. Reading earlier samples
 again lost too, since a page cache holds exactly those.
 
-**Cost.** Each unreadable batch costs 64 more reads. A data set with a large ruined stretch stops each worker once for
+**Cost.** Each unreadable batch costs up to 64 more reads. A data set with a large ruined stretch stops each worker once for
 five minutes.
 
 **Test.** `tests/torch/test_bad_data.py::test_an_outage_that_a_cache_hides_in_part_blames_no_sample`

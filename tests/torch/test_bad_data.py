@@ -18,6 +18,7 @@ import torch
 from torch.utils.data import Subset, get_worker_info
 
 from swarmfill import Commit, Sampler, restore
+from swarmfill.group.events import IN_ORDER
 from swarmfill.torch import DiLoCo, Replica, loader
 from swarmfill.torch.loader import Loader, Unreadable
 from swarmfill.torch.member import Worker
@@ -248,3 +249,64 @@ def test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker(configs, c
 
     assert {*together(configs, [each[1] for each in members], loop)} == {None, 4}
     assert re.search(r"IndexError ends this worker on the samples .*17", caplog.text)
+
+
+def in_a_generator(worker, body):
+    def epochs():
+        with worker:
+            yield
+
+    next(each := epochs())
+    body()
+    each.close()  # As when an exception has left the loop over it.
+
+
+def by_an_exit(worker, body):
+    with contextlib.suppress(SystemExit), worker:
+        body()
+        raise SystemExit(1)
+
+
+def quietly(worker, body):
+    with worker:
+        body()
+
+
+@pytest.mark.parametrize("leave", [in_a_generator, by_an_exit, quietly])
+@pytest.mark.parametrize("committed", [False, True])
+def test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order(
+    configs, monkeypatch, leave, committed
+):
+    model, replica, _ = job(None)
+    worker, said = replica.found(configs[0]), []
+    monkeypatch.setattr(worker.core._engine.sidecar, "bid_farewell", said.append)
+
+    def body():
+        model[0][next(worker.batches(range(LENGTH)))].sum().backward()
+        if committed:
+            worker.commit()
+
+    leave(worker, body)
+    assert said == [IN_ORDER] * committed
+
+
+def test_a_slow_data_set_is_not_probed_for_so_long_that_the_worker_is_dropped(monkeypatch):
+    class Clips:
+        loads = 0
+
+        def __len__(self):
+            return 4000
+
+        def __getitem__(self, index):
+            self.loads += 1
+            if index == 5:
+                raise OSError("it cannot be decoded")
+            return index
+
+    dataset, sampler = Clips(), Sampler(4000, 4, shuffle=False)
+    monkeypatch.setattr(loader, "time", SimpleNamespace(monotonic=lambda: 0.1 * dataset.loads))
+    reader = Loader(sampler, dataset, {})
+    reader.load(0, 1, 0)
+    sampler.state["next"] += 4
+    assert reader.load(0, 1, 0) == loader.Unreadable([5])
+    assert dataset.loads < 25

@@ -167,7 +167,8 @@ def exit_after_an_error():
         (exit_after_an_error, {}),
     ],
 )
-def test_every_apply_learns_whether_a_worker_left_in_good_order(tmp_path, end, said):
+@pytest.mark.parametrize("vouched", [True, False], ids=["with no batch in hand", "unknown"])
+def test_every_apply_learns_whether_a_worker_left_in_good_order(tmp_path, end, said, vouched):
     keys, seen = throwaway_run(tmp_path, "ab"), []
 
     def config(name, *neighbors):
@@ -177,10 +178,14 @@ def test_every_apply_learns_whether_a_worker_left_in_good_order(tmp_path, end, s
         with swarmfill.join({}, lambda _: None, config("b", founder.address)) as worker:
             while not worker.commit([1.0]).used:
                 pass
-            end()
+            try:
+                end()
+            finally:
+                if vouched:
+                    worker.bid_farewell(None)
 
     with swarmfill.found({}, seen.append, config("a")) as founder, ThreadPoolExecutor() as pool:
         pool.submit(visit)
         while not (seen and seen[-1].departed):
             founder.commit([1.0])
-    assert seen[-1].farewells == said
+    assert seen[-1].farewells == (said if vouched else {})

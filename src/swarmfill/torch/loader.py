@@ -25,7 +25,9 @@ OUTAGE_S = 300.0
 """How long a data set that has been readable may be unreadable, before that is believed."""
 _CONTROLS = 3
 _PROBES = 64
-_USUAL_TIMES, _CHANCE_SHARE = 3, 2 / _PROBES
+_PROBING_S, _SOUND_RUN = 0.25, 6
+"""After so long, so many probes in a row that load are enough. The group waits meanwhile."""
+_USUAL_TIMES, _BY_CHANCE = 3, 2
 """If so many more samples fail than have so far, the storage is taken to be away."""
 _OWN_OPTIONS = {"batch_sampler", "batch_size", "drop_last", "in_order", "sampler", "shuffle"}
 
@@ -110,8 +112,8 @@ class Loader:
         while True:
             # These come first, or an outage that ends would blame the batch.
             works = self._reads_others(batch)
-            failing = self._failing_share(batch) if works and self._seen.last_read else 0.0
-            many_fail = failing > _USUAL_TIMES * self._bad_share + _CHANCE_SHARE
+            fails = self._probe(batch) if works and self._seen.last_read else []
+            many_fail = sum(fails) > _USUAL_TIMES * self._bad_share * len(fails) + _BY_CHANCE
             if not isinstance(loaded := self._alone(batch), _Failure):
                 return loaded
             bad = [index for index in batch if self._fails(batch.like([index]))]
@@ -122,7 +124,8 @@ class Loader:
                     self._seen.tried + len(batch),
                     self._seen.bad + max(len(bad), 1),
                 )
-                self._seen.least_bad_share = failing if many_fail else self._seen.least_bad_share
+                if many_fail:
+                    self._seen.least_bad_share = sum(fails) / len(fails)
                 return Unreadable(bad)
             if time.monotonic() >= give_up_at:
                 raise loaded.error
@@ -140,10 +143,16 @@ class Loader:
     def _bad_share(self) -> float:
         return max((self._seen.bad + 1) / (self._seen.tried + 1), self._seen.least_bad_share)
 
-    def _failing_share(self, batch: Batch) -> float:
-        """Of other samples, drawn at random. A cache keeps some readable through an outage."""
+    def _probe(self, batch: Batch) -> list[bool]:
+        """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
         draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
-        return sum(self._fails(batch.like([i])) for i in draws if i not in batch) / _PROBES
+        fails: list[bool] = []
+        hurry_at = time.monotonic() + _PROBING_S
+        for index in (each for each in draws if each not in batch):
+            fails.append(self._fails(batch.like([index])))
+            if time.monotonic() > hurry_at and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
+                break
+        return fails
 
     def _fails(self, batch: Batch) -> bool:
         return isinstance(self._alone(batch), _Failure)

@@ -212,6 +212,8 @@ class Worker:
         self._seen = Seen()
         self._dealt_for: object = None
         self._in_hand: Batch | None = None
+        self._deals = self._between_batches = False
+        """`batches` is in use, and the last batch that it began to load has been committed."""
         self._exit = _entered(training, core)
         self._exit.enter_context(training.training())
         training.seeded.keep()
@@ -259,6 +261,7 @@ class Worker:
     def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
         while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
+            self._deals, self._between_batches = True, False
             if not (batch := sampler.batch(*place)):
                 self._sit_out()
             elif isinstance(loaded := load(*place), Unreadable):
@@ -297,6 +300,7 @@ class Worker:
             raise
         self._commits += 1
         self._dealt_for = self._in_hand = None
+        self._between_batches = self._deals
 
     @property
     def step(self) -> int:
@@ -340,7 +344,10 @@ class Worker:
             log.error("%s ends this worker on the samples %s.", type(error).__name__, list(batch))
         # Among ranks, the error may be only that another has been killed.
         alone = not (torch.distributed.is_available() and torch.distributed.is_initialized())
-        self.core.bid_farewell(batch.seed if batch and alone else None)
+        if batch and alone:
+            self.core.bid_farewell(batch.seed)
+        elif self._between_batches:  # Any way out of a batch, even a quiet one, may be its fault.
+            self.core.bid_farewell(None)
         closed, self._closed = self._closed, True
         with contextlib.ExitStack() as stack:
             if batch and alone and not closed and self.core.ranked and self.core.size == 1:

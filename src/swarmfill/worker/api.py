@@ -66,11 +66,11 @@ class _Peer:
 
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
-        self._engine.bid_farewell()
         self._engine.close()
 
     def bid_farewell(self, batch_seed: int | None) -> None:
-        """For adapters, ahead of `close`: the `Sampler`'s batch in hand, if there is one."""
+        """For an adapter, ahead of `close`: the batch that an exception came from, or None if it
+        knows that no batch is in hand. `close` alone cannot know, and so says nothing."""
         self._engine.bid_farewell(batch_seed)
 
     def interrupt(self) -> None:
