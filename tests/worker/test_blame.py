@@ -189,3 +189,13 @@ def test_every_apply_learns_whether_a_worker_left_in_good_order(tmp_path, end, s
         while not (seen and seen[-1].departed):
             founder.commit([1.0])
     assert seen[-1].farewells == (said if vouched else {})
+
+
+def test_the_last_worker_present_gets_no_batch_of_one_that_may_be_leaving():
+    sampler = Sampler(400, 4, shuffle=False)
+    held = sampler.batch(0, 2)
+    for step in range(1, 60):
+        sampler.advance(Update(step, ("b",), 1, b"", ranks=(1,), size=2, absent={"a": 0}))
+        assert held not in (sampler.batch(0, 2), sampler.batch(1, 2))
+    sampler.advance(Update(60, ("a", "b"), 1, b"", ranks=(0, 1), size=2))
+    assert held in (sampler.batch(0, 2), sampler.batch(1, 2))

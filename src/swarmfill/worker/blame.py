@@ -247,6 +247,14 @@ def waits(
     return lost == 1 and (size == 1 or waited * batches < _FIRST_WAIT_STEPS) and not pressing
 
 
+def awaits_farewell(record: Record, case: Case, size: int) -> bool:
+    """Whether the only worker that is present would get a batch that may just have ended another.
+
+    A voter that leaves is absent for some steps before the record that says why.
+    """
+    return bool(case["missing"]) and size - len(record["absent"]) == 1
+
+
 def is_fatal(record: Record, case: Case, step: int, size: int, pressing: bool) -> bool:
     waited = step - case["since"]
     if pressing and waited >= _WAIT_STEPS and _spares_last_worker(record, case, size):

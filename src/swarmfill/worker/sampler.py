@@ -225,12 +225,14 @@ class Sampler:
 
     def _ready(self, size: int) -> list[Case]:
         record, step, is_barred = self.state["record"], self.state["steps"], self._barring()
-        batches = 1 if self.state["open"] is None else self.state["inner_steps"]
+        leased = self.state["open"] is not None  # A lease is kept until its worker has gone.
+        batches = self.state["inner_steps"] if leased else 1
         return [
             case
             for case in self.state["returned"]
             if self._exists(case["start"])
             and not blame.waits(record, case, step, size, self._is_pressing(case), batches)
+            and (leased or not blame.awaits_farewell(record, case, size))
             and not is_barred(case)
         ]
 
