@@ -6,7 +6,7 @@ import pytest
 
 from swarmfill.group.lifecycle import LEAVE_S
 from swarmfill.lab.simulator.model import Host
-from tests.simulator.staging import group, hosts, next_step, run_briskly_until, view
+from tests.simulator.staging import group, hosts, next_step, run_briskly_until, take_steps, view
 
 
 def leave_after_a_step(world, names):
@@ -69,3 +69,21 @@ def test_voters_may_leave_while_gradients_take_long_to_cross(leavers):
     world.timeline.run(90)
     assert view(world).step > step + 3
     assert all(world.workers[name].sidecar.lane.dead for name in leavers)
+
+
+def test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too():
+    world = group("aa", reduction="gather", update_bytes=20_000_000)
+    world.join(Host("w2"))
+    take_steps(world, 8)
+    world.pause("w0", 6)
+    take_steps(world, 30)
+    world.leave("w1"), world.leave("w2")
+    take_steps(world, 3)
+    world.join(Host("w3"))
+    take_steps(world, 8)
+    assert view(world).voters == ("w0",) and len(view(world).ranked) == 2
+    for each in world.live():
+        each.sidecar.host = replace(each.sidecar.host, gbps=0.04)
+    leave_after_a_step(world, ["w0"])
+    world.timeline.run(LEAVE_S + 1)
+    assert not world.workers["w0"].sidecar.lane.dead

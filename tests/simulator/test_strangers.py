@@ -42,6 +42,23 @@ def test_a_sole_voter_that_was_paused_during_the_recovery_joins_the_new_run():
     assert {*view(world).ranked} == {"w0", "w1"}
 
 
+def test_a_paused_lone_worker_takes_no_step_beside_the_run_that_its_standby_began():
+    world = group([Host("w0", compute_s=0.02)], step_s=0.0)
+    lone, spare = world.workers["w0"], world.join(Host("spare", "far"), standby=True)
+    world.timeline.run(3)
+    world.pause("w0", 25)
+    world.cut(["w0"], ["spare"])
+    world.timeline.run(5)
+    old = world.checker.runs[view(world).run]
+    decided = max(each.step for each in old.views.values())
+    world.recover([spare])
+    world.timeline.run(15)
+    world.heal()
+    world.timeline.run(15)
+    assert max(each.step for each in old.views.values()) == decided
+    assert lone.training and lone.life.run == spare.life.run
+
+
 def test_a_sole_voter_that_still_has_a_partner_is_not_moved():
     world = group("aa", step_s=15)
     spare = world.join(Host("spare"), standby=True)
