@@ -337,19 +337,9 @@ def spoil_the_leaders_total(tmp_path, monkeypatch, hashed):
     play(tmp_path, story)
 
 
-@pytest.mark.xfail(
-    reason="the members take the leader's total, however many of them hold another",
-    raises=(AssertionError, TimeoutError),
-    strict=True,
-)
 def test_a_leader_whose_total_differs_gets_the_members(tmp_path, monkeypatch):
     spoil_the_leaders_total(tmp_path, monkeypatch, digest)
 
 
-@pytest.mark.xfail(
-    reason="it proposes the same record for ever, and every member refuses it",
-    raises=TimeoutError,
-    strict=False,
-)
 def test_a_leader_whose_total_fits_no_hash_does_not_stop_the_run(tmp_path, monkeypatch):
     spoil_the_leaders_total(tmp_path, monkeypatch, lambda _: bytes(16))

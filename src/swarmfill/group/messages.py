@@ -16,6 +16,7 @@ NO_BALLOT = (0, "")
 MAX_LISTED = 512
 """How far past its last whole record a learner is told of others."""
 MAX_CLOGGED = 32
+MAX_DIGESTS = 4
 ANY_BYTES = 1 << 62
 Attempt = tuple[Count, Ballot, Count]
 """The record after which it was begun, its leader's ballot, and a count. The highest holds."""
@@ -65,6 +66,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """Each sender with a member that takes its stripes far too slowly."""
     rates: dict[Count, Count] = {}
     """By rank, the most bytes a second that each holder has moved one way."""
+    digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_DIGESTS)] = ()
+    """Of the holders' totals. There is only one, unless a bit has flipped."""
 
 
 class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -313,12 +316,14 @@ class Inquire(Message, frozen=True):
 
     step: Count
     donor: Text
+    turn: Count
+    """How many have been asked before."""
     asker: Text = ""
     """The address that it came from, if the sender only passes it on."""
 
 
 class Attest(Message, frozen=True):
-    """Answers an `Inquire`, by the way that it came."""
+    """Answers an `Inquire`, by the way that it came. With no root, that juror cannot say."""
 
     step: Count
     root: Digest

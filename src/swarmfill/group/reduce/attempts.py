@@ -17,7 +17,7 @@ from swarmfill.group.context import Context, Summed
 from swarmfill.group.events import Contribute, Reduction
 from swarmfill.group.log.records import Member
 from swarmfill.group.membership.failure_detector import Peer
-from swarmfill.group.messages import MAX_CLOGGED, StripePlan, Tally
+from swarmfill.group.messages import MAX_CLOGGED, MAX_DIGESTS, StripePlan, Tally
 from swarmfill.group.reduce import stripes
 
 _STILL_S, _TAIL_S = 0.5, 1.0
@@ -165,6 +165,8 @@ class Attempts:
         rates = {rank: rate for each in below for rank, rate in each.rates.items()}
         if self.headway.summed and self.headway.rate and context.ranked:
             rates[context.topology.rank[me]] = self.headway.rate
+        digests = [summed.digest] if (summed := self.headway.summed) else []
+        digests += (digest for each in below for digest in each.digests)
         return Tally(
             self._round,
             self.plan.attempt,
@@ -172,7 +174,13 @@ class Attempts:
             moved_bytes % (1 << 62),
             tuple(clogged[:MAX_CLOGGED]),
             rates,
+            tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
         )
+
+    def is_seconded(self) -> bool:
+        """Another member holds the same total as this one."""
+        summed, others = self.headway.summed, self.tallies(self._context.peers.table.values())
+        return bool(summed and any(summed.digest in each.digests for each in others))
 
     def tallies(self, peers: Iterable[Peer]) -> list[Tally]:
         present = self.plan and (self._round, self.plan.attempt)

@@ -6,19 +6,19 @@ nobody waits for a gradient. Any of it may be lost, and the copy then stays mark
 
 from __future__ import annotations
 
+from msgspec.structs import replace
+
 from swarmfill.group import events
 from swarmfill.group.context import Context
 from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.messages import Attest, Examine, Inquire
 
-_ASKED = 2
-
 
 def ask(context: Context, wish: events.AskSecond) -> None:
-    heard = (p for p in context.peers.table.values() if context.is_member(p))
-    heard = (p for p in heard if context.peers.hears(p))
-    for peer in sorted(heard, key=lambda each: each.name != wish.donor)[:_ASKED]:
-        context.send(peer, Inquire(wish.step, wish.donor))
+    members = (each for each in context.peers.table.values() if context.is_member(each))
+    heard = (each for each in members if context.peers.hears(each))
+    if peer := min(heard, key=lambda each: each.name != wish.donor, default=None):
+        context.send(peer, Inquire(wish.step, wish.donor, wish.turn))
 
 
 def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
@@ -26,21 +26,21 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
         context.send(context.peers.at(body.asker), Attest(body.step, body.root))
     elif isinstance(body, Attest):
         context.outputs.append(events.Seconded(body.step, body.root))
-    elif _may_second(context, body.donor):
+    elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
+        context.send(context.peer(name), replace(body, asker=peer.address))
+    elif name and context.lineage.compared and not context.lineage.former:
         context.outputs.append(Examine(body.step, peer.address, body.asker))
-    elif not body.asker:
-        passed = context.me.name, body.donor, peer.name
-        others = [context.peer(name) for name in context.view.jurors if name not in passed]
-        for other in sorted(others, key=lambda each: not context.peers.hears(each))[:_ASKED]:
-            context.send(other, Inquire(body.step, body.donor, peer.address))
+    else:
+        context.send(peer, Attest(body.step, b"", body.asker))
 
 
 def answer(context: Context, asked: Examine, held: tuple[int, bytes] | None) -> None:
-    if held:
-        context.send(context.peers.at(asked.via), Attest(*held, asked.asker))
+    context.send(context.peers.at(asked.via), Attest(*held or (asked.step, b""), asked.asker))
 
 
-def _may_second(context: Context, donor: str) -> bool:
-    name, lineage = context.me.name, context.lineage
-    own = name != donor and lineage.compared and not lineage.former
-    return own and context.member and name in context.view.jurors
+def _whose_turn(context: Context, peer: Peer, question: Inquire) -> str:
+    """The longest-serving jurors come first. A question is passed on only once."""
+    jurors = [name for name in context.view.jurors if name not in (question.donor, peer.name)]
+    if question.asker:
+        return context.me.name if context.me.name in jurors else ""
+    return next(iter(jurors[question.turn :]), "")

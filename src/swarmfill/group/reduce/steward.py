@@ -107,7 +107,14 @@ class Steward:
             contributors = int.from_bytes(plan.contributors, "little")
             receivers = int.from_bytes(plan.receivers, "little")
             held = attempts.headway.summed is not None and not contributors & ~wanted
-            if held and not receivers & present & ~attempts.holders & ~self._cut:
+            awaited = receivers & present & ~attempts.holders & ~self._cut
+            # Whoever holds another total than the leader's gives it up, so that one must be right.
+            others = attempts.holders & ~self._mask([context.me.name])
+            if held and others and not awaited and not attempts.is_seconded():
+                self._stalls += 1
+                if self._stalls > _HUB_STALLS:
+                    return 0
+            elif held and not awaited:
                 self._took_s = min(self._took_s, context.clock.now - self._began)
                 if self._awaits_guests(plan):
                     return None
@@ -115,10 +122,10 @@ class Steward:
                     self._learn_rates(round)
                 self._usual_s = self._took_s
                 return contributors
-            if held and not contributors & ~present and self._may_hurry(plan):
+            elif held and not contributors & ~present and self._may_hurry(plan, round):
                 self._sums += 1
                 return contributors
-            if not contributors & ~(wanted & present):
+            elif not contributors & ~(wanted & present):
                 if fresh := self._stands_still(round):
                     if held and self._stalls:
                         return contributors  # The rest ask for it when it is proposed.
@@ -185,10 +192,12 @@ class Steward:
             if name == context.me.name or context.peer(name).stance.round >= since_round
         }
 
-    def _may_hurry(self, plan: StripePlan) -> bool:
+    def _may_hurry(self, plan: StripePlan, round: Round) -> bool:
         """It saves the word that everybody holds the total, which some sums need for its rates."""
         context = self._context
         if plan.guests or self._stalls or not self._rates or _deals(self._sums + 1):
+            return False
+        if not round.attempts.is_seconded():
             return False
         others = (context.peer(name) for name in context.core if name != context.me.name)
         copies_s = FAN_OUT * plan.length / statistics.median(self._rates.values())

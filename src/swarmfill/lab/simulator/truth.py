@@ -131,7 +131,7 @@ class Truth:
             run.tied = True
             return
         state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
-        if not self._wronged and not run.is_right(step, state):
+        if not (self._wronged or run.knows(step, state)):
             jurors = (each for each in copies if each in named and self.is_juror(view, each))
             self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
         extinct, self._extinct = self._extinct, None
