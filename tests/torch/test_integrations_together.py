@@ -151,7 +151,7 @@ def test_another_worker_writes_a_checkpoint_whose_writer_has_left(together):
                 os.kill(os.getpid(), signal.SIGKILL)
             control.should_training_stop = step >= 40 or any(Path("out").glob("checkpoint-*"))
 
-        trainer.add_callback(hooks(on_step_end=step_end))
+        trainer.add_callback(hooks(on_train_begin=step_end, on_step_end=step_end))
         trainer.train()
         return os.listdir("out")
 
