@@ -1,5 +1,6 @@
 """A loop that would not learn, or whose ranks would drift apart, is told so."""
 
+import ctypes
 import functools
 
 import pytest
@@ -85,3 +86,14 @@ def test_ddp_is_refused_unless_it_wraps_the_whole_model(scheme, wrap, path, monk
         assert refusal.value.path == path
     finally:
         dist.destroy_process_group()
+
+
+def test_a_graph_that_holds_part_of_the_backward_pass_is_noticed(configs):
+    model = torch.nn.Linear(1, 1)
+    replica, fixed = Replica(model, torch.optim.SGD(model.parameters())), torch.ones(1, 1)
+    model.weight.grad = fixed
+    with replica.found(configs[0]) as worker, pytest.raises(ValueError, match="weight"):
+        for value in range(5):
+            ctypes.c_float.from_address(fixed.data_ptr()).value = value + 1  # As a replay writes.
+            model.bias.sum().backward()
+            worker.commit()

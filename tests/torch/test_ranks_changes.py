@@ -1,12 +1,16 @@
 """A worker of several ranks trains as one process does, through what a program may change."""
 
+import gc
+import os
 import time
+import weakref
 
 import pytest
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.device_mesh import DeviceMesh
+from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 
@@ -93,3 +97,52 @@ def progress(config):
 def test_the_sampler_tells_every_rank_the_same_between_two_calls(lab):
     first, second = lab.run(2, progress, lab.config("a"))
     assert first == second and sorted(first) == list(range(24))
+
+
+def outer_state_on_a_device():
+    model = fully_shard(nn.Linear(64, 64), mesh=dist.init_device_mesh("cpu", (2,)))
+    optimizer = torch.optim.SGD(model.parameters())
+    from tests.device.stand_in import PLACE, Memory
+
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=4, outer_device=PLACE)
+    return replica and Memory.used
+
+
+def test_only_rank_0_takes_room_on_the_outer_device(lab):
+    first, second = lab.run(2, outer_state_on_a_device)
+    assert first and not second
+
+
+def offloaded():
+    from tests.device.stand_in import PLACE
+
+    dist.broadcast = dist.all_reduce = lambda *_, **__: None  # gloo does not know the stand-in.
+    model, mesh = (
+        nn.Linear(8, 8, device="meta"),
+        DeviceMesh.from_group(dist.group.WORLD, PLACE.type),
+    )
+    fully_shard(model, mesh=mesh, offload_policy=CPUOffloadPolicy(pin_memory=False))
+    StreamingDiLoCo(model, torch.optim.SGD(model.parameters()))
+    return model.weight.to_local().device.type
+
+
+def test_shards_on_meta_that_are_offloaded_get_memory_on_the_host(lab):
+    assert lab.run(1, offloaded) == ["cpu"]
+
+
+def frees_in_a_child():
+    from tests.device import stand_in  # noqa: F401
+
+    gc.disable()
+    cycle = [pinned := torch.empty(1)]
+    cycle.append(cycle)
+    alive = weakref.ref(pinned)
+    del cycle, pinned
+    if not (pid := os.fork()):
+        gc.collect()
+        os._exit(alive() is None)
+    return bool(os.waitpid(pid, 0)[1])
+
+
+def test_a_child_of_a_process_with_a_device_collects_none_of_its_garbage(lab):
+    assert lab.run(1, frees_in_a_child) == [False]

@@ -10,6 +10,7 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -660,3 +661,21 @@ def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplo
 
     together(configs, replicas, loop)
     assert before - replicas[0].synced()["weight"][3, 5] > 0.25 and "held back" not in caplog.text
+
+
+def test_a_trainer_that_stalls_as_it_merges_counts_as_hung(configs):
+    trainer, seen = Trainer(overlap=0), []
+    with trainer.replica.found(configs[0]) as worker:
+        pace = trainer.replica._delegate._pace
+        trainer.replica._live.add = lambda *_: seen.append(pace.hangs(time.monotonic() + 1000))
+        trainer.run(worker, 3)
+    assert seen == [True] * 3
+
+
+def test_a_reload_does_not_take_the_step_back(configs):
+    trainer = Trainer(overlap=3)
+    with trainer.replica.found(configs[0]) as worker:
+        trainer.run(worker, 8)
+        behind = syncer.News(syncs=5, reloaded=True)
+        trainer.replica._merge(SimpleNamespace(collect=lambda: behind, lease=None, share=(0, 1)))
+        assert worker.step == 8

@@ -45,3 +45,20 @@ def test_poll_tells_of_a_rank_that_changes_without_a_step():
     assert world.run(life.poll()) is None
     world.news.append(standing(life.step, rank=0))
     assert world.run(life.poll()).used is False
+
+
+def test_a_gradient_from_before_a_poll_that_moved_the_worker_on_is_left_out(tmp_path, monkeypatch):
+    sampler = swarmfill.Sampler(40, 4)
+    keys = throwaway_run(tmp_path / "run", ["a"])["a"]
+    config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0")
+    with swarmfill.found({"data": sampler.state}, sampler.advance, config) as worker:
+        moved = swarmfill.Commit(0, False, (), False)
+        monkeypatch.setattr(worker._engine.life, "poll", lambda: returning(moved))
+        first = sampler.batch(0, 1)
+        assert worker.poll() and not worker.commit([1.0]).used
+        assert worker.poll() and sampler.batch(0, 1) == first and worker.commit([1.0]).used
+
+
+def returning(result):
+    yield from ()
+    return result

@@ -98,6 +98,10 @@ def register(owner: Resumable) -> None:
     _owners[id(owner.state)] = owner
 
 
+def owners_in(root: Any) -> list[Resumable]:
+    return [owner for _, owner in _owners_in(root, ())]
+
+
 def log_replaced(name: str, saved: object, ours: object) -> None:
     log.warning("Restored with %s = %s. The saved run began with %s.", name, ours, saved)
 

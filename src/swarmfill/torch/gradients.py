@@ -22,6 +22,8 @@ _REMEDY = (
 class GradientWatch:
     def __init__(self) -> None:
         self._taken: dict[str, tuple[weakref.ref[torch.Tensor], int]] = {}
+        self._sums: dict[str, float] = {}
+        """Of each old gradient that the program still holds, while its parameter has none."""
         self._empty_commits = 0
         self._had_one = False
 
@@ -49,12 +51,21 @@ class GradientWatch:
             if (grad := param.grad) is not None:
                 if not grad.is_inference():  # Such a tensor has no version.
                     self._taken[name] = weakref.ref(grad), grad._version
+                self._sums.pop(name, None)
                 param.grad = None
 
     def _written(self, name: str) -> bool:
-        """A CUDA graph's writes leave no such trace. They show as commits with no gradient."""
+        """A CUDA graph's writes leave the version alone, so they show only by the next commit."""
         reference, version = self._taken.pop(name, (None, 0))
-        grad = reference() if reference else None
+        grad, before = reference() if reference else None, self._sums.pop(name, None)
         if grad is None or grad._base is not None:  # A view shares its siblings' version.
             return False
-        return grad._version != version and bool(grad.any())
+        if grad._version != version:
+            return bool(grad.any())
+        if type(grad) is not torch.Tensor or grad.is_sparse:
+            return False
+        total = float(grad.abs().nansum())
+        if before is not None and 0 < total != before:
+            return True
+        self._taken[name], self._sums[name] = (weakref.ref(grad), version), total
+        return False

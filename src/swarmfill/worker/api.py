@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import numbers
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
@@ -15,6 +15,7 @@ from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.consensus.proposer import MAX_MEMBERS
+from swarmfill.state import restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
@@ -24,6 +25,7 @@ from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.promotion import PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
+from swarmfill.worker.sampler import Sampler
 from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
@@ -35,8 +37,8 @@ OnStart = Callable[[Callable[[], None]], object]
 
 
 class _Peer:
-    def __init__(self, engine: Engine) -> None:
-        self._engine = engine
+    def __init__(self, engine: Engine, state: Any) -> None:
+        self._engine, self._state = engine, state
 
     @property
     def name(self) -> str:
@@ -87,6 +89,9 @@ class _Peer:
 class Worker(_Peer):
     """A member of the group. Use it from one thread."""
 
+    _polled: Sequence[tuple[Sampler, int]] = ()
+    """The state's samplers, each with its `reads` when a `poll` last moved this worker on."""
+
     @property
     def ranked(self) -> bool:
         """False from a join until the first `commit`, whose gradient is therefore dropped."""
@@ -118,6 +123,8 @@ class Worker(_Peer):
         life, pulls = self._engine.life, self._engine.life.pulls
         if self._engine.paused:
             return self._resume(wait=True)
+        if any(sampler.reads == reads > 0 for sampler, reads in self._polled):
+            gradient, note = None, b""  # It is of a batch that may be another worker's by now.
         reduction, take = (
             life.standing.reduction if life.standing else "mean",
             self._engine.sidecar.take,
@@ -126,6 +133,7 @@ class Worker(_Peer):
         contribution = gradients.contribution(
             gradient, weight, life.step, reduction, note, peak, take
         )
+        self._polled = ()
         with self._engine.means.after(contribution if reduction == "mean" else None):
             try:
                 result = self._engine.run(life.commit(contribution), pauses=True)
@@ -139,8 +147,15 @@ class Worker(_Peer):
         """Applies the updates that have already arrived, without waiting for another.
 
         For steps of minutes: it tells a worker that the step it is working on has passed. None if
-        neither the state nor this worker's rank changed.
+        neither the state nor this worker's rank changed. Otherwise the next gradient is left out,
+        if the state has a `Sampler` that has not been asked for a batch since.
         """
+        if result := self._poll():
+            owners = restoring.owners_in(self._state)
+            self._polled = [(each, each.reads) for each in owners if isinstance(each, Sampler)]
+        return result
+
+    def _poll(self) -> Commit | None:
         if self._engine.paused:
             before, result = (self.step, self.rank, self.size), self._resume(wait=False)
             return (
@@ -178,8 +193,8 @@ class Worker(_Peer):
 class Standby(_Peer):
     """A spare that holds the group's state, and has no vote and no gradient."""
 
-    def __init__(self, engine: Engine, signal: PromotionSignal) -> None:
-        super().__init__(engine)
+    def __init__(self, engine: Engine, state: Any, signal: PromotionSignal) -> None:
+        super().__init__(engine, state)
         self._signal = signal
         signal.connect(self.promote)
 
@@ -194,7 +209,7 @@ class Standby(_Peer):
         finally:
             self._signal.release()
         self._engine.finish_join()
-        return Worker(self._engine)
+        return Worker(self._engine, self._state)
 
     def close(self) -> None:
         self._signal.release()
@@ -244,7 +259,7 @@ def found(
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     engine.run(engine.life.found(events.Found(int(step), reduction, int(size), state_bytes)))
-    return Worker(engine)
+    return Worker(engine, state)
 
 
 def join(
@@ -259,7 +274,7 @@ def join(
 ) -> Worker:
     """Overwrites `state` with the group's, and returns once this worker is a member."""
     source = _as_state(state, seeded, parts)
-    return Worker(_enter(source, apply, config, on_progress, on_start, standby=False))
+    return Worker(_enter(source, apply, config, on_progress, on_start, standby=False), state)
 
 
 def standby(
@@ -280,7 +295,7 @@ def standby(
     except BaseException:
         signal.release()
         raise
-    return Standby(engine, signal)
+    return Standby(engine, state, signal)
 
 
 def restore(state: Any, path: Path | str, seeded: Any = None) -> int:

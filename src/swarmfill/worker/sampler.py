@@ -74,6 +74,8 @@ class Sampler:
         """Plain values only. A join loads it in place, settings included."""
         self.lease: Lease | None = None
         """This worker's, under DiLoCo. Its batches then come from there, whatever its rank."""
+        self.reads = 0
+        """How often the program has asked for its batch. It is not replicated."""
         self.in_hand = 0
         """The place in that lease of the batch that the coming `commit` is for."""
         self.shown: tuple[int, Sampler] | None = None
@@ -84,7 +86,7 @@ class Sampler:
         """The indices to train on in the coming step. Empty if there is none for this worker."""
         self._require_length(self.state)
         self._name_replaced()
-        inner_step = self._or_coming(inner_step)
+        inner_step = self._asked_for(inner_step)
         if self.lease:
             return self._indices(case) if (case := self.lease.case(inner_step)) else Batch()
         if not 0 <= rank < size:
@@ -117,7 +119,7 @@ class Sampler:
 
     def forecast(self, rank: int, size: int, inner_step: int | None = None) -> Iterator[Batch]:
         """For prefetching: this batch and the next ones, if nobody comes, goes or misses a step."""
-        inner_step = self._or_coming(inner_step)
+        inner_step = self._asked_for(inner_step)
         if self.lease:
             serials = itertools.count(inner_step)
             return itertools.takewhile(bool, (self.batch(rank, size, at) for at in serials))
@@ -152,7 +154,8 @@ class Sampler:
         """For a restore: the state that goes on from `saved` under this sampler's settings."""
         return resuming.resumed(saved, self._settings)
 
-    def _or_coming(self, inner_step: int | None) -> int:
+    def _asked_for(self, inner_step: int | None) -> int:
+        self.reads += 1
         return self.in_hand if inner_step is None else inner_step
 
     def _shown(self) -> Sampler:

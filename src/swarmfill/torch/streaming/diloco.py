@@ -264,6 +264,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         waited_s = syncer.reach(self._step)
         syncer.await_lease()
         self._waited_s += 0.0 if resting else waited_s
+        syncer.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
         after = self._merge(syncer)
         self._resume(syncer)
         last = after.last or before.last
@@ -308,8 +309,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _merge(self, syncer: Syncer) -> News:
         news = syncer.collect()
         self._synced.meet()
-        if news.reloaded:
-            self._step = 0
+        schedule = self._schedule
+        if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
+            self._step = 0  # The group has gone back, as to the state of a recovery.
         if self._outdated:
             self._take_load()
         else:

@@ -1,0 +1,8 @@
+# The adapter's import rests on two private symbols of PyTorch
+
+Subject: Training. Rank 3. Open.
+
+Found by a reading of the project's own record, by a model. A PyTorch without them fails on import. Python has no other way to [hold a
+tensor's memory](../holding-memory.md), and going on without them would bring back a segfault. No fix was built.
+
+Test: `tests/known/test_training.py::test_the_adapter_imports_on_a_pytorch_without_its_private_symbols`, which is expected to fail.

@@ -1,0 +1,173 @@
+"""Open bugs of training. Each test asserts what should happen."""
+
+import subprocess
+import sys
+import threading
+from types import SimpleNamespace
+
+import pytest
+
+pytest.importorskip("torch")
+
+import torch
+
+import swarmfill
+from swarmfill import Sampler, Update
+from swarmfill.group.log.store import Entry, Log
+from swarmfill.torch import Replica, StreamingDiLoCo
+from tests.torch import programs
+from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # noqa: F401
+from tests.torch.programs import Rotary
+from tests.torch.runs import DATA, Run, plain
+from tests.torch.support import send
+
+
+def known(reason, raises=AssertionError):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=raises)
+
+
+def with_random_features(seed):
+    model = Rotary(seed)
+    model.inv_freq = torch.rand(3)
+    return model
+
+
+@known("A restore cannot tell a new random draw, or garbage, from a table that was changed.")
+def test_an_unchanged_program_gets_its_random_buffer_back():
+    first = Run(plain, model=with_random_features(0)).train(2)
+    second = Run(plain, model=with_random_features(1)).restore(first)
+    assert torch.equal(second.model.inv_freq, first.model.inv_freq)
+
+
+def counts_of_samples(config):
+    bare = torch.nn.Linear(6, 1, bias=False)
+    torch.nn.init.zeros_(bare.weight)
+    model = torch.nn.parallel.DistributedDataParallel(bare)
+    replica = Replica(model, torch.optim.SGD(bare.parameters(), 3.0), sampler=Sampler(6, 3))
+    with replica.found(config) as worker:
+        for batch in worker.batches(torch.eye(6)):
+            (-model(batch).mean()).backward()
+            worker.commit(weight=len(batch))
+    return bare.weight[0].tolist()
+
+
+@known("DDP and FSDP2 have weighed the ranks equally before `commit` is told their weights.")
+def test_ranks_with_unequal_shares_of_a_batch_count_each_sample_alike(lab):  # noqa: F811
+    assert lab.run(2, counts_of_samples, lab.config("a"))[0] == pytest.approx([1] * 6)
+
+
+@known(
+    "An error in `apply` closes the worker, whose state is then half a step on.",
+    swarmfill.WorkerClosed,
+)
+def test_a_state_can_be_saved_after_after_step_has_raised(configs, tmp_path):  # noqa: F811
+    model = torch.nn.Linear(1, 1)
+    replica = Replica(model, torch.optim.SGD(model.parameters()), after_step=lambda step: 1 / 0)
+    with replica.found(configs[0]) as worker:
+        model.bias.sum().backward()
+        with pytest.raises(ZeroDivisionError):
+            worker.commit()
+        worker.save(tmp_path / "rescued")
+
+
+@known("Only the data set's length is compared.", pytest.fail.Exception)
+def test_a_worker_with_other_samples_under_the_same_indices_is_refused(configs):  # noqa: F811
+    def build():
+        model = torch.nn.Linear(1, 1)
+        return Replica(model, torch.optim.SGD(model.parameters()), sampler=Sampler(8, 2))
+
+    first, second = build(), build()
+    with first.found(configs[0]) as worker:
+        next(worker.batches(range(8)))
+        worker.commit()
+    send(first.state, second.state)
+    with second.found(configs[0]) as worker, pytest.raises(swarmfill.SwarmfillError):
+        next(worker.batches(range(100, 108)))
+
+
+@known("The mean is dense, so a row whose gradient is zero looks as if nobody had looked it up.")
+def test_sparse_adam_decays_a_row_whose_gradient_is_zero(configs):  # noqa: F811
+    tables = [
+        torch.nn.Embedding.from_pretrained(torch.ones(2, 1), False, sparse=True) for _ in "ab"
+    ]
+    ours, alone = (torch.optim.SparseAdam(each.parameters()) for each in tables)
+    with Replica(tables[0], ours).found(configs[0]) as worker:
+        for factor in (1.0, 0.0):
+            for table in tables:
+                (table(torch.tensor([0])).sum() * factor).backward()
+            worker.commit()
+            alone.step()
+            alone.zero_grad()
+    assert torch.equal(tables[0].weight, tables[1].weight)
+
+
+@known("Checkpoints before 028297a do not say what rate their run began with.")
+def test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint():
+    run = Run(programs.by_hand, lr=0.5)
+    swarmfill.restore(run.state, DATA / "by_hand-2.safetensors")
+    assert run["lr"] != 0.01 / 16
+
+
+@known("Two preemptions on one batch look like a fatal sample, and the last worker is spared.")
+def test_two_preemptions_in_a_group_of_three_cost_no_sample():
+    sampler, names, unlucky = Sampler(2000, 4, shuffle=False), ["a", "b", "c"], 1000
+    for step in range(1, 2000):
+        holders = [n for rank, n in enumerate(names) if unlucky in sampler.batch(rank, len(names))]
+        gone = {name: names.index(name) for name in holders if len(names) > 1}
+        ranks = tuple(rank for rank, name in enumerate(names) if name not in gone)
+        size, names = len(names), [name for name in names if name not in gone]
+        terms = {"ranks": ranks, "size": size, "absent": gone, "departed": tuple(gone)}
+        sampler.advance(Update(step, tuple(names), 1, b"", **terms))
+    assert not sampler.skipped
+
+
+@known("The log counts DiLoCo's roll calls as updates, and so drops a round's after a few.")
+def test_a_rounds_update_is_kept_for_a_learner_through_the_roll_calls_that_follow():
+    def view(index):
+        return SimpleNamespace(index=index, step=index, state_bytes=0)
+
+    log = Log(view(0), cap_bytes=1)
+    for index, payload in enumerate([bytes(100), *[b""] * 8], 1):
+        log.append(Entry(None, payload, view(index), 0.0, True, True))
+        log.trim(0.0, needed_index=0, fetching=True)
+    assert log.after(0)
+
+
+def copies_aside(config):
+    from tests.device.stand_in import PLACE, StandIn
+
+    model, threads = torch.nn.Linear(8, 8), set()
+    aside = StandIn.aside
+    StandIn.aside = lambda self: threads.add(threading.current_thread().name) or aside(self)
+    optimizer = torch.optim.SGD(model.parameters())
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=2, overlap=0, outer_device=PLACE)
+    offer, offered_aside = replica._synced.rule.offer, []
+
+    def spy(*arguments):
+        offered_aside.append(threading.current_thread().name in threads)
+        return offer(*arguments)
+
+    replica._synced.rule.offer = spy
+    with replica.found(config) as worker:
+        model.bias.sum().backward()
+        worker.commit()
+    return offered_aside[0]
+
+
+@known("On a GPU, the thread that syncs shares the trainer's stream.")
+def test_the_thread_that_syncs_does_not_queue_behind_the_training(lab):  # noqa: F811
+    assert lab.run(1, copies_aside, lab.config("a")) == [True]
+
+
+WITHOUT_SYMBOLS = """
+import ctypes, torch
+real = ctypes.PyDLL
+ctypes.PyDLL = lambda path, *rest: real("libm.so.6" if path == torch._C.__file__ else path, *rest)
+import swarmfill.torch
+"""
+
+
+@known("The adapter holds tensors' memory through two private symbols of PyTorch.")
+def test_the_adapter_imports_on_a_pytorch_without_its_private_symbols():
+    done = subprocess.run([sys.executable, "-c", WITHOUT_SYMBOLS], capture_output=True, timeout=120)
+    assert not done.returncode, done.stderr[-300:]
