@@ -67,3 +67,11 @@ def test_a_wide_first_window_is_no_cap_on_a_kernel_that_clamps_to_the_low_water_
     with Older() as sock:
         tcp.open_window(sock, 2 << 20)
         assert sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP) == 0
+
+
+def test_the_least_timeout_outlasts_an_older_peers_delayed_acknowledgement(monkeypatch):
+    asked = {}
+    monkeypatch.setattr(socket.socket, "setsockopt", lambda _, __, *pair: asked.update([pair]))
+    with socket.socket() as sock:
+        tcp.tune(sock)
+    assert asked[tcp._TCP_RTO_MIN_US] > 40_000 + 10_000  # The usual delay, and the longest tick.

@@ -20,8 +20,9 @@ _WINDOW = struct.Struct("=16xI60xI")  # tcpi_snd_mss and tcpi_snd_cwnd
 _RATE = struct.Struct("=160xQ")  # tcpi_delivery_rate
 _SO_MAX_PACING_RATE = 47
 _TCP_RTO_MIN_US, _TCP_DELACK_MAX_US = 45, 46
-_LEAST_TIMEOUT_US, _LONGEST_ACK_DELAY_US = 40_000, 20_000
-"""Beyond the round trip. The usual 200 ms, for one lost packet, is a third of a join or a step."""
+_LEAST_TIMEOUT_US, _LONGEST_ACK_DELAY_US = 60_000, 20_000
+"""Beyond the round trip. The usual 200 ms, for one lost packet, is a third of a join or a step.
+A peer that is older than Linux 6.15 still delays its acknowledgements by 40 ms and a tick."""
 
 
 def prefer(sock: socket.socket, level: int, option: int, value: int | bytes) -> bool:

@@ -1,0 +1,124 @@
+"""Known bugs of waits and tuning. Each test asserts what should happen."""
+
+import math
+import os
+import signal
+import time
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill import transfer
+from swarmfill.group.events import TURN, Spot
+from swarmfill.lab import scenario
+from swarmfill.net.authority import throwaway_run
+from swarmfill.state import arrays
+from swarmfill.state.tree import Tree
+from swarmfill.transfer.fetch.wall import Wall
+from swarmfill.worker.hasher import Hasher
+from tests.faults.playing import Played
+from tests.net.test_tuning import eventually, followers, host  # noqa: F401
+from tests.transfer import test_stays as stays
+from tests.transfer.conftest import rig  # noqa: F401
+from tests.transfer.links import Donor, Run, lognormal
+from tests.transfer.rig import blank, training
+from tests.worker.test_api import Trainer, group  # noqa: F401
+
+
+def known(reason, strict=True):
+    return pytest.mark.xfail(reason=reason, strict=strict, raises=AssertionError)
+
+
+@known("a follower that is killed outright leaves a copy that nobody refreshes")
+def test_a_tuned_port_follows_a_new_gateway_after_its_follower_was_killed(host):  # noqa: F811
+    host.ip("route add default via 10.1.0.2")
+    host.tune()
+    eventually(lambda: len(followers(host)) > 1)
+    os.killpg(os.getsid(min(followers(host))), signal.SIGKILL)
+    host.ip("route replace default via 10.1.0.3")
+    assert host.route("192.0.2.1")["gateway"] == "10.1.0.3"
+
+
+@known("the donors' queues hold up the steps' messages", strict=False)
+def test_a_crowd_on_the_same_donors_costs_the_group_under_a_second(tmp_path):
+    members, joiners = ("w0", "w1", "w2"), [f"j{number}" for number in range(8)]
+    crowd = scenario.Scenario(
+        state_bytes=12_000_000,
+        tensors=60,
+        update_bytes=13_000,
+        step_ms=400,
+        duration_ms=60_000,
+        hosts=tuple(
+            scenario.Host(name, name[0], 0.125, member=name in members)
+            for name in (*members, *joiners)
+        ),
+        regions=tuple(scenario.Link(a, b, 0.25, 40) for a, b in ("ww", "wj", "jj")),
+        events=tuple(scenario.Join(name, members, at_ms=3000) for name in joiners),
+    )
+    steps = Played(crowd, tmp_path, timed=False).steps_between(2000, math.inf)
+    assert max(np.diff([each.at_ms for each in steps])) < 1000
+
+
+@known("links of 5 Gbps need 3.2 s for it")
+def test_2_gb_join_within_2_s():
+    donors = [Donor(5, 2, pool_bytes=200_000_000) for _ in range(3)]
+    assert Run(lognormal(2_000_000_000), donors, nic_gbps=5).finish(limit_s=2).ledger.landed
+
+
+@known("only a wait of 4 s tells a NAT from a partition")
+def test_the_first_joiner_from_outside_a_nat_waits_under_2_s():
+    wall = Wall()
+    wall.begin(0.0)
+    wall.watch("a", 2.0)
+    assert wall.stands
+
+
+@known("each array costs some Python, on the donor and on the joiner", strict=False)
+def test_small_arrays_are_pulled_at_a_pace_of_200_000_in_2_s(tmp_path):
+    keys = throwaway_run(tmp_path, ["a", "b"])
+    theirs, ours = ({str(at): np.zeros(16, np.float32) for at in range(20_000)} for _ in "ab")
+    with transfer.Server(keys["a"], "127.0.0.1:0") as server:
+        server.publish(1, theirs)
+        began = time.monotonic()
+        transfer.pull(ours, keys["b"], [server.address], patience_s=120)
+        assert time.monotonic() - began < 0.2
+
+
+@known("every read transposes whole arrays, and cannot give way to a step")
+def test_a_narrow_spot_does_not_copy_a_whole_state_of_transposed_arrays(monkeypatch):
+    state, copied, bytes_of = {"w": np.ones((512, 512)).T}, [], arrays.bytes_of
+    monkeypatch.setattr(
+        arrays, "bytes_of", lambda each: copied.append(each.nbytes) or bytes_of(each)
+    )
+    Hasher().root(Tree(state), Spot(0, TURN // 64))
+    assert sum(copied) < state["w"].nbytes / 2
+
+
+@known("on one thread a sync of 7B parameters in 25 parts takes over its 1.6 s", strict=False)
+def test_a_sync_of_a_7b_model_keeps_pace_on_the_one_thread_that_torchrun_gives():
+    torch = pytest.importorskip("torch")
+    from swarmfill.torch.streaming import rule
+
+    torch.set_num_threads(1)
+    synced, momentum, base = torch.randn(3, 7_000_000_000 // 25 // 100)
+    outer, began = rule.Rule(4, 0.7, 0.9), time.thread_time()
+    outer.apply(synced, momentum, outer.offer(synced, base), 1.0, 0)
+    rule.shift(synced, base)
+    assert 100 * (time.thread_time() - began) < 1.6
+
+
+@known("the donors stay at the step when their budgets cannot hold it")
+def test_training_does_not_wait_for_a_checkpoint_under_a_small_budget(rig, caplog):  # noqa: F811
+    members = rig.start(stays.STATE, budget_bytes=stays.SIZE // 10)
+    with training(members, 0.05):
+        stays.save(rig, members, blank(stays.STATE))
+    assert "waits" not in caplog.text
+
+
+@known("it has no rank until its first commit")
+def test_a_joiners_first_gradient_counts(group):  # noqa: F811
+    group.start()
+    joiner = Trainer()
+    with swarmfill.join(joiner.state, joiner.apply, group.config("new")) as worker:
+        assert worker.commit(np.ones(4)).used
