@@ -1,16 +1,16 @@
-# A ruined file in data that is read in order stops each worker for five minutes
+# A corrupt file in a data set that is read in order stops training for five minutes
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 3. Open.
 
-**Found by.** An independent test of the fixes to the sampler, by a model.
+**Found by** an independent test of a new fix, by a model. With a tenth of the samples unreadable
+for good, an epoch took 339 s in place of 18. No sound sample was lost.
 
-**How it showed.** With `shuffle=False` and one of ten files corrupt, an epoch took 339 s where 028297a took 18. No
-sound sample was lost.
+**Cause.** It is the price of [waiting out an outage behind a cache](cached-outage-skips-data.md).
+Both show as many failures where there were none, beside other samples that load.
 
-**Cause.** It is the price of [waiting out an outage behind a cache](cached-outage-skips-data.md). Until the wait ends,
-both look like a sudden large share of unreadable samples. Losing sound samples was worse, so that fix stays.
+**Options.** A shorter wait while most samples load gives up sound ones when a cache holds most of
+the data. A sample that this worker never read may still be in a cache of whole files, or in the
+host's. A wait is better than a loss, so neither was built.
 
-**Tried.** Nothing yet. Samples that were never read, and so cannot be in this worker's cache, might shorten the wait. A
-file-level cache or one that workers share defeats that.
-
-**Test.** `tests/known/test_blame.py::test_a_ruined_stretch_of_data_that_is_read_in_order_is_not_waited_for`
+**Test.**
+`tests/known/test_views.py::test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for`

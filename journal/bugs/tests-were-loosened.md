@@ -8,9 +8,9 @@ test as strict beside it. The simulator's judge is a bug of its own.
 | what had happened | now |
 | --- | --- |
 | The join in `labs-behind-nat.json` came 3 s after a kill, where its time is not judged. | It comes after 6 s, and the test asserts that it is eligible. With sums in stripes it [can be late](joins-behind-nat-are-slow.md). |
-| Bits flipped only from step 3. | Two scenarios flip at any step again, and a test flips in steps 0 to 2. The two that flip the founder still wait, since [that is a bug](founders-early-flip-stops-the-others.md) that would make them fail by chance. |
+| Bits flipped only from step 3. | Two scenarios flip at any step again, and a test flips in the first two steps. The two that flip the founder still wait, since [that is a bug](only-jurors-flip-wins.md) that would make them fail by chance. |
 | One of a pair paused only from step 3. | A second test hangs the only juror in the first step. |
-| The spoiled total was never the leader's. | Two expected failures: [the leader's total wins](leaders-total-wins.md). |
+| The spoiled total was never the leader's. | Two tests spoil it, and [found a bug](leaders-total-replaces-the-right-one.md). |
 | `wide_margin` and both `unhurried` hid the real timing. | Failing donors, the long transfer and a pull's witnesses also run with the real waits, and DiLoCo with its real slack on processes. The exact counts keep the fixtures. |
 | The test of sizing a slot was deleted. | Sizing reads none of the state. The trainer does wait for the walk of the state, which the old test forbade. |
 | Three rules of the planner had no test. | Two have. The third only saves processor time. |

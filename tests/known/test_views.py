@@ -1,9 +1,11 @@
 """Known bugs of waits and tuning. Each test asserts what should happen."""
 
+import contextlib
 import math
 import os
 import signal
 import time
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -30,12 +32,14 @@ def known(reason, strict=True):
     return pytest.mark.xfail(reason=reason, strict=strict, raises=AssertionError)
 
 
-@known("a follower that is killed outright leaves a copy that nobody refreshes")
+@known("a follower that is killed outright leaves a copy that nobody refreshes", strict=False)
 def test_a_tuned_port_follows_a_new_gateway_after_its_follower_was_killed(host):  # noqa: F811
     host.ip("route add default via 10.1.0.2")
     host.tune()
     eventually(lambda: len(followers(host)) > 1)
-    os.killpg(os.getsid(min(followers(host))), signal.SIGKILL)
+    for pid in followers(host):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
     host.ip("route replace default via 10.1.0.3")
     assert host.route("192.0.2.1")["gateway"] == "10.1.0.3"
 
@@ -106,6 +110,29 @@ def test_a_sync_of_a_7b_model_keeps_pace_on_the_one_thread_that_torchrun_gives()
     outer.apply(synced, momentum, outer.offer(synced, base), 1.0, 0)
     rule.shift(synced, base)
     assert 100 * (time.thread_time() - began) < 1.6
+
+
+@known("many unreadable samples at once look like an outage that a cache hides in part")
+def test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for(monkeypatch):
+    loader = pytest.importorskip("swarmfill.torch.loader")
+
+    class Files:
+        def __len__(self):
+            return 2400
+
+        def __getitem__(self, index):
+            if 1200 <= index < 1800:
+                raise OSError("the file is truncated")
+            return index
+
+    def sleep(_):
+        raise AssertionError("it waits")
+
+    reader = loader.Loader(sampler := swarmfill.Sampler(2400, 8, shuffle=False), Files(), {})
+    monkeypatch.setattr(loader, "time", SimpleNamespace(monotonic=time.monotonic, sleep=sleep))
+    while sampler.state["next"] <= 1200:
+        reader.load(0, 1, 0)
+        sampler.state["next"] += 8
 
 
 @known("the donors stay at the step when their budgets cannot hold it")

@@ -242,3 +242,16 @@ def test_a_restore_that_leaves_other_bytes_than_were_saved_says_so(monkeypatch):
     monkeypatch.setattr(restoring.Saved, "fill", disturbed)
     with pytest.raises(NotReproducible, match="'w' has other bytes"):
         restore(Tree({"w": np.ones(3)}), Tree(state))
+
+
+@pytest.mark.parametrize("load", [copy, restore])
+def test_an_array_that_kept_one_of_its_paths_stays_beside_a_new_view_of_it(load):
+    def built():
+        return {"w": (w := np.zeros(8)), "best": w, "head": np.zeros(8)}
+
+    ours, theirs = built(), built()
+    own, target, source = ours["w"], begun(ours), begun(theirs)
+    theirs["w"] += 1
+    theirs["best"], theirs["head"] = theirs["w"].copy(), theirs["w"][:]
+    load(source, target)
+    assert ours["w"] is own and shape_of(ours) == shape_of(theirs)

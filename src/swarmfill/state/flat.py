@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 from swarmfill.state import arrays, codec, collector, sharing
@@ -84,9 +84,11 @@ class Flat:
         pairs = sharing.matched(offers, rebound).items()
         return {names[id(array)]: str(name) for name, array in pairs}
 
-    def names_at(self, paths: Iterable[Path]) -> set[str]:
-        ids = self._outline.array_ids
-        return {self._outline.names[ids[path]] for path in paths if path in ids}
+    def names_only_at(self, paths: Collection[Path]) -> set[str]:
+        """Of the arrays that have no path but these."""
+        ids = self._outline.array_ids if paths else {}
+        elsewhere = {each for path, each in ids.items() if path not in paths}
+        return {self._outline.names[each] for each in {*ids.values()} - elsewhere}
 
     @collector.paused()
     def take_values(self, values: bytes, loaded: Mapping[str, Array], said: Sharing) -> None:

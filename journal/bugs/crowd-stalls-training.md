@@ -1,0 +1,17 @@
+# 25 joiners on the same donors stall training
+
+Subject: Views. Rank 4. Open.
+
+**Found by** an independent test, by a model. At 300 MB they took 7 to 8 s, stalled steps for 2 s
+and cost 4.6 to 4.9 s of training in all. At 8fad8a0 they took 4 s, and cost 1 s or less.
+
+**Cause.** Not traced.
+
+**Tried.** The scenario at a twentieth of its sizes and rates, and eight joiners on three donors.
+Only four cores that others shared were at hand, and the lab reported that the machine set the pace
+in every run that gave a report. Steps took up to 5 s and 1.5 s, which says nothing of the cause. It
+needs an idle machine of 32 cores, and a bisection from 8fad8a0.
+
+**Test.**
+`tests/known/test_views.py::test_a_crowd_on_the_same_donors_costs_the_group_under_a_second`, which a
+busy machine fails too.
