@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Server, root_of, standalone, wire
-from swarmfill.transfer.fetch import join
+from swarmfill.transfer.fetch import join, whole
 from swarmfill.transfer.fetch.join import Join
 from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.agenda import Agenda, Window
@@ -47,18 +48,22 @@ def test_a_checkpoint_takes_no_more_memory_than_a_join_and_says_if_training_wait
         assert resident_bytes(member.server.keeper._layouts.latest._memory) < SIZE // 5
 
 
-def test_training_does_not_wait_for_a_checkpoint_that_free_memory_can_hold(
-    rig, monkeypatch, caplog
-):
+@pytest.mark.parametrize("slow", [False, True])
+def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, monkeypatch, slow):
     monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
     monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 6)
-    members = rig.start(*[STATE] * 3)
-    for member in members:
-        member.server._donor._free_bytes = lambda: SIZE
-    with training(members, 0.05):
-        wait_until(lambda: members[-1].state["step"] > 7)
-        save(rig, members, blank(STATE))
-    assert "waits" not in caplog.text
+    monkeypatch.setattr(whole, "_TRIAL_S", 0.0)
+    monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0 if slow else math.inf)
+    (member,), sizes = rig.start(STATE), []
+    member.server._donor._free_bytes = lambda: 2 * SIZE
+
+    def look(_):
+        sizes.append(member.pool.ready * member.pool.made.slot_bytes)
+
+    with training([member], 0.05), contextlib.closing(Proxy(member.address, rate=50e6)) as link:
+        wait_until(lambda: member.state["step"] > 7)
+        save(rig, [link.address], blank(STATE), on_progress=look)
+    assert max(sizes) >= SIZE if slow else max(sizes) < SIZE // 5
 
 
 def test_a_step_that_a_trainer_stays_at_is_still_hashed_for_a_joiner():

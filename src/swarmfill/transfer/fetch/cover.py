@@ -58,6 +58,8 @@ class Cover:
         """The joiner's own state may be right already, and to find that out takes no room."""
         self.left: dict[Member, int] = {}
         """The last step that each was found to have left."""
+        self.slow = False
+        """A stay would be long, so the donors are asked for the memory that they have free."""
         self.stalled: set[str] = set()
         self.oldest = roster.terms.min_step
         """Of the steps that it may share. A new try never goes back."""
@@ -121,7 +123,7 @@ class Cover:
     ) -> Choice | Wait:
         """The donors have too little room at present."""
         roster, count = self._roster, len(choice.shape.sizes)
-        wanted = reservations(count, list(rooms))
+        wanted = reservations(count, list(rooms), self.slow)
         if shared := self._shared(choice, _YOUNG_S if waited_s < _GROWTH_S else math.inf):
             return shared
         crowded = Wait(f"the donors have had no room for {ROOM_S:.0f} s", ROOM_S)

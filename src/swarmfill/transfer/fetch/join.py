@@ -358,9 +358,15 @@ class Join:
                 members[name].line.send(order)
 
 
-def reservations(shards: int, donors: Sequence[Member]) -> Mapping[Member, int]:
+def reservations(
+    shards: int, donors: Sequence[Member], extra: bool = False
+) -> Mapping[Member, int]:
     """How much room each is to make, so that together they hold so many shards."""
-    most = {each: each.opened.most_shards for each in donors if each.opened}
+    most = {
+        each: each.opened.most_shards + each.opened.extra_shards * extra
+        for each in donors
+        if each.opened
+    }
     share = math.ceil(1.25 * shards / max(len(most), 1))
     enough = sum(min(share, each) for each in most.values()) >= shards
     return {member: min(own, shards, share if enough else own) for member, own in most.items()}

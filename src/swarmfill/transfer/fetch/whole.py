@@ -26,6 +26,8 @@ _MAX_MISSES = 40
 _LAYOUTS = 2
 """After more, the layout is taken to change at every step."""
 _LONGEST_MARGIN_S = 2.5
+_TRIAL_S, _LONG_STAY_S = 1.0, 10.0
+"""A stay is timed for the first, and given up for larger pools if it needs more than the second."""
 _OFFER_S, _STUCK_S = 0.05, 0.2
 
 
@@ -52,6 +54,7 @@ class Whole(Join):
         """The roots of what has been loaded."""
         self._offered: tuple[float, int] | None = None
         self._stayed = -math.inf, -1
+        self._filling_since = math.inf
 
     def pull(self, reuse: bool) -> Task[Pulled]:
         """With `reuse`, blocks that the state has already are not fetched."""
@@ -318,6 +321,16 @@ class Whole(Join):
             for member in donors:
                 member.line.send(wire.Stay(step if left else None))
 
+    def _would_stay_long(self, choice: Choice) -> bool:
+        """And the donors have the memory to hold the step instead."""
+        self._filling_since = min(self._filling_since, self.now) if self._sink else math.inf
+        waited_s, left = self.now - self._filling_since, sum(self._ledger.left)
+        if waited_s < _TRIAL_S or left * waited_s <= _LONG_STAY_S * (choice.shape.nbytes - left):
+            return False
+        shards, donors = len(choice.shape.sizes), self.roster.donors
+        training = not all(each.stopped for each in self.roster.credits.values())
+        return training and sum(join.reservations(shards, donors, True).values()) >= shards
+
     def _review(self) -> None:
         super()._review()
         choice, planner, members = self._choice, self._planner, self.roster.open
@@ -331,6 +344,9 @@ class Whole(Join):
         asked = (self._describers.get(each) for each in members if self._may_describe(each))
         if not self._outline and all(at == -math.inf for at in asked):
             raise Restart(f"no member can describe step {choice.step}")
+        if choice.stay and not self._cover.slow and self._would_stay_long(choice):
+            self._cover.slow = True
+            raise Restart("training would wait for too long")
         draft, donors = self._ledger.drafts.get(WHOLE), planner.donors.values()
         if draft and choice.holds and donors and self.now - self._moved_at > _STUCK_S:
             unheld = draft.missing.difference(*(each.holds for each in donors))

@@ -207,10 +207,12 @@ class Desk:
         return self._membership.objection(request.run, following, partly) or self._trouble
 
     def _most(self, pool: Pool, visit: Visit) -> int:
-        """Training waits for a checkpoint only if its stripe would take half of what is free."""
+        return pool.made.spare if visit.request.salvage else pool.made.most
+
+    def _extra(self, pool: Pool, visit: Visit) -> int:
+        """A slow checkpoint may take half of the memory that is free."""
         made = pool.made
-        affordable = made.usual + self.free_bytes // 2 // made.slot_bytes
-        return min(made.most, max(made.spare, affordable)) if visit.request.salvage else made.most
+        return min(made.most - self._most(pool, visit), self.free_bytes // 2 // made.slot_bytes)
 
     def _room(self, pool: Pool, visit: Visit) -> int:
         holds = visit.account.holds.values() if visit.account else ()
@@ -221,7 +223,8 @@ class Desk:
         wanted = pool.wanted
         for visit in (each for each in self.visits if each.reserved):
             short = visit.reserved - self._room(pool, visit)
-            wanted = max(wanted, min(pool.ready + short, self._most(pool, visit)))
+            most = self._most(pool, visit) + self._extra(pool, visit)
+            wanted = max(wanted, min(pool.ready + short, most))
             self._needed_at = now
         idle = wanted > pool.made.usual and now - self._needed_at > _SHRINK_S
         if wanted > pool.wanted or (idle and pool.shrink()):
@@ -272,6 +275,7 @@ class Desk:
             made.obstacle,
             visit.tuned,
             tuple(fellows),
+            self._extra(pool, visit),
         )
 
 
