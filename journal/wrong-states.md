@@ -188,14 +188,14 @@ since it knew that the juror now held the flip, which made the first two indepen
 and the flip had come before the root, every root and lineage would be the same, and its copy the only right one. So the checker was wrong, and
 now takes the juror at the root that it gave.
 
-Seed 830305529 is the same with two copies of the flip, and **still fails**: they count as two voices against their donor's earlier root, and the wrong state wins. Had they
-copied first, and the flip come before the root, they would be the right ones. A second hash by the juror would tell the two stories apart, so the checker does not excuse it. That hash is not built.
+Seed 830305529 is the same with two copies of the flip, and failed: they counted as two voices against their donor's earlier root, and the wrong state won. Had they
+copied first, and the flip come before the root, they would be the right ones. A second hash by the juror would tell the two stories apart, so the checker does not excuse it. [The first root of a step](first-root.md) has that hash.
 
 ## A donor that has been outvoted, and hangs
 
 Its sidecar goes on serving the wrong step until the trainer reads the verdict. In seed 830106891 it was the only juror left, so a joiner copied that step three times,
 met the verdict each time, and was stopped for a bad `apply` that it had never run. A state that is still just what its donors gave is no longer counted against `apply`,
-and the join is refused as any other. Having the sidecar withdraw the step would save those pulls, and is not built.
+and the join is refused as any other. The sidecar [now refuses that step](bugs/outvoted-donor-goes-on-serving.md).
 
 ## A member that disputes while it has a rank
 

@@ -15,8 +15,8 @@ lie as they did.
 | option | what is wrong with it |
 | --- | --- |
 | Ask only members for the description | A standby's copy may be the run's last. |
-| Load the fetched state into the standby | `load` and `finish` are the program's, and were written for a whole pull. |
-| **Serve it beside the standby's own tensors** | A standby that is promoted starts from its own old statistics, until its forward passes have renewed them. |
+| Load each fetched state into the standby | `load` and `finish` are the program's, and were written for a whole pull. |
+| **Serve it beside the standby's own tensors** | It must [still be loaded](promoted-standby-keeps-first-buffers.md) at a promotion. |
 
 It costs a few connections and one description in each such period. A step that lasts longer than that leaves
 the seeded state one step old.
