@@ -6,7 +6,7 @@ Found by an independent test of the fix before it, by a model. [That fix](standb
 only served the fetched seeded state, on the guess that forward passes soon renew it. A slow moving average
 does not, and after `recover` no other copy of it was left.
 
-As `wait` ends, the standby now loads its own description with the fetched seeded state. No tensor is written.
-It costs one `load` and `finish` at the promotion.
+As `wait` ends, the standby now takes on the fetched seeded state. [The first way of doing
+so](promotion-reloads-with-stale-placement.md) was wrong. With PyTorch, `after_load` runs once more then.
 
-Test: `tests/worker/test_reseeding.py`.
+Test: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state`.

@@ -9,8 +9,7 @@ A standby runs no forward pass, and seeded state is in no root. It comes with th
 nearest donor.
 
 A standby now fetches a juror's description in the background, every eighth of its age and at least every 10 s
-while the seeded state differs. It serves that seeded state in place of its own, for as long as its tensors
-lie as they did.
+while the seeded state differs. It serves that seeded state in place of its own. A `State` of the program's own takes part only if it has `merge_seeded` and `take_seeded`.
 
 | option | what is wrong with it |
 | --- | --- |

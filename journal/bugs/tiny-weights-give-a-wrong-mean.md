@@ -11,7 +11,6 @@ again. `Update.mean` is taken from the lifted sum, and `payload` and `weight` ke
 
 Refusing such weights lost, since the manual allows them, and one tiny weight beside ordinary ones is
 harmless. Each worker cannot choose its own power, since stripes are added as they land. It costs a second
-trip in the step that changes the power, and a field in the view. [Quantized
-rows](tiny-weights-of-quantized-rows.md) are not lifted.
+trip in the step that changes the power, and a field in the view. The first fix left out quantized rows, and a test of it showed them too.
 
 Test: `tests/worker/test_tiny_weights.py`.

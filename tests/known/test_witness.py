@@ -5,13 +5,11 @@ import dataclasses
 import numpy as np
 import pytest
 
-import swarmfill
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, pull
 from swarmfill.transfer.fetch.check import Check
-from tests.group.test_exchange import encoded
 from tests.simulator.staging import (
     contributors,
     flip,
@@ -92,15 +90,6 @@ def test_one_slow_uplink_does_not_set_the_pace():
     slow_down(world, "w1", 0.4)
     take_steps(world, 6)
     assert gaps_s(world, -2)[0] < 1.0 / 0.7
-
-
-@known("Only a mean of float32 values has its weights lifted.")
-def test_the_mean_of_quantized_rows_with_a_tiny_weight(tmp_path):
-    means, keys = [], throwaway_run(tmp_path, ["a"])
-    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
-    with swarmfill.found({}, lambda u: means.append(u.mean), config, reduction="quantized4") as a:
-        a.commit(encoded(np.full(64, 1e-20, np.float32), 4), 1e-25)
-    assert means[0] * 1e20 == pytest.approx(1, rel=0.1)
 
 
 @known("Of two that disagree, the donor is blamed.")

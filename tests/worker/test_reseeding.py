@@ -44,3 +44,18 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path):
         finally:
             stop.set()
     assert own["batches"] > first + 20
+
+
+def test_older_seeded_state_changes_nothing_of_the_replicated():
+    def tree(batches):
+        return {"w": np.ones(4), "last": {"loss": 0.0}, "best": {"loss": 0.0}}, {"n": batches}
+
+    theirs = Tree(*tree(7)).capture().describe().seeded
+    ours = Tree(*(trees := tree(0)))
+    ours.prepare()
+    state, seeded = trees
+    state["best"], state["w"] = state["last"], (weights := np.frombuffer(np.ones(4).tobytes()))
+    served = ours.merge_seeded(ours.capture().describe().seeded, theirs)
+    ours.take_seeded(theirs)
+    assert state["best"] is state["last"] and state["w"] is weights and seeded == {"n": 7}
+    assert served == ours.capture().describe().seeded

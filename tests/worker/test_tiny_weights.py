@@ -8,6 +8,8 @@ import pytest
 import swarmfill
 from swarmfill.group.events import STRIPED_BYTES
 from swarmfill.net.authority import throwaway_run
+from swarmfill.worker import quantized
+from tests.group.test_exchange import encoded
 
 WEIGHTS = [1e-25, 1e-25, 1.0, 1e-30, 1e20, 1e-25]
 
@@ -39,3 +41,13 @@ def test_the_mean_of_small_gradients_with_tiny_weights(tmp_path, values):
         shares = np.array([{"a": 1, "b": 3}[name] for name in names])
         assert weight == pytest.approx(shares.sum() * WEIGHTS[(step - 1) % len(WEIGHTS)], abs=0)
         assert mean * 1e20 == pytest.approx(shares @ shares / shares.sum())
+
+
+def test_the_mean_of_quantized_rows_with_a_tiny_weight(tmp_path):
+    updates, keys = [], throwaway_run(tmp_path, ["a"])
+    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+    with swarmfill.found({}, updates.append, config, reduction="quantized4") as a:
+        for value in 1e-20, 1e-5:
+            a.commit(encoded(np.full(64, value, np.float32), 4), 1e-25)
+    assert updates[0].mean * 1e20 == pytest.approx(1, rel=0.02)
+    assert quantized.decode(updates[1].payload, "quantized4") * 1e30 == pytest.approx(1, rel=0.02)

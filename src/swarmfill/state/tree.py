@@ -97,6 +97,17 @@ class Tree:
             with contextlib.suppress(UnsupportedValue):
                 root.release()
 
+    def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
+        return codec.encode({**codec.decode(own), "seeded": _read(theirs)[1]})
+
+    def take_seeded(self, theirs: bytes) -> None:
+        if found := self.load_seeded(_read(theirs)[1]):
+            filling, values, contents = found
+            for buffer, content in zip(filling.buffers, contents, strict=True):
+                buffer[:] = content
+            filling.settle()
+            filling.take(values)
+
     def load_seeded(self, seeded: Any) -> tuple[_Filling, bytes, list[bytes]] | None:
         """Checks and allocates. Gives the values and contents with which to finish."""
         if (self._seeded is None) != (seeded is None):
@@ -367,14 +378,8 @@ class _Load:
         self._filling.release(tensors)
 
     def begin(self, description: Description) -> None:
-        said, seeded = _read(description.seeded)
-        self._filling.take(description.values, said)
-        if found := self._tree.load_seeded(seeded):
-            filling, values, contents = found
-            for buffer, content in zip(filling.buffers, contents, strict=True):
-                buffer[:] = content
-            filling.settle()
-            filling.take(values)
+        self._filling.take(description.values, _read(description.seeded)[0])
+        self._tree.take_seeded(description.seeded)
 
 
 def _sharing_of(theirs: Placement) -> Sharing | None:

@@ -139,6 +139,17 @@ class TorchState:
     def load(self, description: Description) -> Load:
         return self._load(description, None)
 
+    def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
+        with _well_formed():
+            lying = tensors.unpack(own)["placement"]
+            return tensors.pack({**tensors.unpack(theirs), "placement": lying})
+
+    def take_seeded(self, theirs: bytes) -> None:
+        with _well_formed():
+            self._take_seeded(tensors.unpack(theirs))
+        if self._after_load:  # It also passes the buffers on to the other ranks.
+            self._after_load()
+
     def restore(self, saved: Saved) -> None:
         """Takes the checkpoint's state, and this program's settings where it has changed them."""
         self.around_restore(functools.partial(self._restore, saved))

@@ -38,7 +38,7 @@ from swarmfill.worker.differences import Differences
 from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.pulls import Pulls
-from swarmfill.worker.reseeding import Reseeder
+from swarmfill.worker.reseeding import Reseedable, Reseeder
 from swarmfill.worker.results import JoinReport, Means, Statistics, Update
 from swarmfill.worker.saver import Saver
 from swarmfill.worker.sidecar import pipe
@@ -240,9 +240,9 @@ class Engine:
             case effects.Publish(step=step, spot=spot):
                 self._publish(step, spot)
                 self._show_differences()
-            case effects.Reseed() if self._reseeder.is_ahead:
+            case effects.Reseed() if self._reseeder.fetched and isinstance(self._state, Reseedable):
                 self._withdraw()
-                self._reseeder.load_into(self._state)
+                self._state.take_seeded(self._reseeder.fetched)
                 self._publish(self.life.step, events.NOTHING)
             case effects.Withdraw():
                 self._withdraw()
@@ -324,7 +324,7 @@ class Engine:
     def _publish(self, step: int, spot: events.Spot) -> None:
         capture = self._state.capture()
         if self.life.standing_by:
-            self._keeper.publish(step, self._reseeder.over(capture, step))
+            self._keeper.publish(step, self._reseeder.over(self._state, capture, step))
         else:
             self._reseeder.close()
             self._keeper.publish(step, capture)

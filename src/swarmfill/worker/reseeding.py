@@ -1,4 +1,4 @@
-"""Keeps the seeded state that a standby serves as recent as its weights.
+"""Keeps a standby's seeded state as recent as its weights.
 
 A standby runs no forward pass, so its own BatchNorm statistics stay those of the day it joined. It
 fetches a juror's now and then, and describes itself with those to joiners and checkpoints. It takes
@@ -8,19 +8,18 @@ them on when it is promoted.
 from __future__ import annotations
 
 import contextlib
+import functools
 import time
 from collections.abc import Callable
-from typing import Any, NamedTuple, cast
+from typing import Any, Protocol, cast, runtime_checkable
 
 import msgspec
 
 from swarmfill.errors import ProtocolError
-from swarmfill.state.layout import Capture, Description, State, Tensor, arrangement_of
-from swarmfill.state.parts import finish
+from swarmfill.state.layout import Capture, Description, State
 from swarmfill.transfer import Puller, wire
 from swarmfill.transfer.fetch.join import Outline
 from swarmfill.transfer.fetch.witness import Describing
-from swarmfill.transfer.store import store_of
 
 _SHARE_OF_AGE = 1 / 8
 _LEAST_S, _MOST_S, _MOST_IF_SAME_S = 0.2, 10.0, 600.0
@@ -30,23 +29,31 @@ _BYTES_PER_S = 1e6
 _PATIENCE_S = 60.0
 
 
-class _Form(NamedTuple):
-    """Seeded state says how the tensors lie, so it fits only while that stays the same."""
+@runtime_checkable
+class Reseedable(Protocol):
+    """A description's `seeded` may also say how the tensors lie, which holds for one step only."""
 
-    tensors: tuple[Tensor, ...]
-    arrangement: bytes
+    def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
+        """`own`, with what differs by worker taken from `theirs`. It may run on any thread."""
+
+    def take_seeded(self, theirs: bytes) -> None:
+        """Loads what differs by worker, and nothing else."""
 
 
 class _Reseeded:
     """A capture with another's seeded state."""
 
-    def __init__(self, capture: Capture, seeded: bytes, form: _Form) -> None:
-        self._capture, self._seeded, self._form = capture, seeded, form
+    def __init__(self, state: Reseedable, capture: Capture, theirs: bytes) -> None:
+        self._state, self._capture, self._theirs = state, capture, theirs
 
     def describe(self) -> Description:
+        return self._description
+
+    @functools.cached_property
+    def _description(self) -> Description:
         own = self._capture.describe()
-        fits = _form_of(self._capture) == self._form
-        return msgspec.structs.replace(own, seeded=self._seeded) if fits else own
+        seeded = self._state.merge_seeded(own.seeded, self._theirs)
+        return msgspec.structs.replace(own, seeded=seeded)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._capture, name)
@@ -56,49 +63,38 @@ class Reseeder:
     def __init__(self, open_puller: Callable[[], Puller]) -> None:
         self._open_puller = open_puller
         self._began = self._due_at = 0.0
-        self._asking: tuple[Puller, Describing, _Form] | None = None
-        self._fetched: tuple[bytes, _Form] | None = None
+        self._asking: tuple[Puller, Describing] | None = None
+        self.fetched = b""
+        """A juror's, if that differs from the standby's own."""
 
-    @property
-    def is_ahead(self) -> bool:
-        """It holds newer seeded state than the standby itself."""
-        return self._fetched is not None
-
-    def over(self, capture: Capture, step: int) -> Capture:
+    def over(self, state: State, capture: Capture, step: int) -> Capture:
         """What to serve of this step. It never waits."""
+        if not isinstance(state, Reseedable):
+            return capture
         now = time.monotonic()
         self._began = self._began or now
         if self._asking:
-            _, describing, form = self._asking
-            if (outline := describing.outline) and outline.step <= step:
-                self._take(outline, capture, form, now)
+            if (outline := self._asking[1].outline) and outline.step <= step:
+                self._take(state, capture, outline, now)
                 self._hang_up()
             elif not outline and now > self._due_at + _PATIENCE_S:
                 self._hang_up()
         if not self._asking and now >= self._due_at:
             puller, self._due_at = self._open_puller(), now
-            self._asking = puller, puller.describe(step), _form_of(capture)
-        return cast(Capture, _Reseeded(capture, *self._fetched)) if self._fetched else capture
-
-    def load_into(self, state: State) -> None:
-        """Before it trains. Its tensors are loaded with the bytes that they have."""
-        assert self._fetched
-        description = _Reseeded(state.capture(), *self._fetched).describe()
-        store_of(load := state.load(description))
-        finish(load, description)
+            self._asking = puller, puller.describe(step)
+        return cast(Capture, _Reseeded(state, capture, self.fetched)) if self.fetched else capture
 
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""
         self._hang_up()
-        self._fetched, self._began = None, 0.0
+        self.fetched, self._began = b"", 0.0
 
-    def _take(self, outline: Outline, capture: Capture, form: _Form, now: float) -> None:
-        self._fetched = None
+    def _take(self, state: Reseedable, capture: Capture, outline: Outline, now: float) -> None:
         with contextlib.suppress(ProtocolError):
-            theirs = wire.unpack_description(outline.description)
-            if theirs.tensors == form.tensors and theirs.seeded != capture.describe().seeded:
-                self._fetched = theirs.seeded, form
-        most_s = _MOST_S if self._fetched else _MOST_IF_SAME_S
+            own = capture.describe().seeded
+            theirs = wire.unpack_description(outline.description).seeded
+            self.fetched = b"" if state.merge_seeded(own, theirs) == own else theirs
+        most_s = _MOST_S if self.fetched else _MOST_IF_SAME_S
         wait_s = min((now - self._began) * _SHARE_OF_AGE, most_s)
         self._due_at = now + max(wait_s, _LEAST_S, len(outline.description) / _BYTES_PER_S)
 
@@ -106,7 +102,3 @@ class Reseeder:
         asking, self._asking = self._asking, None
         if asking:
             asking[0].close()
-
-
-def _form_of(capture: Capture) -> _Form:
-    return _Form(capture.describe().tensors, arrangement_of(capture))

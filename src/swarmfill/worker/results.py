@@ -58,6 +58,12 @@ class Means:
         return mean
 
 
+def _lowered(total: bytes, reduction: Reduction, lift: int) -> bytes:
+    if reduction == "mean":
+        return np.ldexp(np.frombuffer(total, np.float32), -lift).tobytes()
+    return quantized.scaled(total, reduction, -lift)
+
+
 @dataclass(frozen=True)
 class Update:
     """What the group agreed on for one step. It is the same on every worker."""
@@ -102,7 +108,7 @@ class Update:
         if stepped.lift:
             lifted = payload, math.ldexp(stepped.weight, stepped.lift)
             with np.errstate(under="ignore"):
-                payload = np.ldexp(np.frombuffer(payload, np.float32), -stepped.lift).tobytes()
+                payload = _lowered(payload, stepped.reduction, stepped.lift)
         return cls(
             stepped.step,
             stepped.contributors,
@@ -133,9 +139,9 @@ class Update:
         """
         if self.sizes:
             raise TypeError("This run gathers its contributions: read `update.contributions`.")
-        if self.reduction not in ("mean", "gather"):
-            return quantized.decode(self.payload, self.reduction) / np.float32(self.weight or 1)
         payload, divisor = self._lifted or (self.payload, self.weight)
+        if self.reduction not in ("mean", "gather"):
+            return quantized.decode(payload, self.reduction) / np.float32(divisor or 1)
         total, weight = np.frombuffer(payload, np.float32), np.float32(divisor or 1)
         mean = self._means.take(len(payload), self.step)
         in_pieces(lambda at: np.divide(total[at], weight, out=mean[at]), len(total), total.itemsize)

@@ -43,4 +43,4 @@ def _whose_turn(context: Context, peer: Peer, question: Inquire) -> str:
     jurors = [name for name in context.view.jurors if name not in (question.donor, peer.name)]
     if question.asker:
         return context.me.name if context.me.name in jurors else ""
-    return next(iter(jurors[question.turn :]), "")
+    return jurors[question.turn % len(jurors)] if jurors else ""
