@@ -16,7 +16,7 @@ the question was how a host could grant it without harming its other programs.
 
 One rule to a copy with a default route would hide every route added later, such as a VPN's. So each prefix length has two rules: the main
 table if it has something longer, and then the copy if it has something that long. New destinations then win with no refresh. Nothing of
-that kind notices a new gateway for the same destination, which is why `--watch` exists and the deployment uses it.
+that kind notices a new gateway for the same destination, which is why [a process follows the routes](bugs/tuned-port-keeps-old-gateway.md).
 
 Other policy tables are not copied. Their rules come first and still win, and their traffic starts as on a stock host.
 
