@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import threading
 import warnings
 from collections import OrderedDict, defaultdict
 from concurrent.futures import ThreadPoolExecutor
@@ -369,3 +370,29 @@ def test_a_standby_learns_which_batch_ended_the_last_member(configs, scheme):
         for _ in worker.batches(range(40)):
             job.step(worker)
     assert not job.replica.sampler.skipped
+
+
+class WarmUp(lr_scheduler.LRScheduler):
+    """It keeps the schedule that follows in an attribute, and so in its state dict."""
+
+    def __init__(self, optimizer):
+        self.after, self.lock = lr_scheduler.ExponentialLR(optimizer, 0.9), threading.Lock()
+        super().__init__(optimizer)
+
+    def step(self):
+        self.last_epoch += 1
+        if self.last_epoch > 2:
+            self.after.step()
+
+
+@both_dilocos
+def test_a_scheduler_that_holds_another_goes_back_with_it(configs, tmp_path, scheme):
+    job = Job(scheme, schedule=WarmUp)
+    with job.replica.found(configs[0]) as worker:
+        job.run(worker, 4)
+        path = worker.save(tmp_path / "saved")
+        rate = job.run(worker, 8).rate
+    step = swarmfill.restore(job.replica.state, path)
+    with job.replica.found(configs[0], step=step) as worker:
+        assert job.run(worker, 8).rate == rate
+    assert job.scheduler.after.optimizer is job.optimizer

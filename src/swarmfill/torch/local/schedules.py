@@ -7,9 +7,12 @@ keeps marks of where its own were lately, and a joiner with the same schedules s
 from __future__ import annotations
 
 import copy
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 import xxhash
 from torch.optim.lr_scheduler import LRScheduler
@@ -25,6 +28,14 @@ class _Mark(NamedTuple):
     step: int
     states: list[dict[str, Any]]
     groups: list[dict[str, Any]]
+
+
+@dataclass(frozen=True)
+class _Held:
+    """An object that a scheduler refers to, with its `state` if it is another scheduler."""
+
+    target: Any
+    state: Any
 
 
 class Schedules:
@@ -75,16 +86,49 @@ class Schedules:
     def _mark(self) -> _Mark:
         states = [each.state_dict() for each in self._schedulers]
         groups = [{k: group[k] for k in _SCHEDULED if k in group} for group in self._groups()]
-        return copy.deepcopy(_Mark(self._step, states, groups))
+        held = (getattr(each, "optimizer", None) for each in self._schedulers)
+        live = [*self._schedulers, *self._groups(), *(each.param_groups for each in held if each)]
+        return _Mark(self._step, *_frozen([states, groups], set(map(id, live))))
 
     def _go_to(self, mark: _Mark) -> None:
-        self._step, states, groups = copy.deepcopy(mark)
+        self._step, (states, groups) = mark.step, _thawed([mark.states, mark.groups])
         for scheduler, state in zip(self._schedulers, states, strict=True):
             scheduler.load_state_dict(state)
         for group, settings in zip(self._groups(), groups, strict=False):
             for key, value in settings.items():
                 old = group.get(key)
                 group[key] = old.fill_(float(value)) if torch.is_tensor(old) else value
+
+
+def _frozen(value: Any, live: set[int]) -> Any:
+    """A copy of its plain values. A deep copy would take the optimizer and the model with it."""
+    if id(value) in live or isinstance(value, torch.nn.Parameter):
+        return _Held(value, None)
+    if isinstance(value, LRScheduler):
+        return _Held(value, _frozen(value.state_dict(), live | {id(value)}))
+    return _copied(value, lambda each: _frozen(each, live))
+
+
+def _thawed(value: Any) -> Any:
+    if not isinstance(value, _Held):
+        return _copied(value, _thawed)
+    if value.state is not None:
+        value.target.load_state_dict(_thawed(value.state))
+    return value.target
+
+
+def _copied(value: Any, inner: Callable[[Any], Any]) -> Any:
+    if isinstance(value, dict):
+        value = copy.copy(value)
+        for key, each in list(value.items()):
+            value[key] = inner(each)
+    elif type(value) in (list, tuple):
+        return type(value)(map(inner, value))
+    elif isinstance(value, torch.Tensor):
+        return value.detach().clone()
+    elif isinstance(value, np.ndarray | set | deque):
+        return copy.copy(value)
+    return value
 
 
 def _packed(*values: Any) -> bytes:
