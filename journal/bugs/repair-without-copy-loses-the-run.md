@@ -11,9 +11,12 @@ the one live worker had nothing to give. Its refusals then said "Nothing was loa
 regardless. A copy that could not be put back was also thrown away, after which the torn state could be copied as if
 whole.
 
-**Fix.** With no disk, any memory that holds the copy with 32 MiB to spare is used. Failing that, the worker stops with
+**Fix.** With no disk, any memory that holds the copy with a little to spare is used. Failing that, the worker stops with
 `WorkerClosed` before the first write. A copy that cannot be put back stays for the next try. Refusals take
 `state_changed` from the engine, which knows of earlier tries.
+
+The spare was 32 MiB at first, and the case then ended the worker in 3 of 10 runs: new threads' arenas had taken 200 MB of
+the address space. It is now an eighth of a small state, and 6 of 6 runs passed, two of them as tight.
 
 Keeping only the replaced blocks was not built. A rolling repair also applies updates to every other part, so those
 blocks alone would not give the old state back.

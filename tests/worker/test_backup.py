@@ -109,7 +109,7 @@ def test_where_it_fits_nowhere_nothing_is_overwritten(chunks_in_memory, monkeypa
 
 def test_with_no_disk_any_memory_that_holds_it_will_do(monkeypatch):
     monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
-    monkeypatch.setattr(headroom, "free_memory_bytes", lambda: 100 << 20)
+    monkeypatch.setattr(headroom, "free_memory_bytes", lambda: 10 << 20)
     made = kept(tree := Tree(state := [np.ones(1 << 20)]))
     state[0][:] = 0
     assert made.revert(tree) and state[0].all()

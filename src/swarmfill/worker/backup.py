@@ -33,7 +33,7 @@ CHUNK_BYTES = 256 << 20
 SPARE_BYTES = 256 << 20
 """Left free in memory and on the disk."""
 _LAST_SPARE_BYTES = 32 << 20
-"""Left free in memory if no disk has room."""
+"""The most that is left free in memory if no disk has room. A small state leaves an eighth."""
 _PIECE_BYTES = 16 << 20
 _THREADS = 4
 _MADV_WIPEONFORK = 18
@@ -103,7 +103,7 @@ class _Copy:
                     try:
                         self._file = _open_file(size - chunk.start)
                     except OSError:
-                        spare_bytes = _LAST_SPARE_BYTES
+                        spare_bytes = min(_LAST_SPARE_BYTES, size // 8)
                         left = size - chunk.start - chunk.size
                         if not (memory := _allocate(chunk.size, left + spare_bytes)):
                             raise
