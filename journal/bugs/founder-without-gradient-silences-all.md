@@ -12,8 +12,7 @@ A worker that gives `None` now has no say. If no juror has a gradient, the first
 the members whose state is known to be right. Letting those change a length too lost: one misbuilt newcomer
 could then take the run whenever the only juror skipped a step.
 
-The cost: one juror can change the length in a step in which all others give `None`. A test said that it could
-not, and now says that it can.
+That went [too far](idle-jurors-let-one-wrong-length-end-all.md) at first, and it has [a price](misbuilt-newcomer-sets-the-first-length.md).
 
 Tests: `tests/group/test_jury.py::test_the_others_set_the_first_length_if_no_juror_has_a_gradient` and
 `test_the_length_belongs_to_the_run`.

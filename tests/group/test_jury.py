@@ -35,6 +35,7 @@ def ruled(
     staying = {name: 0 for name, letter in names.items() if letter != "-" and name not in left}
     stable = {name: Member(name, 1, name, "a", True, True) for name in standbys}
     context = Context(first.members["w0"])
+    view.setdefault("idle_founder", "")
     context.begin(
         msgspec.structs.replace(
             first,
@@ -166,6 +167,12 @@ def test_stable_standbys_and_members_with_no_gradient_do_not_keep_the_old_length
     assert ruled("Dbb", with_length, length=8, acting=True).length == 12
 
 
+def test_one_voice_changes_the_length_only_beside_a_founder_that_has_never_had_a_gradient():
+    assert ruled("DB", with_length, length=8, idle_founder="w0").length == 12
+    assert ruled("DB", with_length, length=8).length == 8
+    assert ruled("Db", with_length, length=8, acting=True).length == 8
+
+
 def test_a_new_length_is_not_refused_for_a_member_that_has_yet_to_give_a_gradient():
     ruling = ruled("bb.", with_length, length=8, acting=True)
     assert (ruling.length, ruling.used, ruling.rejected) == (8, 0, 0)
@@ -198,7 +205,7 @@ def test_an_audited_step_waits_while_the_jurors_heard_cannot_tell(round):
         ("Bpp", 8, "pp", "B"),
         ("AN", 8, "A", ""),
         ("NDb", 8, "", "b"),
-        ("DDB", 12, "B", ""),
+        ("DDB", 8, "", ""),
         ("DDAB", 8, "A", "B"),
         ("DDBB", 12, "BB", ""),
         ("Dbb", 8, "", "bb"),

@@ -10,6 +10,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, pull
 from swarmfill.transfer.fetch.check import Check
+from tests.group.test_jury import ruled, with_length
 from tests.simulator.staging import (
     contributors,
     flip,
@@ -107,3 +108,8 @@ def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path):
         ours = Tree({"w": np.ones(4)}, found := {"mean": np.zeros(4)})
         pull(ours, keys["new"], [a.address, b.address], authority=a.address)
     assert np.isfinite(found["mean"]).all()
+
+
+@known("Nobody has shown the right length yet.")
+def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
+    assert not ruled("Db", with_length, audited=True).used

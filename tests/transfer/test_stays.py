@@ -66,6 +66,28 @@ def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, 
     assert max(sizes) >= SIZE if slow else max(sizes) < SIZE // 5
 
 
+def test_donors_that_share_a_host_leave_half_of_its_free_memory(rig, monkeypatch):
+    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 12)
+    monkeypatch.setattr(whole, "_TRIAL_S", 0.0)
+    monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0)
+    members, free = rig.start(*[STATE] * 3), []
+
+    def free_bytes():
+        grown = (
+            max(0, m.pool.wanted - m.pool.made.usual) * m.pool.made.slot_bytes for m in members
+        )
+        free.append(SIZE * 3 // 4 - sum(grown))
+        return free[-1]
+
+    with training(members, 0.05):
+        wait_until(lambda: members[-1].state["step"] > 7)
+        for member in members:
+            member.server._donor._free_bytes = free_bytes
+        save(rig, members, blank(STATE), on_progress=lambda _: free_bytes())
+    assert min(free) > SIZE // 4
+
+
 def test_a_step_that_a_trainer_stays_at_is_still_hashed_for_a_joiner():
     agenda = Agenda()
     agenda.open(window := Window(types.SimpleNamespace(step=5), ending=True))

@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 import swarmfill
 from swarmfill.net.authority import throwaway_run
@@ -12,7 +13,8 @@ from swarmfill.transfer import Puller
 from tests.transfer.streams import wait_until
 
 
-def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path):
+@pytest.mark.parametrize("changes_it", [False, True])
+def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, changes_it):
     keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
 
     def terms(name, *neighbors):
@@ -35,15 +37,16 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path):
         threads.submit(train)
         try:
             spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
+            own["batches"] -= 1000 * changes_it
             waiting, first = threads.submit(spare.wait), own["batches"]
             try:
-                wait_until(lambda: served() > first + 20)
+                wait_until(lambda: served() > first + 1000 * changes_it + 20)
             finally:
                 spare.promote()
                 waiting.result().close()
         finally:
             stop.set()
-    assert own["batches"] > first + 20
+    assert own["batches"] == first if changes_it else own["batches"] > first + 20
 
 
 def test_older_seeded_state_changes_nothing_of_the_replicated():

@@ -11,7 +11,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from swarmfill.config import Config
 from swarmfill.errors import (
@@ -205,6 +205,8 @@ class Engine:
 
     def finish_join(self) -> None:
         self._pulls_at_join = self.life.pulls
+        if not self.life.member:
+            self._reseeder.joined(self._state)
         self.report = self._account.report(self.life.step, self._pulls.parts, self._pulls.fallback)
         log.info(
             "This worker %s at step %d, in %.2f s. Its state of %s bytes came from %s.",
@@ -240,9 +242,9 @@ class Engine:
             case effects.Publish(step=step, spot=spot):
                 self._publish(step, spot)
                 self._show_differences()
-            case effects.Reseed() if self._reseeder.fetched and isinstance(self._state, Reseedable):
+            case effects.Reseed() if self._reseeder.should_load(self._state):
                 self._withdraw()
-                self._state.take_seeded(self._reseeder.fetched)
+                cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
                 self._publish(self.life.step, events.NOTHING)
             case effects.Withdraw():
                 self._withdraw()

@@ -64,6 +64,7 @@ class Reseeder:
         self._open_puller = open_puller
         self._began = self._due_at = 0.0
         self._asking: tuple[Puller, Describing] | None = None
+        self._loaded = b""
         self.fetched = b""
         """A juror's, if that differs from the standby's own."""
 
@@ -84,10 +85,20 @@ class Reseeder:
             self._asking = puller, puller.describe(step)
         return cast(Capture, _Reseeded(state, capture, self.fetched)) if self.fetched else capture
 
+    def joined(self, state: State) -> None:
+        self._loaded = state.capture().describe().seeded if isinstance(state, Reseedable) else b""
+
+    def should_load(self, state: State) -> bool:
+        """Not over values that the program has put in since the join, such as a seed of its own."""
+        if not (self.fetched and isinstance(state, Reseedable)):
+            return False
+        own = state.capture().describe().seeded
+        return not self._loaded or state.merge_seeded(own, self._loaded) == own
+
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""
         self._hang_up()
-        self.fetched, self._began = b"", 0.0
+        self.fetched, self._loaded, self._began = b"", b"", 0.0
 
     def _take(self, state: Reseedable, capture: Capture, outline: Outline, now: float) -> None:
         with contextlib.suppress(ProtocolError):

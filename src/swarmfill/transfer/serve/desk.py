@@ -24,6 +24,7 @@ SHARED_S = 20.0
 _SHRINK_S = 0.5
 _NEWS_S = 0.02
 _FELLOWS = 32
+_SHARERS = 8
 
 
 @dataclass
@@ -59,8 +60,8 @@ class Desk:
         """It is too slow for all its joiners, so they are to serve each other."""
         self.most_rate = math.inf
         """The highest pace that it grants a joiner."""
-        self.free_bytes = 0
-        """The host's free memory when the last checkpoint came."""
+        self._kept_free_bytes = self._granted = self._affordable = self._next_size = 0
+        """What a checkpoint leaves free, and the slots: allowed at first, allowed now, and next."""
         self.arriving = 0
         """Joiners that are still in their handshakes."""
         self._published: ipc.Published | None = None
@@ -86,6 +87,19 @@ class Desk:
             self._joiners.append(address)
         self._told_at = 0.0  # The others must hear of a crowd before they open their far streams.
         self._introduce([visit], now)
+
+    def measured(self, free_bytes: int) -> None:
+        """A slow checkpoint may take half of the memory that was free when it came.
+
+        Other donors may share that memory, so the pool grows a little at each look.
+        """
+        if first := not any(each.request.salvage for each in self.visits):
+            self._kept_free_bytes = free_bytes // 2
+        if pool := self.orders.pool:
+            slots = max(0, free_bytes - self._kept_free_bytes) // pool.made.slot_bytes
+            self._granted = pool.ready + slots if first else self._granted
+            self._affordable = min(self._granted, pool.ready + slots)
+            self._next_size = min(self._granted, pool.ready + math.ceil(slots / _SHARERS))
 
     def refuse(self, visit: Visit, reason: str) -> None:
         visit.send(self._membership.refusal(visit.number, visit.name, reason[:500]))
@@ -210,9 +224,7 @@ class Desk:
         return pool.made.spare if visit.request.salvage else pool.made.most
 
     def _extra(self, pool: Pool, visit: Visit) -> int:
-        """A slow checkpoint may take half of the memory that is free."""
-        made = pool.made
-        return min(made.most - self._most(pool, visit), self.free_bytes // 2 // made.slot_bytes)
+        return max(0, min(pool.made.most, self._affordable) - self._most(pool, visit))
 
     def _room(self, pool: Pool, visit: Visit) -> int:
         holds = visit.account.holds.values() if visit.account else ()
@@ -223,7 +235,7 @@ class Desk:
         wanted = pool.wanted
         for visit in (each for each in self.visits if each.reserved):
             short = visit.reserved - self._room(pool, visit)
-            most = self._most(pool, visit) + self._extra(pool, visit)
+            most = max(self._most(pool, visit), min(pool.made.most, self._next_size))
             wanted = max(wanted, min(pool.ready + short, most))
             self._needed_at = now
         idle = wanted > pool.made.usual and now - self._needed_at > _SHRINK_S

@@ -180,7 +180,7 @@ class Donor:
         if link.unsent_bytes > session.allowance_bytes:
             raise ProtocolError("it asks faster than it reads")
         if isinstance(request, wire.Open) and request.salvage:
-            self._desk.free_bytes = self._free_bytes()
+            self._desk.measured(self._free_bytes())
         if isinstance(request, wire.Open | wire.Close):
             self._end_visit(session)
         if isinstance(request, wire.Open):
@@ -248,6 +248,8 @@ class Donor:
         return True in [each.warmup.tick(now, size_bytes) for each in self._sessions if each.warmup]
 
     def _tick(self, now: float) -> None:
+        if any(each.request.salvage and each.reserved for each in self._desk.visits):
+            self._desk.measured(self._free_bytes())
         # Dropping an outlet waits for its threads, so it is held until they have ended.
         for outlet in [each for each in self._closing if not each.counters()[0]]:
             self._closing.remove(outlet)
