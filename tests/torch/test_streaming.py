@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
+import msgspec
 import psutil
 import pytest
 import torch
@@ -21,9 +22,10 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, last_word
 from swarmfill.torch.local import delegate
 from swarmfill.torch.streaming import diloco, syncer
+from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.pace import Pace
 from swarmfill.torch.streaming.rule import Rule, shift
 from tests.torch.support import Net, bits, loss_of, replicated, sum_of_rows, together
@@ -679,3 +681,30 @@ def test_a_reload_does_not_take_the_step_back(configs):
         behind = syncer.News(syncs=5, reloaded=True)
         trainer.replica._merge(SimpleNamespace(collect=lambda: behind, lease=None, share=(0, 1)))
         assert worker.step == 8
+
+
+def step_of(step, headers, rows=b""):
+    names, ranks = tuple(headers), tuple(range(len(headers)))
+    notes = {
+        rank: each if isinstance(each, bytes) else msgspec.msgpack.encode(each)
+        for rank, each in enumerate(headers.values())
+    }
+    if rows:
+        return swarmfill.Update(step, names, 1.0, rows, ranks=ranks, size=len(names), notes=notes)
+    terms = {"nonfinite": names, "nonfinite_ranks": ranks, "declared": names, "notes": notes}
+    return swarmfill.Update(step, (), 0.0, b"", size=len(names), **terms)
+
+
+def test_workers_with_no_gradients_do_not_say_what_offer_is_usual():
+    replica = Trainer(parts=1).replica
+    busy, idle = Header(1.0, due=True, size=1.0), Header(1.0, due=True, size=1e-9, idle=True)
+    for step in (1, 2):
+        update = step_of(step, {"a": busy, "b": idle, "c": idle}, bytes(replica.update_bytes()))
+        replica._synced.apply(update, lambda _: True)
+    assert replica._synced.usual == [1.0]
+
+
+def test_a_last_word_in_a_step_with_a_newcomer_does_not_end_that_one():
+    replica = Trainer(sampler=swarmfill.Sampler(100)).replica
+    replica._apply_any(step_of(1, {"a": last_word.note(7), "b": Header(lead=2)}))
+    assert replica._lender.holders == ["b"]

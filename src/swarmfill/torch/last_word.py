@@ -21,20 +21,29 @@ def note(batch_seed: int) -> bytes:
     return _NOTE.pack(_MARK, batch_seed)
 
 
-def as_departure(update: Update) -> Update | None:
-    """None for any other step."""
-    if update.contributors or len(update.nonfinite) != 1:
-        return None
-    (name,), (rank,) = update.nonfinite, update.nonfinite_ranks
-    if len(said := update.notes.get(rank, b"")) != _NOTE.size or not said.startswith(_MARK):
-        return None
+def heard(update: Update) -> tuple[Update, bool]:
+    """The step with whoever said one as absent, and whether that is the last member's departure.
+
+    A worker may have been admitted meanwhile. The record that removes the speaker then follows.
+    """
+    failed = dict(zip(update.nonfinite, update.nonfinite_ranks, strict=False))
+    notes = {name: update.notes.get(rank, b"") for name, rank in failed.items()}
+    seeds = {
+        name: _NOTE.unpack(said)[1]
+        for name, said in notes.items()
+        if len(said) == _NOTE.size and said.startswith(_MARK)
+    }
+    if not seeds:
+        return update, False
+    speakers = {name: failed.pop(name) for name in seeds}
+    alone = update.size == 1
     return dataclasses.replace(
         update,
-        nonfinite=(),
-        nonfinite_ranks=(),
-        declared=(),
-        notes={},
-        absent={**update.absent, name: rank},
-        departed=(*update.departed, name),
-        farewells={**update.farewells, name: _NOTE.unpack(said)[1]},
-    )
+        nonfinite=tuple(failed),
+        nonfinite_ranks=tuple(failed.values()),
+        declared=tuple(name for name in update.declared if name in failed),
+        notes={rank: said for rank, said in update.notes.items() if rank not in speakers.values()},
+        absent={**update.absent, **speakers},
+        departed=(*update.departed, *seeds) if alone else update.departed,
+        farewells={**update.farewells, **seeds} if alone else update.farewells,
+    ), alone

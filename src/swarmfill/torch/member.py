@@ -101,9 +101,10 @@ class Training(ABC):
         return how(self.state, self._apply_any, config, on_start=on_start, **options)
 
     def _apply_any(self, update: Update) -> None:
-        if self.sampler and (departure := last_word.as_departure(update)):
+        update, departs = last_word.heard(update)
+        if self.sampler and departs:
             self._before_last_word = self.sampler.state_dict()
-            self.note_departure(departure)
+            self.note_departure(update)
         else:
             self.apply(update)
 

@@ -137,7 +137,7 @@ class Delegate(ABC):
                             self._reloading = False
                             self._reloaded()
                             self._changed.notify_all()
-                if self._last_note:
+                if self._last_note and self._core.size == 1:  # Those syncs may have admitted one.
                     self._core.commit(None, note=self._last_note)
         except BaseException as error:
             with self._changed:
