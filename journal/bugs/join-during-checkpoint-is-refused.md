@@ -12,4 +12,6 @@ trainer may wait for its rest after the checkpoint.
 The case passes since checkpoints [seldom stop training](checkpoint-stops-training.md) now, so it was also run
 with a budget of 128 MiB.
 
+Such a join still waits for room in the pools, and so mostly for the checkpoint's end. A later test of it saw 21 and 92 s.
+
 Test: `tests/transfer/test_stays.py::test_a_step_that_a_trainer_stays_at_is_still_hashed_for_a_joiner`.

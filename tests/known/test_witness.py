@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from swarmfill.lab.simulator.checkpoint import Checkpoint
+from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, pull
@@ -19,6 +20,7 @@ from tests.simulator.staging import (
     joined,
     next_step,
     take_steps,
+    tight_group,
     view,
 )
 from tests.simulator.test_one_word import LAB, between_audits, keeps_its_first_state
@@ -113,3 +115,13 @@ def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path):
 @known("Nobody has shown the right length yet.")
 def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
     assert not ruled("Db", with_length, audited=True).used
+
+
+@known("The donors stay at a step, since nothing else can hold it.")
+def test_a_join_that_fits_no_pools_holds_nobody_up():
+    world = tight_group(2, Job().state_bytes // 4, transfer_s=1.0)
+    since = len(world.checker.step_times)
+    world.fault("j0", "is too large")
+    world.join(Host("j0"))
+    world.timeline.run(5)
+    assert max(gaps_s(world, since)) < 0.5

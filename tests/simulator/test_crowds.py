@@ -10,6 +10,7 @@ from swarmfill.transfer.fetch.account import Account
 from tests.simulator.staging import (
     gaps_s,
     group,
+    listen,
     run_briskly_until,
     take_steps,
     tight_group,
@@ -43,6 +44,25 @@ def test_a_join_that_fits_no_pools_holds_up_one_step_for_no_longer_than_its_pull
     assert joiner.training and not any("j0: fails" in line for line in lines)
     *others, longest = sorted(gaps_s(world, since))
     assert max(others) < 0.5 < longest < 2
+
+
+TRICKLE = pytest.mark.xfail(
+    reason="A stay ends if no block lands for 5 s, so the checkpoint never does.",
+    raises=Violation,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("transfer_s", [20.0, pytest.param(60.0, marks=TRICKLE)])
+def test_a_worker_joins_while_training_waits_for_a_checkpoint(transfer_s):
+    world = group("aab", part_bytes=PARTS, usual_shards=2, transfer_s=transfer_s)
+    take_steps(world, 3)
+    checkpoint = Checkpoint(world, "a", ("w0",))
+    world.fault("the checkpoint", "is slow")
+    run_briskly_until(world, lambda: world.workers["w0"].keeper.stays)
+    said, joiner = listen(world), world.join(Host("j0"))
+    world.run_until(lambda: checkpoint.pulled and joiner.training, "the join did not end")
+    assert not said("fails")
 
 
 @KINDS

@@ -8,6 +8,7 @@ import pytest
 
 from swarmfill.group import context
 from swarmfill.group.messages import Decided, Offer, Part
+from swarmfill.group.reduce import stripes
 from swarmfill.group.reduce.attempts import Attempts
 from swarmfill.group.reduce.steward import Steward
 from swarmfill.group.reduce.sums import Sum
@@ -247,19 +248,20 @@ def test_a_member_whose_copy_crawls_is_not_waited_for():
     assert_needs_its_rule(story, context, "_COPY_S", math.inf)
 
 
-def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(caplog):
-    world = group("aaaa", striped=True, update_bytes=100 << 20)
+def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(monkeypatch, caplog):
+    monkeypatch.setattr("swarmfill.group.reduce.steward._REMEMBERED_S", 1.0)
+    world = group("aaaa", striped=True, update_bytes=100 << 20, step_s=3.0)
     take_steps(world, 8)
-    world.job = dataclasses.replace(world.job, step_s=130.0)
-    take_steps(world, 1)
     world.timeline.run(1)
     slow_down(world, "w2", 0.01)
     take_steps(world, 1)
     assert "goes without w2" in caplog.text
-    slow_down(world, "w2", 25)
-    take_steps(world, 2)
-    world.timeline.run(1)
-    assert "w2" in world.workers[view(world).proposer].sidecar.node.replica.office._steward._unfit
+    for _ in range(3):
+        slow_down(world, "w2", 25)
+        take_steps(world, 1)
+        world.timeline.run(1)
+        plan = world.workers[view(world).proposer].sidecar.node.replica.round.attempts.plan
+        assert stripes.owners(view(world), plan).keys() == {"w0", "w1", "w3"}
 
 
 def test_a_sum_ends_among_members_that_take_turns_to_starve():

@@ -114,6 +114,8 @@ class Checker:
                 worker.corrupt = True
                 self._misled.add(worker)
             elif (step, worker.state) in self._wrong and self._may_ask_second(run, worker):
+                if not self._world.troubled(worker.name):  # Else it could not dial the others.
+                    self.truth.could_copy(run, worker, step, what)
                 worker.corrupt, self._on_one_word[worker] = True, what
             elif (step, worker.state) in self._wrong:
                 self.truth.copied(run, worker, step, what)

@@ -186,8 +186,15 @@ class Truth:
             raise Violation(f"{what} on one worker's word, against {right[0].name}'s right state")
 
     def copied(self, run: Run, worker: Worker, step: int, what: str) -> None:
-        """Only jurors that it can dial vouch for a pull, and none that was seated after its pin."""
         state = worker.state
+        self.concede(what, self.could_copy(run, worker, step, what))
+        if (step, state) in run.outvoted:  # It lost its audit meanwhile, so it is not the run's.
+            worker.corrupt = True
+        else:
+            self.adopt(run, step, state)
+
+    def could_copy(self, run: Run, worker: Worker, step: int, what: str) -> Doubt:
+        """Only jurors that it can dial vouch for a pull, and none that was seated after its pin."""
         pinned = next((view for view in run.views.values() if view.step == step), run.view)
 
         network, hidden = self._world.network, {*pinned.hidden, *run.view.hidden}
@@ -199,11 +206,7 @@ class Truth:
                 reached &= each.name not in hidden and self._world.timeline.now - at > _WAY_S
             return reached and self.is_juror(view, each) and self.is_juror(pinned, each)
 
-        self.excuse(what, run, run.view, (step, state), asked)
-        if (step, state) in run.outvoted:  # It lost its audit meanwhile, so it is not the run's.
-            worker.corrupt = True
-        else:
-            self.adopt(run, step, state)
+        return self._doubt(what, run, run.view, (step, worker.state), asked)
 
     def can_speak(self, view: View, worker: Worker) -> bool:
         """A juror is waited for until it is dropped. Any other has to be within reach."""
