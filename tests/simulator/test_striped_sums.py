@@ -253,15 +253,17 @@ def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(monkeyp
     world = group("aaaa", striped=True, update_bytes=100 << 20, step_s=3.0)
     take_steps(world, 8)
     world.timeline.run(1)
-    slow_down(world, "w2", 0.01)
+    world.fault("w2", "has slow streams")
+    usual_s = world.network.stream_s
+    world.network.stream_s = lambda a, b, size: 20.0 if "w2" in (a, b) else usual_s(a, b, size)
     take_steps(world, 1)
     assert "goes without w2" in caplog.text
-    for _ in range(3):
-        slow_down(world, "w2", 25)
-        take_steps(world, 1)
-        world.timeline.run(1)
-        plan = world.workers[view(world).proposer].sidecar.node.replica.round.attempts.plan
-        assert stripes.owners(view(world), plan).keys() == {"w0", "w1", "w3"}
+    world.network.stream_s = usual_s
+    take_steps(world, 2)
+    world.timeline.run(1)
+    assert "w2" in contributors(world, view(world).step)
+    plan = world.workers[view(world).proposer].sidecar.node.replica.round.attempts.plan
+    assert stripes.owners(view(world), plan).keys() == {"w0", "w1", "w3"}
 
 
 def test_a_sum_ends_among_members_that_take_turns_to_starve():
