@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, what failed, and the choice. An entry
-describes the code of its time. [The manual](../README.md#manual) describes today's.
+describes the code of its time. [The manual](../README.md#manual) describes today's. [`bugs/`](bugs/README.md) has an entry for each bug.
 
 ## Joining
 
@@ -26,6 +26,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [What a join costs the group](lost-time.md)
 - [Bursts of joins](bursts.md)
 - [A crowd on too few cores](crowds-and-cores.md)
+- [What a load keeps of the program's own objects](what-a-load-keeps.md)
 
 ## Moving bytes
 
@@ -56,6 +57,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [One lost stream](lost-streams.md)
 - [A second fault before the first is over](two-faults.md)
 - [How a trainer learns that its sidecar has failed](lifeline.md)
+- [Who votes](who-votes.md)
 
 ## Wrong and lost states
 
@@ -67,6 +69,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Recovering without destroying a better copy](recovery.md)
 - [Checkpoints: pulling straight into the file](checkpoints.md)
 - [The caveats of the core API](api-caveats.md)
+- [The first root of a step](first-root.md)
 
 ## Training
 
@@ -87,6 +90,9 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Using each sample once](sampler.md)
 - [A sampler for workers that step alone](leases.md)
 - [Telling bad data from bad luck](bad-data.md)
+- [Why a worker went](farewells.md)
+- [The tools' checkpoints in a folder that workers share](tools-checkpoints.md)
+- [The best metric and early stopping](tools-decisions.md)
 
 ## Operating
 
@@ -94,6 +100,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [The deployment: founding once under a supervisor](deployment.md)
 - [Starting together, upgrading, and taking the model out](launching.md)
 - [Doctor: measuring without disturbing](doctor.md)
+- [How a notice of preemption reaches `save`](notices.md)
 
 ## Testing and measuring
 
@@ -106,3 +113,5 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [A learner whose news is queued behind its updates](lab-slow-learner.md)
 - [Giving the peers their best case](benchmark-fairness.md)
 - [Tests that failed by chance](flaky-tests.md)
+- [Whether memory stays flat](flat-memory.md)
+- [What the fixes cost a join](cost-of-the-fixes.md)

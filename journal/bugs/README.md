@@ -1,0 +1,353 @@
+# Bugs
+
+One entry for each bug: who found it, how it showed, its cause, the fix or what was tried, what that cost, and its test.
+[The README](../../README.md#known-issues) lists the open ones for users.
+
+| rank | meaning |
+| --- | --- |
+| 1 | It loses data, gives a wrong answer, opens a hole or ends the run, in the main job or for a run's last copy. |
+| 2 | Any other loss, wrong answer or hole |
+| 3 | Any other crash or hang |
+| 4 | Any other broken promise |
+
+## Group
+
+| rank | bug | status |
+| --- | --- | --- |
+| 1 | [A flipped bit in one owner's sum ruined every state](flipped-bit-in-owner-ruins-all.md) | Fixed |
+| 1 | [A leave just after a silent death gave the votes to the dead](leaver-hands-the-run-to-the-dead.md) | Fixed |
+| 1 | [A leaver gave up after 5 s while its last update was still moving](last-update-never-arrives.md) | Fixed |
+| 1 | [A leaver that was once evicted did not wait for the last step to arrive](once-evicted-leaver-drops-last-step.md) | Fixed |
+| 1 | [A member whose address stopped working was never found hidden](lapsed-address-goes-unnoticed.md) | Fixed |
+| 1 | [A replacement with a preempted machine's IP address stalled the run](reused-ip-stalls-the-run.md) | Fixed |
+| 1 | [A standby lost the last step when the workers left in good order](standby-loses-last-step.md) | Fixed |
+| 1 | [A survivor that woke after `recover` stayed in the old run for good](late-waker-never-joins.md) | Fixed |
+| 1 | [A voter that came back from a short pause threw its vote away](returning-voter-gives-up-vote.md) | Fixed |
+| 1 | [An orderly leave stopped the run while the heir was sending a gradient](leave-behind-a-slow-gradient-ends-run.md) | Fixed |
+| 1 | [Beside stable standbys, a change of the gradients' length was refused for ever](length-change-beside-stable-standbys.md) | Fixed |
+| 1 | [One failed link to the proposer stopped a lone worker](one-link-stops-a-lone-worker.md) | Fixed |
+| 1 | [Restarted workers counted as the dead voters whose addresses they had](restarted-workers-block-recover.md) | Fixed |
+| 1 | [Stable members got their votes only with the next step](stable-members-wait-for-a-step-to-vote.md) | Fixed |
+| 1 | [Stable standbys that fell behind together all threw their votes away](busy-stable-standbys-end-the-run.md) | Fixed |
+| 1 | [Two labs with one private subnet stopped the run for good](two-labs-one-subnet-stop-the-run.md) | Fixed |
+| 1 | [Under DiLoCo a joiner had no vote until its first round ended](diloco-joiners-get-no-vote.md) | Fixed |
+| 1 | [Votes went to newcomers that nobody could dial](proposer-dies-beside-hidden-voters.md) | Fixed |
+| 1 | [While the founder gave no gradient, every other was thrown away](founder-without-gradient-silences-all.md) | Fixed |
+| 1 | [While the other jurors gave no gradient, one of a wrong length reached every `apply`](idle-jurors-let-one-wrong-length-end-all.md) | Fixed |
+| 1 | [With a lab mate first in `neighbors`, a second lab could not join](near-neighbor-drops-the-label.md) | Fixed |
+| 1 | [Workers advertised temporary IPv6 addresses, which lapse](temporary-ipv6-address-ends-run.md) | Fixed |
+| 1 | [Workers in containers with one private address could not train together](containers-share-an-address.md) | Fixed |
+| 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
+| 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Open |
+| 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
+| 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
+| 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
+| 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
+| 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
+| 3 | [A founder that nobody can dial may vote for a run's first two seconds](hidden-founders-take-seats.md) | Open |
+| 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
+| 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
+| 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
+| 3 | [A standby was never promoted while an older one had no `wanted_size`](standby-waits-behind-another.md) | Fixed |
+| 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
+| 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
+| 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
+| 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
+| 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
+| 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
+| 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
+| 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
+| 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
+| 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
+| 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
+| 3 | [`poll` waited without limit once its worker had been dropped](poll-waits.md) | Fixed |
+| 3 | [`poll` waits while its worker has to pull the state](poll-waits-for-a-pull.md) | Open |
+| 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
+| 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Open |
+| 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
+
+## States
+
+| rank | bug | status |
+| --- | --- | --- |
+| 1 | [A checkpoint or a joiner got a standby's seeded state, which was that of the day it joined](standby-describes-stale-buffers.md) | Fixed |
+| 1 | [A copy of a flipped juror counted as its second witness](copy-seconds-flipped-juror.md) | Fixed |
+| 1 | [A dict at two paths was restored with the last path's values at both](shared-dict-restores-wrong.md) | Fixed |
+| 1 | [A join that spanned a new overlap returned arrays that were not tied](overlap-made-during-join.md) | Fixed |
+| 1 | [A joiner loaded a dead run's state, and was refused by the live one](leftover-neighbor-blocks-joins.md) | Fixed |
+| 1 | [A juror that voted twice made its flipped bit the run's](reset-makes-a-flip-the-runs.md) | Fixed |
+| 1 | [A juror whose link was reset voted twice for a checkpoint](reset-witness-votes-twice.md) | Fixed |
+| 1 | [A large state's wrong gradients count until its spot comes](large-states-wrong-gradients-count.md) | Open |
+| 1 | [A numpy string in the state ended every worker](numpy-string-ends-every-worker.md) | Fixed |
+| 1 | [A recovery ended the replacement that was waiting to join](recover-ends-waiting-replacement.md) | Fixed |
+| 1 | [A repair with no room for its copy overwrote the last state](repair-without-copy-loses-the-run.md) | Fixed |
+| 1 | [A second try to found a restored run made it unjoinable](busy-port-makes-run-unjoinable.md) | Fixed |
+| 1 | [A standby's promotion reloaded its whole state with an older step's placement](promotion-reloads-with-stale-placement.md) | Fixed |
+| 1 | [A state of one's own in another order was loaded with its arrays swapped](own-state-in-other-order-is-swapped.md) | Fixed |
+| 1 | [A worker that could dial only one juror took that juror's wrong state for verified](one-word-copy-is-not-compared.md) | Fixed |
+| 1 | [After a catch-up, a gradient from a flipped state passed the audit](flip-after-catching-up-is-used.md) | Fixed |
+| 1 | [An array that gained an earlier path was no longer loaded in place](second-path-detaches-array.md) | Fixed |
+| 1 | [Just after a recovery, the origin's flipped bit beat a standby with the right state](flip-after-recover-wins.md) | Fixed |
+| 1 | [Two copies of a flipped bit outvoted the root that their donor had given](two-copies-of-a-flip-win.md) | Fixed |
+| 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
+| 2 | [A checkpoint from outside a NAT can hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Open |
+| 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
+| 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
+| 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
+| 2 | [A sound donor is shunned if the third juror is late](sound-donor-is-shunned.md) | Open |
+| 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
+| 2 | [One donor's damaged seeded state reaches joiners and files](seeded-state-is-never-checked.md) | Open |
+| 2 | [The only juror's flipped bit beats newcomers and a lone standby](only-jurors-flip-wins.md) | Open |
+| 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
+| 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Open |
+| 3 | [A founder whose first arrays were read-only died at its first reload](founder-from-mapped-file-dies.md) | Fixed |
+| 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
+| 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
+| 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
+| 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
+| 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
+| 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
+| 3 | [Under a limit on addresses, a group trained and nobody could join](address-limit-stops-all-joins.md) | Fixed |
+| 3 | [`Puller` did not take what `transfer.pull` takes](puller-takes-no-tree.md) | Fixed |
+| 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
+| 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
+| 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
+
+## Operators
+
+| rank | bug | status |
+| --- | --- | --- |
+| 1 | [A `pull --resume` that reached nobody deleted the last earlier checkpoint](resume-deletes-before-it-asks.md) | Fixed |
+| 1 | [A `save` that failed closed a worker of several ranks](failed-save-closes-ranks.md) | Fixed |
+| 1 | [A bit that flipped in a waiting survivor replaced its own sound checkpoint](idle-flip-replaces-file.md) | Fixed |
+| 1 | [A file system that reports no size was taken for full](no-free-space-figure-deletes-earlier.md) | Fixed |
+| 1 | [A former run's ruin took the name while the live run was slow](paused-run-lets-ruin-replace-file.md) | Fixed |
+| 1 | [A former run's worker that had been frozen passed for the newest, and its ruin took the name](frozen-leftover-passes-for-newest.md) | Fixed |
+| 1 | [A list that an earlier run had left made `revoke` do nothing, with status 0](old-list-blocks-revocation.md) | Fixed |
+| 1 | [A lock on the checkpoint's folder hung every writer](locked-folder-hangs-pull.md) | Fixed |
+| 1 | [A notice of preemption was never acted on while `commit` waited for a lost majority](notice-while-commit-waits.md) | Fixed |
+| 1 | [After one failed write, `pull --resume` replaced a good file with one that was damaged on the disk](resume-trusts-failed-write.md) | Fixed |
+| 1 | [Infinity in a tensor that the old file lacked replaced it](new-infinity-replaces-file.md) | Fixed |
+| 1 | [One member's NaN in seeded state replaced a good file](seeded-nan-replaces-file.md) | Fixed |
+| 1 | [One of two tied copies became `FILE`, if that name was free](doubtful-copy-becomes-file.md) | Fixed |
+| 1 | [Over a quota, one `pull` deleted every earlier checkpoint and saved nothing](quota-deletes-all-earlier.md) | Fixed |
+| 1 | [Ranks saw a notice at different steps, and hung](preemption-notice-under-torchrun.md) | Fixed |
+| 1 | [Restarts filled the disk, and every later save failed](restarts-fill-disk-and-save-fails.md) | Fixed |
+| 1 | [Under a limit on address space, a state with NaN replaced a good file](memory-limit-lets-nan-replace-file.md) | Fixed |
+| 1 | [Workers that saved at once each deleted an earlier checkpoint](saves-at-once-delete-history.md) | Fixed |
+| 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
+| 1 | [`pull` overwrote a kept file through a link](link-replaces-named-file.md) | Fixed |
+| 1 | [`recover` split a run that came back while it waited for the answer](recover-acts-on-old-survey.md) | Fixed |
+| 1 | [`recover` took restarted workers for survivors](recover-needs-the-restarted.md) | Fixed |
+| 1 | [`revoke` exited 0 after telling only a leftover of a former run](revoke-told-to-a-leftover.md) | Fixed |
+| 1 | [`revoke` neither told hidden members nor listed them](revocation-skips-hidden-members.md) | Fixed |
+| 1 | [`worker.save` deleted files that `pull --keep` had been told to keep](save-deletes-kept-checkpoints.md) | Fixed |
+| 1 | [`worker.save` left the run's revocations out](own-save-forgets-revocation.md) | Fixed |
+| 2 | [A crash between two renames could leave no `FILE`](crash-leaves-no-file.md) | Fixed |
+| 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
+| 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Open |
+| 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
+| 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
+| 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Open |
+| 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Open |
+| 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
+| 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
+| 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
+| 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
+| 2 | [Commands run by root under a strict umask locked the service out of its credentials](root-umask-locks-worker-out.md) | Fixed |
+| 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
+| 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
+| 2 | [No checkpoint could be pulled through a lab's one open port](pull-through-forwarded-port.md) | Fixed |
+| 2 | [On a machine that has never trained, the shipped job takes a bare mount point for a new volume](new-machine-beside-bare-mount-point.md) | Open |
+| 2 | [Once a sound state had gained an infinity, each pull deleted the one before](lasting-infinity-deletes-history.md) | Fixed |
+| 2 | [One pull straight to a volume made the timer replace its link](direct-pull-cuts-link-to-volume.md) | Fixed |
+| 2 | [One unreadable sector killed `restore` and every `pull`](bad-sector-kills-pull.md) | Fixed |
+| 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
+| 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Open |
+| 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
+| 2 | [`recover` said that nobody held a state while a survivor was between two runs](recover-denies-survivor-after-origin-dies.md) | Fixed |
+| 2 | [`restore` gave a mixture of two steps if the file was overwritten meanwhile](restore-reads-file-twice.md) | Fixed |
+| 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
+| 3 | [A checkpoint for which the donors must stay never ends over a link that trickles](trickling-checkpoint-never-ends.md) | Open |
+| 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
+| 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
+| 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
+| 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
+| 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
+| 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
+| 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
+| 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
+| 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
+| 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
+
+## Training
+
+| rank | bug | status |
+| --- | --- | --- |
+| 1 | [A few bad samples collapsed the loss scale, and sound ones then trained nothing](bad-samples-collapse-loss-scale.md) | Fixed |
+| 1 | [A joiner wound a list of schedulers one after the other](scheduler-list-wound-apart.md) | Fixed |
+| 1 | [A lone worker's standby died on the same sample as soon as it was recovered](fatal-sample-takes-the-standby.md) | Fixed |
+| 1 | [A loss or a weight from numpy ended every DiLoCo worker](numpy-loss-ends-the-run.md) | Fixed |
+| 1 | [A program's own note could put its batch back](own-note-repeats-samples.md) | Fixed |
+| 1 | [A reset inner optimizer was not a new one](fresh-optimizer.md) | Fixed |
+| 1 | [A roll-back in one process kept the later rate and moments](rollback-keeps-later-rate.md) | Fixed |
+| 1 | [A sample that hung its trainer went on to hang every worker](hanging-batch-takes-every-worker.md) | Fixed |
+| 1 | [An exit on a fatal batch passed for good order, so the batch ended every worker](exit-on-a-batch-counts-as-good-order.md) | Fixed |
+| 1 | [An inner optimizer's master weights undid every sync](master-weights-undo-every-sync.md) | Fixed |
+| 1 | [An outage behind a cache was taken for bad samples](cached-outage-skips-data.md) | Fixed |
+| 1 | [One death made `OneCycleLR` end every worker at once](one-death-overruns-schedule.md) | Fixed |
+| 1 | [One sample ended a pair of workers after every restore](fatal-sample-outlasts-checkpoints.md) | Fixed |
+| 1 | [One worker with a wrong learning rate ruined the group's model](one-wrong-rate-ruins-streaming.md) | Fixed |
+| 1 | [The empty steps that end a DiLoCo run stepped `OneCycleLR` past its end](schedule-overruns-data.md) | Fixed |
+| 1 | [The guard against wild offers threw away samples that train a rarely used part](rare-rows-are-held-back.md) | Fixed |
+| 1 | [The last member's note about a fatal batch ended a worker that had just joined it](last-word-kills-the-joiner.md) | Fixed |
+| 1 | [The last worker was dealt a fatal batch before the other's farewell arrived](farewell-comes-after-the-batch.md) | Fixed |
+| 1 | [The manual's last line loaded nothing into a compiled model, or one in DDP](synced-weights-not-loaded.md) | Fixed |
+| 1 | [The names of `checkpoint_wrapper` got into the state and its checkpoints](checkpoint-wrapper-names.md) | Fixed |
+| 1 | [Three workers that left in good order got sound samples banned](three-leaves-ban-sound-samples.md) | Fixed |
+| 1 | [Two departures left a DiLoCo group without batches for twenty rounds](two-leaves-idle-the-group.md) | Fixed |
+| 1 | [Under Accelerate, one sample that raised ended every worker](accelerate-exception-counts-as-good-order.md) | Fixed |
+| 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
+| 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
+| 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
+| 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
+| 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
+| 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |
+| 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
+| 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Open |
+| 2 | [A restore keeps a new random draw, or garbage, in a non-persistent buffer](restore-guesses-buffer-wrongly.md) | Open |
+| 2 | [A restore with a new rate decayed an added group twice](restore-decays-added-group-twice.md) | Fixed |
+| 2 | [A scheduler that holds another was copied with the whole model, and froze the rate](nested-scheduler-is-deep-copied.md) | Fixed |
+| 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
+| 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
+| 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
+| 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Open |
+| 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
+| 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
+| 2 | [One unreadable sample of a slow data set got its workers dropped](probes-get-the-worker-dropped.md) | Fixed |
+| 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Open |
+| 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
+| 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Open |
+| 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
+| 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
+| 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
+| 2 | [Under both DiLoCos, an `optimizer.step()` in the loop stepped twice](own-step-under-diloco.md) | Fixed |
+| 2 | [Under streaming, `sampler.batch` gave a loop of its own the first batch again and again](own-loader-under-streaming.md) | Fixed |
+| 2 | [When most streaming workers had no gradients, the others were held back](idle-majority-silences-the-trainers.md) | Fixed |
+| 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
+| 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Open |
+| 2 | [`DiLoCo`'s thread could send an offer while the trainer was writing the next over it](diloco-offer-shares-a-buffer.md) | Fixed |
+| 2 | [`SparseAdam` leaves out a row whose mean gradient is exactly zero](sparse-adam-misses-a-decay.md) | Open |
+| 2 | [`betas` stayed where `CyclicLR` had left them once it was replaced](betas-stay-after-cyclic.md) | Fixed |
+| 3 | [A DiLoCo worker that had missed a round crashed if its loop called `unscale_`](paused-worker-cannot-unscale.md) | Fixed |
+| 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Open |
+| 3 | [A join under either DiLoCo took longer the older the run was](streaming-join-grows-with-run.md) | Fixed |
+| 3 | [A joiner on `meta` with `CPUOffloadPolicy` crashed in its first forward pass](cpu-offload-on-meta.md) | Fixed |
+| 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
+| 3 | [A loader's process could free pinned memory that a join had left as garbage](pinned-stage-is-garbage.md) | Fixed |
+| 3 | [A loader's processes kept a second copy of the synced weights](loader-doubles-the-synced-state.md) | Fixed |
+| 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
+| 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
+| 3 | [On a GPU, the thread that syncs queues behind the trainer's stream](stuck-stream-holds-up-group.md) | Open |
+| 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
+| 3 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Open |
+| 3 | [Under `DiLoCo`, a joiner or standby on a slow link is refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Open |
+| 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
+| 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
+| 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
+| 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
+| 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
+
+## Connectors
+
+| rank | bug | status |
+| --- | --- | --- |
+| 1 | [A Lightning resume skipped the last epoch](lightning-resume-skips-last-epoch.md) | Fixed |
+| 1 | [A `break` in one Accelerate epoch ended the whole run in silence](accelerate-break-ends-the-run.md) | Fixed |
+| 1 | [A kill during rotation left only a checkpoint that was refused](trainer-killed-while-rotating.md) | Fixed |
+| 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
+| 1 | [A paused writer woke, and deleted the run's last checkpoint](paused-writer-deletes-newer.md) | Fixed |
+| 1 | [A replacement deleted the best checkpoint](trainer-replacement-deletes-best.md) | Fixed |
+| 1 | [A resume with another number of workers ran past its schedule, or short of it](resume-with-more-workers.md) | Fixed |
+| 1 | [A schedule-free run was exported at its training point](export-of-schedule-free-run.md) | Fixed |
+| 1 | [An exported LoRA model loaded as random weights](export-of-lora-is-random.md) | Fixed |
+| 1 | [An exported chat model never stopped](export-loses-stop-tokens.md) | Fixed |
+| 1 | [An outage of the storage between two epochs ended every worker](outage-between-epochs-ends-the-run.md) | Fixed |
+| 1 | [At some steps no Accelerate loop saw `group.leads`](accelerate-nobody-leads.md) | Fixed |
+| 1 | [Every worker wrote a checkpoint that a callback asked for after an evaluation](trainer-all-workers-write-checkpoint.md) | Fixed |
+| 1 | [The checkpoint for a preemption could not be resumed](trainer-preemption-checkpoint.md) | Fixed |
+| 1 | [The export of a module that holds a model posed as that model](export-of-wrapper-with-config.md) | Fixed |
+| 1 | [The writer died during the last evaluation, and nobody saved the model](writer-dies-and-nobody-saves.md) | Fixed |
+| 1 | [Two writers on slow storage deleted each other's checkpoints](final-checkpoint-rotated-away.md) | Fixed |
+| 1 | [With val_check_interval, Lightning never validated or saved the end of the run](lightning-final-model-not-saved.md) | Fixed |
+| 1 | [Workers joined the end of the first stage's run in place of the second](second-stage-joins-the-first.md) | Fixed |
+| 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
+| 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
+| 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Open |
+| 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
+| 2 | [A loader's own sampler or `__iter__` was replaced in silence](sampler-of-own-is-replaced.md) | Fixed |
+| 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
+| 2 | [A scheduler that an Accelerate loop stepped once in an epoch was stepped at every step](accelerate-epoch-schedule-collapses.md) | Fixed |
+| 2 | [A second `fit` started again at epoch 0](lightning-second-fit-starts-again.md) | Fixed |
+| 2 | [A share with no label counted by its samples](trainer-batch-without-labels.md) | Fixed |
+| 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
+| 2 | [Accelerate's `optimizer.zero_grad()` did nothing](accelerate-zero-grad-ignored.md) | Fixed |
+| 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
+| 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
+| 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
+| 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
+| 2 | [One optimizer's step also moved those that the loop did not step](accelerate-steps-every-optimizer.md) | Fixed |
+| 2 | [The tools' checkpoints did not carry the revocations](tools-checkpoints-lack-revocations.md) | Fixed |
+| 2 | [What a callback did to the data set at an epoch's start came late](trainer-epoch-callback-comes-late.md) | Fixed |
+| 2 | [With `drop_last`, one bad sample cost its whole batch](drop-last-drops-sound-batches.md) | Fixed |
+| 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
+| 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
+| 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
+| 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
+| 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
+| 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
+| 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |
+| 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
+| 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
+| 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
+| 3 | [`StochasticWeightAveraging` ended in a bare `AttributeError`](lightning-swa-error-hidden.md) | Fixed |
+| 3 | [`auto_find_batch_size` ended in a bare error](trainer-finds-batch-size.md) | Fixed |
+| 3 | [`drop_last` was ignored, and a batch of one killed every worker](drop-last-kills-workers.md) | Fixed |
+| 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
+| 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
+| 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
+| 4 | [Under torchft the state was read at every step](torchft-state-read-at-every-step.md) | Fixed |
+
+## Views
+
+| rank | bug | status |
+| --- | --- | --- |
+| 2 | [A join's report left out the wait for the first batches](sampler-join-waits-unreported.md) | Fixed |
+| 2 | [A misspelt key left out a scenario's faults, and the lab reported success](misspelt-scenario-passes.md) | Fixed |
+| 2 | [Tests had been loosened or moved until they passed](tests-were-loosened.md) | Fixed |
+| 2 | [`doctor` predicted 7.8 s for a join of 41 s](doctor-ignores-the-updates-streams.md) | Fixed |
+| 2 | [`doctor` predicted a quick join that the budgets forbade](doctor-passes-impossible-join.md) | Fixed |
+| 2 | [`doctor` said that a join of 0.4 s would never catch up](doctor-refuses-easy-join.md) | Fixed |
+| 2 | [`status` called a hung trainer healthy](status-hides-idle-worker.md) | Fixed |
+| 2 | [`tune` said "tuned" where it was not, and took forwarded traffic](tune-misreads-routes.md) | Fixed |
+| 3 | [A tuned port keeps the old gateway if its follower was killed](killed-follower-leaves-a-stale-copy.md) | Open |
+| 3 | [A tuned port kept the old gateway](tuned-port-keeps-old-gateway.md) | Fixed |
+| 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
+| 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
+| 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
+| 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
+| 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
+| 4 | [A join from behind NAT can take over 2 s, or cost over 1 s](joins-behind-nat-are-slow.md) | Open |
+| 4 | [A join of 200,000 small arrays takes over 2 s](many-tensors-slow-join.md) | Open |
+| 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
+| 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
+| 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Open |
+| 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
+| 4 | [One member's slow uplink sets the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Open |
+| 4 | [Some bad values waited for ever, gave a traceback, or passed](bad-values-wait-or-pass.md) | Fixed |
+| 4 | [The error for a wrong address did not say where it came from](address-error-names-no-source.md) | Fixed |
+| 4 | [The manual's pages contradicted each other in 15 places](pages-contradict-each-other.md) | Fixed |
+| 4 | [Training waits for a checkpoint that the donors' budgets cannot hold](checkpoint-waits-under-a-budget.md) | Open |
+| 4 | [Two socket options did harm on older kernels](socket-options-harm-older-kernels.md) | Fixed |
+| 4 | [Under `torchrun`, the manual's sync of a 7B model cannot keep pace](sync-under-torchrun-is-too-slow.md) | Open |
+| 4 | [`status --watch` froze for 3 s for each hidden member](watch-waits-for-hidden-members.md) | Fixed |
