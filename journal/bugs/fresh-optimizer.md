@@ -10,6 +10,8 @@ all.
 tensor, and puts that back. A deep copy would have doubled Adagrad's memory. A third party's optimizer that had already stepped by then is
 still zeroed, since its first state is not known.
 
-Of 117 optimizers and wrappers of `pytorch_optimizer`, none was refused, and 111 took the same seven steps after a reset as when new. Why the other six differ was not traced.
+The first version reset only those numbers in the groups that a trial's first step changed, and so left Prodigy's `d`. It now resets all that no scheduler sets.
+
+Of 117 optimizers and wrappers of `pytorch_optimizer`, none was refused, and 113 took the same seven steps after a reset as when new. Why the other four differ was not traced.
 
 Test: `tests/torch/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`, for five optimizers.

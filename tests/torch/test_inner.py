@@ -50,6 +50,8 @@ class Master(torch.optim.Optimizer):
             group["step"] = group.get("step", 0) + 1
             for param in group["params"]:
                 param.copy_(self.master(param).sub_(group["lr"] * param.grad))
+            if group["step"] > 15:  # As Prodigy's estimate does, it changes only after a while.
+                group["d"] = 2.0
 
     def master(self, param):
         return self.state[param].setdefault("master", param.detach().clone())
@@ -180,7 +182,8 @@ def test_a_roll_back_goes_on_as_a_new_process_would(configs, tmp_path, scheme, o
         step = swarmfill.restore(job.replica.state, path)
         with job.replica.found(configs[0], step=step) as worker:
             job.run(worker, 12)
-    assert old.optimizer.param_groups[0].get("step") == new.optimizer.param_groups[0].get("step")
+    for key in ("step", "d"):
+        assert old.optimizer.param_groups[0].get(key) == new.optimizer.param_groups[0].get(key)
     assert old.rate == new.rate
     torch.testing.assert_close(old.weights(), new.weights())
 
@@ -301,10 +304,9 @@ def test_one_workers_wild_rounds_are_held_back(configs, caplog, unhurried):
     jobs = [Job("diloco") for _ in range(3)]
 
     def loop(index, worker):
-        for end in (8, 16):
-            before = jobs[index].weights()
-            while worker.step < end:
-                jobs[index].step(worker, 1e3 if index == 2 else 1)
+        before = jobs[index].run(worker, 8).weights()
+        while worker.step < 16:
+            jobs[index].step(worker, 1e3 if index == 2 else 1)
         return (jobs[index].weights() - before).abs().max()
 
     assert together(configs, [job.replica for job in jobs], loop)[0] < 0.1
@@ -356,7 +358,9 @@ def test_an_optimizer_may_keep_a_gradient(configs):
 
 @every_scheme
 def test_a_standby_learns_which_batch_ended_the_last_member(configs, scheme):
-    job, spare = (Job(scheme, sampler=sampler_for(scheme, 40, 2, shuffle=False)) for _ in "ab")
+    job, spare = (
+        Job(scheme, schedule=line, sampler=sampler_for(scheme, 40, 2, shuffle=False)) for _ in "ab"
+    )
     with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
         with pytest.raises(IndexError), job.replica.found(configs[0]) as worker:
             standby = stack.enter_context(spare.replica.standby(configs[1]))
@@ -366,6 +370,7 @@ def test_a_standby_learns_which_batch_ended_the_last_member(configs, scheme):
                 job.step(worker, [1.0][int(10 in batch)])
         wait_for(lambda: any(case["raised"] for case in spare.replica.sampler.state["returned"]))
     assert 10 not in spare.replica.sampler.batch(0, 1)
+    assert scheme != "replica" or spare.scheduler.last_epoch == standby.core.step
     with job.replica.found(configs[0]) as worker:
         for _ in worker.batches(range(40)):
             job.step(worker)

@@ -552,14 +552,13 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog):
         StreamingDiLoCo(model, torch.optim.SGD(model.parameters(), rate), **options)
         for model, rate in zip(models, rates, strict=True)
     ]
-    synced, moves, judged_ones = replicas[0]._synced, [], []
+    synced, moves = replicas[0]._synced, []
     apply = synced.apply
 
     def spy(*arguments):
         before, judged = synced.weights(0).clone(), 0 < synced.usual[0] < 0.01
         outcome = apply(*arguments)
-        judged_ones.extend(outcome.contributors * judged)
-        if judged and len(outcome.contributors) == 3 and judged_ones.count("w2") > 2:
+        if judged and len(outcome.contributors) == 3:
             moves.append((synced.weights(0) - before).abs().max())
         return outcome
 
@@ -642,7 +641,7 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
             hung.until(worker, lambda _: not lagging())
 
 
-@pytest.mark.parametrize("parts", [1, 4])
+@pytest.mark.parametrize("parts", [2, 4])
 def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplog, parts):
     models = [nn.Linear(64, 4, bias=False) for _ in range(3)]
     options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32}

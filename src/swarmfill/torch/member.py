@@ -104,9 +104,7 @@ class Training(ABC):
         update, departs = last_word.heard(update)
         if self.sampler and departs:
             self._before_last_word = self.sampler.state_dict()
-            self.note_departure(update)
-        else:
-            self.apply(update)
+        self.apply(update)
 
     def say(self, core: api.Worker, note: bytes) -> dict[str, Any] | None:
         """Commits the `last_word`. Gives the sampler's state before it, if the group took it."""
@@ -121,11 +119,6 @@ class Training(ABC):
 
     def _commit_note(self, core: api.Worker, note: bytes) -> None:
         core.commit(None, note=note)
-
-    def note_departure(self, update: Update) -> None:
-        """Applies a step that changes only the sampler."""
-        assert self.sampler
-        self.sampler.advance(update)
 
     def _review(self) -> None:
         require_room(self.update_bytes())

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import logging
 from collections.abc import Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 import torch
@@ -29,36 +29,30 @@ _STEPS = 12
 _REMEDY = "Nothing was started. Use one that keeps them in its state, or train in float32."
 
 
-class Habits(NamedTuple):
-    copies: frozenset[Key] = frozenset()
-    counters: frozenset[str] = frozenset()
-    """The keys of its groups that a step changes."""
-
-
-def habits_of(optimizer: Optimizer) -> Habits:
+def keys_of_copies(optimizer: Optimizer) -> frozenset[Key]:
     """Tries a third party's on tiny parameters. Raises if it would undo a sync all the same."""
     if all(type(each).__module__.startswith(_KNOWN) for each in layers(optimizer)):
-        return Habits()
+        return frozenset()
     _require_no_copies_aside(optimizer)
     if _holds_the_model(optimizer):  # A copy of it would take as much memory again.
-        return Habits()
+        return frozenset()
     try:
         with torch.enable_grad():
             still = _Trial(optimizer, 0)
-            habits = still.habits()
+            keys = still.keys()
             there, moved = _Trial(optimizer, 1), _Trial(optimizer, 0)
-            moved.move(habits.copies)
+            moved.move(keys)
             ends = [each.end() for each in (still, there, moved)]
     except Exception:  # It may need real shapes, a process group or a closure.
         log.debug("The inner optimizer cannot be tried on tiny parameters.", exc_info=True)
-        return Habits()
+        return frozenset()
     undone, followed = (float((ends[2] - each).norm()) for each in ends[:2])
     if 2 * undone < 3 * followed and undone < float((ends[1] - ends[0]).norm()) * 0.75:
         reason = (
             f"it moves the weights back to values of its own, and so undoes each sync. {_REMEDY}"
         )
         raise UnsupportedValue(type(optimizer).__name__, reason)
-    return habits
+    return keys
 
 
 def copies_in(
@@ -86,20 +80,15 @@ class _Trial:
                 self._params += group["params"]
                 self._shifts.append(shift)
         self._optimizer = trial.copy_of(optimizer, groups)
-        self._groups = [_plain(group) for group in self._optimizer.param_groups]
         self._step()
 
-    def habits(self) -> Habits:
-        pairs = zip(self._groups, map(_plain, self._optimizer.param_groups), strict=True)
-        return Habits(
-            frozenset(
-                (at, key)
-                for at, layer in enumerate(layers(self._optimizer))
-                for param in self._params
-                for key, value in layer.state.get(param, {}).items()
-                if _resembles(value, param)
-            ),
-            frozenset(k for old, new in pairs for k in new if old.get(k) != new[k] and k != "lr"),
+    def keys(self) -> frozenset[Key]:
+        return frozenset(
+            (at, key)
+            for at, layer in enumerate(layers(self._optimizer))
+            for param in self._params
+            for key, value in layer.state.get(param, {}).items()
+            if _resembles(value, param)
         )
 
     def move(self, keys: frozenset[Key]) -> None:
@@ -120,10 +109,6 @@ class _Trial:
 
     def _noise(self, like: torch.Tensor) -> torch.Tensor:
         return trial.noise(self._bits, [4] * max(like.ndim, 1), like.dtype, like.device)
-
-
-def _plain(group: dict[str, Any]) -> dict[str, Any]:
-    return {key: value for key, value in group.items() if type(value) in (int, float)}
 
 
 def _resembles(value: object, param: torch.Tensor) -> bool:

@@ -10,7 +10,8 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
-from swarmfill.torch.local.anchors import copies_in, habits_of
+from swarmfill.torch.local.anchors import copies_in, keys_of_copies
+from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import within
 
@@ -37,16 +38,13 @@ class _Layer(NamedTuple):
 
 class InnerOptimizer:
     def __init__(self, optimizer: Optimizer) -> None:
-        self.optimizer, self._habits = optimizer, habits_of(optimizer)
+        self.optimizer, self._keys = optimizer, keys_of_copies(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
-        self._counters = [
-            {key: group[key] for key in self._habits.counters if key in group}
-            for group in optimizer.param_groups
-        ]
+        self._counters = [copy.deepcopy(self._counters_in(each)) for each in optimizer.param_groups]
 
     def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
         """This rank's rows of the optimizer's own copies of a parameter."""
-        return copies_in(self.optimizer, self._habits.copies, param)
+        return copies_in(self.optimizer, self._keys, param)
 
     def reset(self) -> None:
         for layer, _ in self._layers:
@@ -55,9 +53,9 @@ class InnerOptimizer:
             for key, state in states.items():
                 layer.state[key] = pytree.tree_map(_again, state)
         for group, first in zip(self.optimizer.param_groups, self._counters, strict=False):
-            for key in self._habits.counters:
-                group.pop(key, None)
-            group.update(first)
+            for key in self._counters_in(group):
+                del group[key]
+            group.update(copy.deepcopy(first))
         self.take_weights()
 
     def take_weights(self) -> None:
@@ -65,6 +63,16 @@ class InnerOptimizer:
         for param in stepping.params_of(self.optimizer):
             for each in self.copies(param):
                 each.copy_(local(param))
+
+    def _counters_in(self, group: dict[str, Any]) -> dict[str, Any]:
+        """A third party's may count or estimate in its groups, as Prodigy does."""
+        if stepping.is_ours(self.optimizer):
+            return {}
+        return {
+            key: value
+            for key, value in group.items()
+            if key not in SCHEDULED and (type(value) in (int, float) or torch.is_tensor(value))
+        }
 
     def _first_states(self, layer: Any) -> dict[Any, Any]:
         """Most make their state in their first step. Adagrad and Lookahead have it at once."""

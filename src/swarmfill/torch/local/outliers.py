@@ -24,10 +24,13 @@ def usual(sizes: Mapping[str, float]) -> float:
 
 
 class Restraint:
-    """One worker's. A rare sample makes one part's offer large, and a wrong rate makes most."""
+    """One worker's. A rare sample makes one part's offer large, and a wrong rate makes most.
+
+    An offer for the whole model is judged alone.
+    """
 
     def __init__(self, parts: int) -> None:
-        self._most = max(parts, _LEAST_SYNCS)
+        self._most, self._least = parts, min(parts, _LEAST_SYNCS)
         self._excesses: dict[int, float] = {}
 
     def share(self, sync: int, size: float, usual_size: float) -> float:
@@ -38,7 +41,7 @@ class Restraint:
         if len(self._excesses) > self._most:
             del self._excesses[next(iter(self._excesses))]
         # Until it has made a few offers, those that it lacks count as sound.
-        sound = [0.0] * (_LEAST_SYNCS - len(self._excesses))
+        sound = [0.0] * (self._least - len(self._excesses))
         excess = min(excess, statistics.median_low([*self._excesses.values(), *sound]))
         return max(1 / (excess * excess), _LEAST_SHARE) if excess > 1 else 1.0
 

@@ -20,7 +20,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import stepping, tensors
 
-_SCHEDULED = ("lr", "betas", "momentum", "weight_decay")
+SCHEDULED = ("lr", "betas", "momentum", "weight_decay")
 _SPARE_STEPS = 256
 
 
@@ -85,7 +85,7 @@ class Schedules:
 
     def _mark(self) -> _Mark:
         states = [each.state_dict() for each in self._schedulers]
-        groups = [{k: group[k] for k in _SCHEDULED if k in group} for group in self._groups()]
+        groups = [{k: group[k] for k in SCHEDULED if k in group} for group in self._groups()]
         held = (getattr(each, "optimizer", None) for each in self._schedulers)
         live = [*self._schedulers, *self._groups(), *(each.param_groups for each in held if each)]
         return _Mark(self._step, *_frozen([states, groups], set(map(id, live))))

@@ -25,7 +25,7 @@ from swarmfill.torch.state import TorchState
 from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.lending import Borrower, Lender
-from swarmfill.worker.results import Commit, Update
+from swarmfill.worker.results import Commit
 from swarmfill.worker.sampler import Sampler
 
 D = TypeVar("D", bound=Delegate)
@@ -141,9 +141,6 @@ class LocalTraining(Training, Generic[D]):
     def _commit_note(self, core: api.Worker, note: bytes) -> None:
         assert self._delegate
         self._delegate.say_last(note)
-
-    def note_departure(self, update: Update) -> None:
-        self.apply(update)
 
     def _step_inner(
         self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
