@@ -25,6 +25,8 @@ from tests.worker.test_checkpoint import donor, noise  # noqa: F401
         ("A5w B5x C5y D5z", ["A?", "B?", "C?"]),
         ("A5x B5y C4z D4z E3w", ["CD", "A?", "B?"]),
         ("A5x b5y c5y d5y e5z f5z", ["bcd?", "ef?", "A?"]),
+        ("A7x B6y C6y d5z e5z f5z", ["BC", "A?"]),
+        ("A7x B6y C6y D6z E6z", ["BC?", "DE?", "A?"]),
         ("", []),
     ],
 )
