@@ -273,6 +273,27 @@ def test_revoke_waits_for_a_member_that_cannot_be_dialled(run, monkeypatch):
         assert own.revocations.covers("thief")
 
 
+def test_a_command_with_a_copy_of_a_members_key_does_not_confirm_for_it(run, monkeypatch):
+    with run.found("a") as a:
+        status = run.ask(a, wire.AskStatus(), wire.Status)
+        replace, real = msgspec.structs.replace, revoking.ask
+        hidden = replace(status.group.members[0], name="b", address="127.0.0.1:1", hidden=True)
+        members = *status.group.members, hidden
+        status = replace(status, group=replace(status.group, members=members))
+        copy = Credentials.load(run.keys["b"])
+        copy.revocations.add([run.authority.revoke("thief")])
+
+        async def ask(address, credentials, request, kind, *rest):
+            answer = await real(address, credentials, request, kind, *rest)
+            return answer if kind is wire.Shared else status
+
+        monkeypatch.setattr(revoking, "ask", ask)
+        monkeypatch.setattr(revoking, "CONFIRM_S", 0)
+        assert asyncio.run(trust.exchange([a.address], copy)) == 1  # As `pull` does.
+        outcome = asyncio.run(revoking.spread(copy.revocations, {a.address: status}, copy))
+        assert (outcome.enforced, outcome.unconfirmed) == (False, {"b": hidden.address})
+
+
 def test_a_renewal_whose_key_comes_later_is_taken_up(run, tmp_path):
     credentials = Credentials.load(run.keys["a"])
     run.authority.issue(new := tmp_path / "new", "a")

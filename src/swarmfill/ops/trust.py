@@ -100,7 +100,7 @@ async def exchange(addresses: Iterable[str], credentials: Credentials) -> int:
     answered = list(dict.fromkeys(addresses))
     while known != credentials.revocations.digest:  # What one of them knew, the rest must hear.
         known = credentials.revocations.digest
-        results = await asyncio.gather(*map(revoker.compare, answered))
+        results = await asyncio.gather(*(revoker.compare(at, confirm=False) for at in answered))
         answered = [address for address, done in zip(answered, results, strict=True) if done]
     return len(answered)
 
@@ -132,16 +132,20 @@ class Revoker:
                         break
                 await asyncio.sleep(COMPARE_EVERY_S * random.uniform(0.5, 1.5))
 
-    async def compare(self, address: str) -> bool:
-        """Both ways, since after a restore or a recovery it is the members that may know less."""
+    async def compare(self, address: str, confirm: bool = True) -> bool:
+        """Both ways, since after a restore or a recovery it is the members that may know less.
+
+        To show the digest is to `confirm` that the worker of our name enforces the list. A command
+        must not, as it may have a copy of that worker's key.
+        """
         try:
-            request = Share(self._list.digest)
+            request = Share(self._list.digest if confirm else b"")
             shared = await ask(address, self._credentials, request, Shared, _PATIENCE_S)
             await self._take(shared.entries)
             if not shared.told:  # It learns what it lacks, and that we now have what it has.
                 known = {entry.name for entry in shared.entries}
                 lacking = tuple(entry for entry in self._list.entries if entry.name not in known)
-                request = Share(self._list.digest, lacking)
+                request = Share(self._list.digest if confirm else b"", lacking)
                 await ask(address, self._credentials, request, Shared, _PATIENCE_S)
         except (SwarmfillError, OSError) as error:
             log.debug("Could not compare revocations with %s: %s", address, error)
