@@ -13,7 +13,8 @@ keeping as many as there are lost: it would thin a history that is still growing
 rule for files of earlier releases. On a full disk every writer still deletes earlier files, as the one that was told
 would itself, since otherwise no notice could be met there.
 
-**Cost.** A new, optional key in the metadata. Taking `--keep` off a command no longer goes back to six.
+**Cost.** A new, optional key in the metadata. Taking a `--keep` above six off a command no longer goes back to six.
+A smaller number [is not remembered](borrowed-keep-deletes-history.md).
 
 **Test.**
 `tests/worker/test_checkpoint_writers.py::test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told`

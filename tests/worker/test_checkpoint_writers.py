@@ -145,14 +145,35 @@ def test_the_last_file_that_several_vouched_for_is_not_given_up(site, monkeypatc
     assert steps_in(site.folder) == [41, 50]
 
 
-@pytest.mark.parametrize("keep", [1, 9])
-def test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told(site, keep):
+@pytest.mark.parametrize(("keep", "kept"), [(1, 6), (9, 9)])
+def test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told(site, keep, kept):
     for step in range(4):
         site.pull(step, noise(1), keep=keep)
     for step in range(4, 14):
         site.pull(step, noise(1))
     site.save(20)
-    assert len(list(site.folder.glob("*-earlier.*"))) == keep
+    assert len(list(site.folder.glob("*-earlier.*"))) == kept
+
+
+@pytest.mark.parametrize(("keep", "files"), [(0, 5), (7, 10)])
+def test_a_file_that_was_pulled_elsewhere_does_not_thin_the_history(site, keep, files):
+    for step in range(files):
+        site.pull(step, noise(1), keep=12)
+    path, site.path = site.path, site.folder / "one-off.safetensors"
+    site.pull(20, noise(1), keep=keep)
+    site.path = site.path.rename(path)
+    site.pull(21, noise(1))
+    assert len(steps_in(site.folder)) >= files
+
+
+@pytest.mark.parametrize(("step", "left"), [(5, [1, 2, 5]), (1, [1, 2])])
+def test_a_whole_draft_of_a_pull_gets_a_name_unless_it_is_a_copy(site, step, left):
+    """A pull that cannot rename its draft tells the operator to, who may come an hour later."""
+    site.save(step).rename(aside := site.folder / "aside")
+    site.save(1)
+    os.utime(draft := aside.rename(f"{site.path}.partial"), (1, 1))
+    site.save(2)
+    assert (steps_in(site.folder), draft.exists()) == (left, False)
 
 
 def test_a_quota_that_is_far_exceeded_costs_a_pull_nothing_and_a_save_one_file(site, monkeypatch):

@@ -90,7 +90,7 @@ class Draft:
         self.description = description
 
     def publish(self, contents: form.Contents, keep: int | None = None, doubt: str = "") -> Placed:
-        """With no `keep`, it goes by what the last writer of this name was told."""
+        """With no `keep`, it deletes no more than the last writer of this name was told to."""
         text = form.header(contents := self._noted(contents, keep))
         (room,) = form.LENGTH.unpack_from(self._map)
         start, data_bytes = form.LENGTH.size, self.description.nbytes
@@ -164,7 +164,7 @@ class Draft:
         except OSError as error:
             raise SwarmfillError(
                 f"Cannot put the checkpoint in place: {error}. No earlier one was lost. If "
-                f"{self._path} is there, it is whole: rename it."
+                f"{self._path} is there, it is whole: rename it before the next pull or save."
             ) from None
         finally:
             self._release()

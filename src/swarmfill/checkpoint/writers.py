@@ -109,11 +109,20 @@ def tidy(target: Path, short_of_room: bool = False) -> None:
         with contextlib.suppress(OSError):
             if short_of_room or time.time() - path.stat().st_mtime > _ABANDONED_S:
                 with _lock(path, os.O_RDONLY):
-                    if (copy := Copy.at(path)) and copy.whole and path.suffix != ".partial":
+                    if _is_worth_a_name(path, target, short_of_room):
                         kept = retention.set_beside(path, target)
                         log.warning("A save that was cut short had finished %s.", kept)
                     else:
                         path.unlink()
+
+
+def _is_worth_a_name(draft: Path, target: Path, short_of_room: bool) -> bool:
+    """A pull's may be a mere copy that it began from, and gives way to a worker's last save."""
+    if not (copy := Copy.at(draft)):
+        return False
+    if draft.suffix == ".partial" and (short_of_room or retention.holder(target, copy.contents)):
+        return False
+    return copy.whole
 
 
 def _drafts(target: Path) -> list[Path]:

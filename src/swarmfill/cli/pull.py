@@ -41,7 +41,7 @@ SAVED_BESIDE = 4
     type=click.IntRange(min=0),
     metavar="N",
     help="Keep this many earlier checkpoints beside FILE, spread over the last days.  "
-    f"[default: as last given for FILE, or {KEEP}]",
+    f"[default: {KEEP}, or more if more were last given]",
 )
 @click.option(
     "--from", "wanted", metavar="NAME", help="From a stopped group, save this survivor's state."
