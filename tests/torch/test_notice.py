@@ -1,5 +1,6 @@
 """A notice of preemption ends in a checkpoint, under every scheme and on several ranks."""
 
+import functools
 import os
 import signal
 import threading
@@ -12,6 +13,7 @@ import torch.distributed as dist
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.group import events
 from swarmfill.worker import notice, saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
 
@@ -133,4 +135,49 @@ def beside_a_repair(config, scheme, folder):
 def test_a_save_lets_the_repair_begin_that_it_waits_for(lab, scheme):
     configs = lab.config("a"), lab.config("b", "a"), lab.config("c", "a")
     started = [lab.start(1, beside_a_repair, each, scheme, lab.folder) for each in configs]
+    assert lab.results(started[-1]) == [lab.folder / "own"]
+
+
+def in_a_failed_repair(config, scheme, folder, early):
+    job, name = Job(scheme, "plain"), config.credentials.name
+    noticed, notice.WAIT_S = listen(), 0.1
+
+    def refused(*_):
+        job.replica.state.load(job.replica.state.capture().describe())
+        engine._pull = refused_at_once
+        refused_at_once()
+
+    def refused_at_once(*_):
+        raise swarmfill.JoinRefused("its donors have died")
+
+    def give_notice():
+        while not job.replica._delegate._reloading:
+            time.sleep(0.02)
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    enter = job.replica.join if config.neighbors else functools.partial(job.replica.found, size=2)
+    with enter(config) as worker:
+        while name == "a" or worker.step < 12:
+            job.step(worker)
+            if (folder / "saved").exists():
+                return None
+        engine = worker.core._engine
+        engine._pull, receive = refused, engine.sidecar.receive
+        behind = [[events.Behind("it was paused", engine.life.run, ())]]
+        engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
+        threading.Thread(target=give_notice, daemon=True).start()
+        while not noticed.wait(0.02):
+            if not early:
+                job.step(worker)
+        path = worker.save(folder / "own")
+        assert not early or job.step(worker).used is None
+    tell(folder / "saved")
+    return path
+
+
+@pytest.mark.parametrize("early", [False, True])
+@pytest.mark.parametrize("scheme", ["streaming", "diloco"])
+def test_a_notice_in_a_repair_that_has_no_donors_ends_in_a_checkpoint(lab, scheme, early):
+    configs = lab.config("a"), lab.config("b", "a")
+    started = [lab.start(1, in_a_failed_repair, c, scheme, lab.folder, early) for c in configs]
     assert lab.results(started[-1]) == [lab.folder / "own"]

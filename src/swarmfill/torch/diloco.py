@@ -148,6 +148,7 @@ class DiLoCo(LocalTraining[Caller]):
 
     def sit_out(self, core: api.Worker) -> Commit:
         assert self._delegate
+        self._delegate.await_repair()
         return self._finish_step(self._delegate, used=False, resting=not self._borrower.step())
 
     def apply(self, update: Update) -> None:

@@ -184,10 +184,14 @@ class Worker(_Peer):
 
     def _gives_up(self, waiting_since: float) -> bool:
         """For a trainer that waits while another thread commits: it has a notice, and no group."""
+        return self._is_overdue(waiting_since) and bool(self._engine.life.stalled)
+
+    def _is_overdue(self, waiting_since: float) -> bool:
         notice = self._engine.notice
-        return (
-            notice.listen() and bool(self._engine.life.stalled) and notice.is_overdue(waiting_since)
-        )
+        return notice.listen() and notice.is_overdue(waiting_since)
+
+    def _on_revert(self, callback: Callable[[], None]) -> None:
+        self._engine.on_revert = callback
 
 
 class Standby(_Peer):

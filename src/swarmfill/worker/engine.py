@@ -96,6 +96,8 @@ class Engine:
         self._kept_outvoted = False
         self._repairing = False
         """From the start of a pull until its state is verified, and so published."""
+        self.on_revert: Callable[[], None] | None = None
+        """Told when a repair has failed, and the state is whole again, as it was before."""
         self.paused: tuple[Flow[Any], effects.Effect] | None = None
         with contextlib.ExitStack() as stack:
             self.credentials = Credentials.read(config.credentials)
@@ -184,7 +186,7 @@ class Engine:
                 self._state.release()
             # Cycles, here and in finished pulls, must not keep the caller's arrays alive.
             del self._state, self._apply, self._on_progress
-            self.means = Means()
+            self.means, self.on_revert = Means(), None
             gc.collect()
 
     def bid_farewell(self, batch_seed: int | None = None) -> None:
@@ -255,7 +257,9 @@ class Engine:
                 self._kept_step, self._repairing = self._published_step, True
                 self._kept_outvoted = self.life.credence.strikes > 0
             case effects.Revert():
-                return self._revert()
+                if (whole := self._revert()) and self.on_revert:
+                    self.on_revert()
+                return whole
             case effects.Discard():
                 self._backup.discard()
             case effects.Rejoin(run=run, step=step, sources=sources):

@@ -40,6 +40,10 @@ class Delegate(ABC):
         self.share = self._share()
         """The rank and the group's size."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
+        self._reverted = False
+        """A repair has failed and the old state is back. No load begins until the trainer rests."""
+        self._went_on = False
+        """The trainer has left `resting` in the middle of a repair."""
         self._failure: BaseException | None = None
         self._last_note = b""
         self._thread = threading.Thread(target=self._run, name="swarmfill-sync", daemon=True)
@@ -47,6 +51,7 @@ class Delegate(ABC):
     # The training thread.
 
     def start(self) -> None:
+        self._core._on_revert(self._after_revert)
         self._thread.start()
 
     def close(self) -> None:
@@ -84,7 +89,7 @@ class Delegate(ABC):
 
     @contextlib.contextmanager
     def resting(self) -> Iterator[None]:
-        """The trainer leaves the model alone meanwhile, so a reload may begin, and then ends."""
+        """The trainer leaves the model alone meanwhile, so a reload may begin, and end or fail."""
         self._owner.require()
         with self._changed:
             self._waiting = True
@@ -93,8 +98,19 @@ class Delegate(ABC):
             yield
         finally:
             with self._changed:
-                self._changed.wait_for(lambda: self._failure or not self._reloading)
-                self._waiting = False
+                self._changed.wait_for(lambda: self._failure or not self._is_loading)
+                self._waiting, self._went_on = False, self._reloading
+
+    def await_repair(self) -> None:
+        """Before a commit, since nothing may be prepared for a state that has been given up."""
+        with self._changed:
+            if self._went_on:
+                self._wait(lambda: True)
+                self._went_on = False
+
+    @property
+    def _is_loading(self) -> bool:
+        return self._reloading and not self._reverted
 
     def _wait(self, free: Callable[[], object]) -> None:
         """Called with the lock. Only a trainer that is in here lets a reload begin."""
@@ -105,7 +121,8 @@ class Delegate(ABC):
             while not self._changed.wait_for(
                 lambda: self._failure or (not self._reloading and free()), notice.LOOK_EVERY_S
             ):
-                if not self._reloading and self._core._gives_up(since):
+                gives_up = self._core._is_overdue if self._reverted else self._core._gives_up
+                if not self._is_loading and gives_up(since):
                     raise GaveUp
         finally:
             self._waiting = False
@@ -119,11 +136,16 @@ class Delegate(ABC):
     def before_reload(self) -> None:
         """A load writes the model's buffers and frozen weights, so the trainer has to wait."""
         with self._changed:
-            self._reloading = True
+            self._reloading, self._reverted = True, False
             self._changed.wait_for(lambda: self._waiting or self._leaving)
             if self._leaving:
                 raise WorkerClosed("This worker has left the group.")
             self._forget()
+
+    def _after_revert(self) -> None:
+        with self._changed:
+            self._reverted = True
+            self._changed.notify_all()
 
     def _run(self) -> None:
         try:
@@ -132,7 +154,7 @@ class Delegate(ABC):
                     self._commit()
                     self._settle()
                     with self._changed:
-                        self.share = self._share()
+                        self.share, self._reverted = self._share(), False
                         if self._reloading:
                             self._reloading = False
                             self._reloaded()

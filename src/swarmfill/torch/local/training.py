@@ -133,6 +133,8 @@ class LocalTraining(Training, Generic[D]):
 
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """A loop that loads its own batches commits with no gradient when it was dealt none."""
+        assert self._delegate
+        self._delegate.await_repair()
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)

@@ -214,6 +214,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     def sit_out(self, core: api.Worker) -> Commit:
         assert self._delegate
+        self._delegate.await_repair()
         return self._finish_step(self._delegate, Header(), False, not self._borrower.step())
 
     def apply(self, update: Update) -> None:

@@ -173,7 +173,7 @@ class Syncer(Delegate):
 
     def _flush(self) -> None:
         """Sees through the syncs that are due, so that workers who stop together agree."""
-        while self._steps_left() <= 0 and self._another_sync():
+        while self._steps_left() <= 0 and not self._reverted and self._another_sync():
             pass
         self.fell_short = (self._steps_left() <= 0 or self._reloading) and not self._raised
 
