@@ -108,6 +108,20 @@ def test_a_save_is_waited_for_as_long_as_it_lives_and_no_longer(site, monkeypatc
         assert not others.are_busy(None)
 
 
+def test_a_save_does_not_touch_its_file_once_that_has_the_name(site, monkeypatch):
+    """`restore` would take it for one that is being overwritten."""
+
+    def slowly(_):
+        os.utime(site.path, (1, 1))
+        time.sleep(0.3)
+        return True
+
+    site.save(1)
+    monkeypatch.setattr(writers, "TURN_S", 0.5)
+    monkeypatch.setattr(retention, "_readable", slowly)
+    assert site.save(2).stat().st_mtime == 1
+
+
 def test_a_dead_writers_draft_goes_first_unless_it_is_whole(site, monkeypatch):
     for step in (1, 2):
         site.save(step)
@@ -143,6 +157,14 @@ def test_the_last_file_that_several_vouched_for_is_not_given_up(site, monkeypatc
     with pytest.raises(swarmfill.SwarmfillError, match="Cannot set aside"):
         site.save(51, state=small)
     assert steps_in(site.folder) == [41, 50]
+
+
+@pytest.mark.xfail(reason="Both files are spared.", raises=swarmfill.SwarmfillError, strict=True)
+def test_a_pull_follows_a_save_on_a_disk_with_room_for_two(site, monkeypatch):
+    shutil.copy(Path(__file__).parent / "data/version-1.safetensors", site.path)
+    site.save(50, state=(small := {"w": np.ones(4)}))
+    limit(monkeypatch, site.folder, 0.0195)
+    site.pull(51, small)
 
 
 @pytest.mark.parametrize(("keep", "kept"), [(1, 6), (9, 9)])

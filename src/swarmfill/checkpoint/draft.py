@@ -126,7 +126,8 @@ class Draft:
         except _Saved as saved:
             self._placed = saved.args[0]
             return contents
-        self._beating.enter_context(writers.beating(self._file))
+        assert self._path
+        self._beating.enter_context(writers.beating(self._path))
         try:
             with open(self._file.fileno(), "wb", closefd=False) as file:
                 form.write(file, room, text, itertools.chain(tensors, tail.values()))

@@ -86,14 +86,14 @@ class Others:
 
 
 @contextlib.contextmanager
-def beating(file: IO[Any]) -> Iterator[None]:
+def beating(draft: Path) -> Iterator[None]:
     """A lock outlives a machine that is frozen or gone, and a long sync shows no progress."""
     done = threading.Event()
 
     def beat() -> None:
         while not done.wait(TURN_S / 10):
-            with contextlib.suppress(OSError, ValueError):
-                os.utime(file.fileno())
+            with contextlib.suppress(OSError):
+                os.utime(draft)  # By name, so as to leave the checkpoint that it becomes alone.
 
     (thread := threading.Thread(target=beat, name="swarmfill-save", daemon=True)).start()
     try:
