@@ -180,6 +180,15 @@ def test_a_module_that_holds_a_model_does_not_pose_as_it(trained, tmp_path):
     assert_same(load_file(tmp_path / "out/model.safetensors"), model.state_dict())
 
 
+def test_a_programs_own_config_file_stays(trained, tmp_path):
+    (model := Net(0)).config = {"width": 4}
+    replica = Replica(model, torch.optim.AdamW(model.parameters()))
+    path = trained(replica, lambda step: loss_of(model, step, 0))
+    (tmp_path / "config.json").write_text("{}")
+    assert [export(path, tmp_path, *more).exit_code for more in ([], ["--force"])] == [0, 0]
+    assert (tmp_path / "config.json").read_text() == "{}"
+
+
 @pytest.mark.parametrize(("name", "loads"), [("llama", True), ("holder", False), ("lora", False)])
 def test_a_config_of_028297a_is_written_only_if_it_fits_the_weights(name, loads, tmp_path, caplog):
     pytest.importorskip("transformers")

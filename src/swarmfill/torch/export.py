@@ -70,8 +70,9 @@ def export(path: Path, folder: Path, *, ema: bool = False, replace: bool = False
     for name, settings in (texts or {}).items():
         fitted = _with_dtype(settings, weights) if name == CONFIGURATION else settings
         files.write(folder / name, (json.dumps(fitted, indent=2) + "\n").encode())
-    for each in stale:
+    for each in filter(Path.exists, stale):
         each.unlink(missing_ok=True)
+        log.warning("Deleted %s, which does not describe this model.", each)
     return written
 
 

@@ -26,10 +26,13 @@ def notes_of(model: torch.nn.Module, optimizers: Mapping[str, Any]) -> dict[str,
     """In JSON: the files that `save_pretrained` writes beside the weights, and how to make those.
 
     `adapter` has the model's name for each tensor of a PEFT adapter. `momentum` is that of each
-    schedule-free wrapper, whose state dict lacks it.
+    schedule-free wrapper, whose state dict lacks it. With `files` as None, a `config.json` in the
+    folder is the program's own.
     """
     model = peeled(model)[-1]
-    note: dict[str, Any] = {"files": {}, "adapter": {}}
+    config = getattr(model, "config", None)
+    of_hugging_face = hasattr(config, "to_json_string")
+    note: dict[str, Any] = {"files": {} if of_hugging_face else None, "adapter": {}}
     note["momentum"] = {
         name: layer.momentum
         for name, optimizer in optimizers.items()
@@ -41,11 +44,9 @@ def notes_of(model: torch.nn.Module, optimizers: Mapping[str, Any]) -> dict[str,
             note |= _adapter_of(model)
         except Exception as error:  # A run must not fail to start over this.
             log.debug("The PEFT adapter cannot be exported by itself: %r", error)
-    elif hasattr(model, "save_pretrained") and hasattr(
-        getattr(model, "config", None), "to_json_string"
-    ):
+    elif hasattr(model, "save_pretrained") and of_hugging_face:
         note["files"] = _files_of(model)
-    told = any(note.values()) or hasattr(model, "config")
+    told = any(note.values()) or of_hugging_face
     return {NOTE: json.dumps(note, default=_plain)} if told else {}
 
 
