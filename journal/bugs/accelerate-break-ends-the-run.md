@@ -11,6 +11,6 @@ Subject: Connectors. Rank 1. Fixed.
 **Fix.** Asking for the next epoch then raises `ConfigError`. Skipping the rest lost: workers count their own batches,
 and would break at different steps.
 
-**Cost.** A program that stopped by breaking only its inner loop must break both.
+**Cost.** A program that stopped by breaking only its inner loop before the last epoch must break both.
 
 **Test.** `tests/torch/test_integrations_alone.py::test_an_accelerate_loop_that_the_group_cannot_follow`

@@ -9,7 +9,7 @@ Subject: Connectors. Rank 2. Fixed.
 **Cause.** The fix of the ignored `zero_grad` let it follow `sync_gradients`, which the connector sets earlier than
 Accelerate does.
 
-**Fix.** In a step's later batches it does nothing until `accumulate` has been entered, or `backward` has run.
+**Fix.** In a step's later batches it does nothing until `backward` has run, [inside `accumulate` too](zero-grad-inside-accumulate-drops-samples.md).
 
 **Cost.** None.
 

@@ -4,8 +4,12 @@ import pytest
 
 pytest.importorskip("torch")
 
+import torch
+
+from swarmfill import ConfigError
 from tests.torch.conftest import configs, one_thread  # noqa: F401
-from tests.torch.test_integrations import trainer_of, transformers
+from tests.torch.test_integrations import DATA, alone, trainer_of, transformers  # noqa: F401
+from tests.torch.test_integrations_alone import fit
 from tests.torch.test_integrations_together import hear, hooks, tell, together  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -41,3 +45,13 @@ def test_a_joiner_has_the_state_of_a_programs_own_callback(together):  # noqa: F
 
     if together(work, size=1) != [8, 8]:
         raise Missed
+
+
+class Prefetching(torch.utils.data.DataLoader):
+    def __iter__(self):
+        yield from super().__iter__()
+
+
+@pytest.mark.xfail(reason="Any own __iter__ is refused.", raises=ConfigError, strict=True)
+def test_a_loader_that_only_passes_its_batches_on_trains(alone):  # noqa: F811
+    fit(alone(), loader=Prefetching(DATA, 2))

@@ -15,6 +15,7 @@ import torch
 from swarmfill import ConfigError
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
+from swarmfill.torch.integrations import stages
 from swarmfill.worker import blame
 from tests.torch import job
 from tests.torch.test_integrations import (
@@ -102,6 +103,22 @@ def test_a_checkpoint_is_whole_before_an_older_one_is_deleted(group, monkeypatch
     trainer_of(group(), max_steps=2, save_steps=1, save_total_limit=1).train()
     assert seen == [os.listdir("out/checkpoint-2")]
     assert os.listdir("out") == ["checkpoint-2"]
+
+
+def test_a_subclass_adds_to_its_checkpoint_and_to_the_folder_around_it(group):
+    class WithHead(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            Path(self.args.output_dir, f"checkpoint-{self.state.global_step}/head").touch()
+            with Path(self.args.output_dir, "steps").open("a") as file:
+                file.write(str(self.state.global_step))
+
+    trainer = trainer_of(group(), max_steps=3, save_steps=1, save_total_limit=2)
+    trainer.__class__ = type("Worker", (Trainer, WithHead), {})
+    trainer.train()
+    assert sorted(os.listdir("out")) == ["checkpoint-2", "checkpoint-3", "steps"]
+    assert (Path("out/steps").read_text(), len(list(Path("out").glob("*/head")))) == ("123", 2)
+    assert torch.load("out/checkpoint-3/training_args.bin", weights_only=False).output_dir == "out"
 
 
 def test_a_checkpoint_for_a_preemption_resumes(group):
@@ -402,11 +419,13 @@ def test_an_accelerate_loops_calls(group, turn, loading):
 
 @pytest.mark.parametrize("inside", [False, True])
 def test_a_zero_grad_at_the_top_of_a_loop_that_accumulates(group, inside):
+    """Inside, plain Accelerate would throw away batches that the group counts as used."""
+
     def turn(loop, batch):
-        if not inside:
+        if not (inside and loop.group):
             loop.first.zero_grad()
         with loop.accelerator.accumulate(loop.models):
-            if inside:
+            if inside and loop.group:
                 loop.first.zero_grad()
             loop.usual(batch)
 
@@ -485,6 +504,94 @@ def test_an_accelerate_loop_that_the_group_cannot_follow(group, turn, message, s
         loop.run(turn)
     assert loop.group.step == step
     loop.accelerator.save_state("saved")
+
+
+def test_a_break_in_the_last_epoch_ends_the_run(group):
+    def turn(loop, batch):
+        loop.usual(batch)
+        turns.append(batch)
+        return "break" if len(turns) % 9 == 0 else None
+
+    turns = []
+    assert_near(*(Loop(each).run(turn) for each in (group(), None)))
+
+
+@pytest.mark.parametrize("when", ["before an epoch", "before a step", "after a step", "after"])
+def test_a_look_at_the_loaders_first_batch_changes_nothing(group, when):
+    def look(now):
+        if now == when:
+            next(iter(loop.loader), None)
+
+    loop = Loop(group())
+    for _ in loop.accelerator.epochs(2):
+        look("before an epoch")
+        for index, batch in enumerate(loop.loader):
+            look(index == 2 and "before a step")
+            loop.usual(batch)
+            look(index == 2 and "after a step")
+        look("after")
+    assert_near(loop.models, Loop(None).run())
+
+
+def test_a_scheduler_need_not_be_stepped_once_it_changes_no_rate(group):
+    def turn(loop, batch):
+        steps_no_scheduler(loop, batch)
+        loop.first.zero_grad()
+        loop.second.zero_grad()
+
+    def run(own):
+        (loop := Loop(own)).scheduler.scheduler.gamma = 1.0
+        return loop.run(turn)
+
+    assert_near(run(group()), run(None))
+
+
+@pytest.mark.parametrize(("epochs", "scheduled"), [(2, True), (3, False)])
+def test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it(group, epochs, scheduled):
+    def turn(loop, batch):
+        seen.append(len(batch))
+        loop.usual(batch)
+
+    first, seen = Loop(group()), []
+    first.run()
+    first.accelerator.save_state("saved")
+    (second := Loop(group(), list(torch.randn(10, 2)))).accelerator.load_state("saved")
+    if not scheduled:
+        second.accelerator._schedulers.clear()
+    second.run(turn, epochs)
+    assert sum(seen) == 10 * epochs
+
+
+def test_a_stage_that_a_break_has_ended_is_noted(group, monkeypatch):
+    monkeypatch.setattr(stages, "_left", {})
+    loop = Loop(group())
+    for _ in loop.accelerator.epochs(2):
+        loop.usual(next(iter(loop.loader)))
+        break
+    assert [*stages._left.values()] == [1]
+
+
+def test_a_save_that_is_killed_while_it_replaces_another_loads_as_one_step(group, monkeypatch):
+    def move(path, target):
+        if not moved:
+            moved.append(replace(path, target))
+            shutil.copytree("latest", "killed")
+        else:
+            replace(path, target)
+
+    moved, replace = [], Path.replace
+    (first := Loop(group())).run(epochs=1)
+    first.accelerator.save_state("latest")
+    (second := Loop(group())).accelerator.load_state("latest")
+    second.run()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "replace", move)
+        second.accelerator.save_state("latest")
+    loops = [Loop(group()) for _ in range(2)]
+    for loop, folder in zip(loops, ("killed", "latest"), strict=True):
+        loop.accelerator.load_state(folder)
+        loop.run(epochs=3)
+    assert_same(*(loop.models for loop in loops))
 
 
 def test_the_order_follows_the_seed(group):
@@ -598,6 +705,17 @@ class Averaged(callbacks.WeightAveraging):
 )
 def test_lightnings_options(group, options):
     ours, plain = fit(group(), **options), fit(None, **options)
+    assert ours.seen == plain.seen
+    assert_near(ours, plain)
+
+
+@pytest.mark.parametrize("hook", ["on_train_epoch_start", "on_train_epoch_end"])
+def test_a_hook_may_look_at_the_loaders_first_batch(group, hook):
+    def look(trainer, _):
+        next(iter(trainer.train_dataloader), None)
+
+    callback = functools.partial(callbacks.LambdaCallback, **{hook: look})
+    ours, plain = fit(group(), callback=callback), fit(None, callback=callback)
     assert ours.seen == plain.seen
     assert_near(ours, plain)
 

@@ -65,12 +65,16 @@ class Accelerator(accelerate.Accelerator):
             epoch_steps=math.ceil(len(self._loader) / accumulate),
             seed=saved.seed if saved else self._loader.seed,
             saved=saved,
+            counts_epochs=False,
         )
         try:
             while group.replica.steps_left():
                 self._in_epoch, step = False, group.step
-                yield group.replica.sampler.epoch
+                yield (epoch := group.replica.sampler.epoch)
                 if self._in_epoch and not group.replica.finished():
+                    if count is not None and epoch + 1 >= count:  # No other would have begun.
+                        group.end()
+                        break
                     raise ConfigError(
                         f"The loop broke off an epoch at step {group.step}, and the group cannot "
                         "skip the rest of one. This worker has left, and save_state() still works. "
@@ -78,6 +82,9 @@ class Accelerator(accelerate.Accelerator):
                     )
                 if group.step == step:
                     raise ValueError("Loop over the prepared training loader in each epoch.")
+        except GeneratorExit:  # The program has broken out of both loops.
+            group.end()
+            raise
         finally:
             self._turn = None
             if not group.replica.steps_left():
@@ -179,6 +186,8 @@ class Accelerator(accelerate.Accelerator):
         """The newest is the one with the latest step, whichever was written last."""
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
             input_dir = next(reversed(self._numbered()), None)
+        if input_dir is not None:
+            folders.finish_merge(Path(input_dir).expanduser())
         return super().load_state(input_dir, *args, **kwargs)
 
     def batches(self) -> Iterator[Any]:
@@ -186,24 +195,27 @@ class Accelerator(accelerate.Accelerator):
         group = self.group
         if not group.running:
             raise ConfigError("Loop over the training loader inside accelerator.epochs(...).")
-        if group.share:
+        if not group.share:  # One that it holds has only been looked at, and is given again.
+            group.begin_epoch()
+        elif self._turn and (self._turn.at or self._turn.backward):
             raise ConfigError(
                 "The loop began the training loader again while it held one of its batches. "
                 "Nothing was committed. Take samples for other uses from the data set."
             )
-        group.begin_epoch()
-        self._in_epoch = True
         while share := group.next_share():
-            self._loss = None
+            self._loss, rates = None, _rates_of(self._optimizers)
             for at, micro in enumerate(share):
                 self.sync_gradients, self._turn = at == len(share) - 1, (turn := _Turn(at))
                 placed = self.device_placement
                 yield send_to_device(micro.batch, self.device) if placed else micro.batch
+            # A look at the loader from inside the loop has begun this turn again, or the next.
+            if self._turn and not (turn.stepped or turn.backward):
+                turn = self._turn
             self._turn = None
-            if group.share:
+            if group.share is share:
                 self._commit_skipped(turn)
             else:
-                self._require_steps(turn)
+                self._require_steps(turn, rates)
         self._in_epoch = False
 
     def _numbered(self) -> dict[Path, int]:
@@ -242,10 +254,11 @@ class Accelerator(accelerate.Accelerator):
 
     def _commit(self) -> None:
         """A loop that calls a loss's own `backward` gives a gradient, but no loss."""
+        self._in_epoch = True
         loss = math.nan if self._loss is None else self._loss
         self.group.commit(loss if any(map(_with_gradients, self._optimizers)) else None)
 
-    def _require_steps(self, turn: _Turn) -> None:
+    def _require_steps(self, turn: _Turn, rates_before: list[float]) -> None:
         """The group has stepped each of these once, so the loop must have meant that."""
         if turn.due - turn.stepped:
             raise ConfigError(
@@ -253,7 +266,8 @@ class Accelerator(accelerate.Accelerator):
                 "moves every one. save_state() still works. Call its step() for each batch, or its "
                 "zero_grad() before the others step."
             )
-        if any(turn.scheduled[id(each)] != 1 for each in self._schedulers):
+        allowed = (0, 1) if _rates_of(self._optimizers) == rates_before else (1,)
+        if any(turn.scheduled[id(each)] not in allowed for each in self._schedulers):
             raise _unscheduled()
 
     def _require_turn(self, call: str) -> _Turn:
@@ -280,13 +294,11 @@ class Accelerator(accelerate.Accelerator):
         self._turn.scheduled[id(scheduler)] += 1
 
     def _may_clear(self) -> bool:
-        """Until `accumulate` is entered, Accelerate goes by the batch before this one."""
-        return not (turn := self._turn) or not turn.at or turn.entered or turn.backward
+        """Before a `backward`, it would throw away the step's earlier batches, which count."""
+        return not (turn := self._turn) or not turn.at or turn.backward
 
     def _do_sync(self) -> None:
         """`batches` has decided."""
-        if self._turn:
-            self._turn.entered = True
 
 
 @dataclasses.dataclass
@@ -294,7 +306,6 @@ class _Turn:
     """What the loop has done with one batch. Optimizers and schedulers go by their `id`."""
 
     at: int
-    entered: bool = False
     backward: bool = False
     due: set[int] = dataclasses.field(default_factory=set)
     stepped: set[int] = dataclasses.field(default_factory=set)
@@ -349,6 +360,10 @@ class _Progress:
 
 def _with_gradients(optimizer: Any) -> list[torch.Tensor]:
     return [param for param in params_of(optimizer) if param.grad is not None]
+
+
+def _rates_of(optimizers: list[Any]) -> list[float]:
+    return [float(group.get("lr") or 0) for each in optimizers for group in each.param_groups]
 
 
 def _unscheduled() -> ConfigError:

@@ -23,7 +23,7 @@ STAMP = "swarmfill_stamp.json"
 SILENCE_S = 10.0
 """A writer that has not touched its draft for so long has died, or is paused."""
 _ABANDONED_S = 60.0
-_DRAFT, _HELD = ".swarmfill-draft", "held"
+_DRAFT, _HELD, _MERGING = ".swarmfill-draft", "held", "merging"
 
 
 class Stamp(NamedTuple):
@@ -93,13 +93,31 @@ class Draft:
         return True
 
     def merge(self, target: Path, last: str = STAMP) -> None:
-        """Keeps the other files that `target` holds."""
-        for path in sorted(self.folder.rglob("*"), key=lambda path: path.name == last):
-            if path.is_dir():
-                (target / path.relative_to(self.folder)).mkdir(exist_ok=True)
+        """Keeps the other files that `target` holds. After a kill, `finish_merge` does the rest."""
+        (self.root / _MERGING).touch()
+        files.sync(self.root)
+        try:
+            _move(self.folder, target, last)
+        except (KeyboardInterrupt, SystemExit):  # The draft is about to be removed.
+            _move(self.folder, target, last)
+            raise
+
+    @contextlib.contextmanager
+    def posing_as(self, home: Path, hiding: str) -> Iterator[None]:
+        """`root` has links to what `home` holds, and what is put there goes to `home` after."""
+        for each in home.iterdir():
+            if not each.name.startswith((hiding, _DRAFT)):
+                with contextlib.suppress(OSError):
+                    (self.root / each.name).symlink_to(each.absolute())
+        yield
+        for each in list(self.root.iterdir()):
+            place, link = (home / each.name).absolute(), each.is_symlink()
+            if each.name in (self.folder.name, _HELD) or (link and each.readlink() == place):
+                continue
+            if each.is_dir() and place.is_dir() and not link:
+                _move(each, place)
             else:
-                path.replace(target / path.relative_to(self.folder))
-        files.sync(target)
+                each.replace(place)
 
     def displace(self, target: Path) -> None:
         """Takes the place of another checkpoint, of which nothing stays."""
@@ -136,6 +154,15 @@ def claim(
             remove([*silent, *old], draft)
         return
     yield None
+
+
+def finish_merge(target: Path) -> None:
+    """A writer that was killed among its renames has left files of two steps in `target`."""
+    marks = target.glob(f"{_DRAFT}-*/{_MERGING}")
+    drafts = [each for mark in marks for each in mark.parent.glob("checkpoint-*")]
+    newest = max(drafts, key=stamp_of, default=None)
+    if newest and stamp_of(newest)[:2] > stamp_of(target)[:2]:
+        _move(newest, target)
 
 
 def is_being_written(home: Path, stamp: Stamp) -> bool:
@@ -179,6 +206,20 @@ def _holding(draft: Draft) -> Iterator[None]:
     finally:
         shutil.rmtree(draft.root, ignore_errors=True)
         done.set()
+
+
+def _move(folder: Path, target: Path, last: str = STAMP) -> None:
+    for path in sorted(folder.rglob("*"), key=lambda path: path.name == last):
+        place = target / path.relative_to(folder)
+        if path.is_dir():
+            place.mkdir(exist_ok=True)
+            continue
+        try:
+            path.replace(place)
+        except FileNotFoundError:
+            if not place.exists():  # Otherwise a reader and the writer are both at it.
+                raise
+    files.sync(target)
 
 
 def _name_of(stamp: Stamp) -> str:

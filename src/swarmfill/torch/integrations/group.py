@@ -99,12 +99,14 @@ class Group:
         saved: Saved | None = None,
         tally: Tally | None = None,
         further: Mapping[str, Any] | None = None,
+        counts_epochs: bool = True,
     ) -> None:
         """Founds or joins. The run ends after `steps` or `epochs`, whichever comes first.
 
         Each schedule has how many steps, or epochs, lie between two of its own. The program made
         them for `epoch_steps` steps in an epoch. A founder goes on from what was `saved`.
-        `further` options of `Replica` take the place of the program's.
+        `further` options of `Replica` take the place of the program's. A tool that `counts_epochs`
+        in its checkpoints goes on with that count on another data set.
         """
         by_step = steps is not None and (epochs is None or steps < epochs * epoch_steps)
         rates = [Fraction(1 if by_step else epoch_steps, every) for every in schedules.values()]
@@ -133,7 +135,8 @@ class Group:
         )
         saved = saved if self.founds else None
         if saved:
-            saved.load(sampler, self._objects())
+            scheduled = (epochs or math.inf) if paces and not by_step else 0
+            saved.load(sampler, self._objects(), math.inf if counts_epochs else scheduled)
         plan = Plan(steps, epochs, micro * accumulate, tuple(paces), dropped)
         options = {"clip_norm": clip_norm or None, **self.options, **(further or {})}
         self.replica = PlannedReplica(plan, sampler, model, optimizer, schedulers, scaler, options)

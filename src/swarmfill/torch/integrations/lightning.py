@@ -35,6 +35,8 @@ require_names(
     {_FitLoop: "on_iteration_done", call: "_call_callback_hooks _call_lightning_module_hook"},
 )
 
+_MOST_LOOKS = 8
+"""A loader that is begun more often than this with no step between is one that a hook skips."""
 _KEY, _OBJECTS = "swarmfill", "swarmfill_objects"
 """In a checkpoint."""
 
@@ -99,6 +101,8 @@ class Strategy(SingleDeviceStrategy):
         if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
             saved = group.save().with_new_schedules()
         self._limits = trainer.max_steps, trainer.max_epochs
+        self._begun = -1, 0
+        """The step at which the loader was last begun, and how often it had been there before."""
         self._averaging = Averaging(trainer, group)
         group.start(
             self.lightning_module,
@@ -197,7 +201,9 @@ class Strategy(SingleDeviceStrategy):
         """Those of one epoch. The loop goes by its counts, so they are set to the group's."""
         group, loop, accumulate = self.group, self._trainer.fit_loop, self._accumulate
         progress = loop.epoch_loop.batch_progress
-        if group.share:
+        # A hook that looks at the first batch leaves a share too, but takes no step.
+        self._begun = group.step, (self._begun[1] + 1 if self._begun[0] == group.step else 0)
+        if group.share and not 0 < self._begun[1] <= _MOST_LOOKS:
             raise _skipped_epoch(group.step)
         self._follow_epochs(started=True)
         group.begin_epoch()

@@ -62,9 +62,11 @@ class Saved(NamedTuple):
         """For a second `fit`, which keeps Lightning's counts and makes the schedulers again."""
         return self._replace(text=_text(self._counts()._replace(paces=[])))
 
-    def load(self, sampler: Sampler, objects: Mapping[str, Any]) -> None:
+    def load(self, sampler: Sampler, objects: Mapping[str, Any], until_epoch: float) -> None:
+        """Another data set begins at its first epoch if the saved run had reached `until_epoch`."""
         counts, states = self._counts(), self._states()
-        if counts.sampler["length"] == sampler.length:
+        length = counts.sampler["length"]
+        if length == sampler.length or counts.sampler["next"] >= until_epoch * length:
             state = sampler.resumed(counts.sampler)
         else:
             state = _as_far_as(counts.sampler, sampler)

@@ -46,6 +46,8 @@ class Saving(transformers.Trainer):
     group: Group
     control: Any
     _draft: folders.Draft | None = None
+    _shown_for: str | None = None
+    """The real `output_dir`, while `args` names the draft's."""
     _writing = _holding = _asked = False
 
     def begin_saving(self) -> None:
@@ -140,7 +142,8 @@ class Saving(transformers.Trainer):
             target, state = self._target(trial), self.state
             self._writing = True
             try:
-                super()._save_checkpoint(model, trial, *args, **kwargs)
+                with self._showing_subclasses(draft):
+                    super()._save_checkpoint(model, trial, *args, **kwargs)
             finally:
                 self._writing = False
             best = target if state.best_global_step == draft.stamp.step else self._best(trial)
@@ -161,6 +164,30 @@ class Saving(transformers.Trainer):
             found = folders.numbered(target.parent, _PREFIX)
             spared = [best, *(_best_by(each) for each in list(found)[-1:])]
             folders.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
+
+    @contextlib.contextmanager
+    def _showing_subclasses(self, draft: folders.Draft) -> Iterator[None]:
+        """One that adds to a checkpoint may look for it in `args.output_dir`."""
+        below = getattr(super()._save_checkpoint, "__func__", None)
+        if below is transformers.Trainer._save_checkpoint:
+            yield
+            return
+        self._shown_for = home = self.args.output_dir
+        try:
+            with draft.posing_as(Path(str(home)), hiding=_PREFIX):
+                self.args.output_dir = str(draft.root)
+                yield
+        finally:
+            self.args.output_dir, self._shown_for = home, None
+
+    def save_model(self, output_dir: str | None = None, *args: Any, **kwargs: Any) -> None:
+        """It stores `args` too, which must name the real folder."""
+        shown = self.args.output_dir
+        self.args.output_dir = self._shown_for or shown
+        try:
+            super().save_model(output_dir, *args, **kwargs)
+        finally:
+            self.args.output_dir = shown
 
     def _best(self, trial: Any) -> Path | None:
         """Not every evaluation has a checkpoint. The best is then the one that was so before."""
