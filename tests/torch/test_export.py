@@ -142,8 +142,15 @@ def loaded_from(folder):
     return pytest.importorskip("transformers").AutoModelForCausalLM.from_pretrained(folder)
 
 
-def test_the_settings_for_generation_are_exported(trained, tmp_path):
-    (model := llama()).generation_config.eos_token_id = [2, 7]
+def test_settings_for_generation_that_json_cannot_hold_do_not_stop_a_run(trained, caplog):
+    (model := llama()).generation_config.own = object()
+    assert of_tokens(trained, model).exists()
+    assert "generation_config.json" in caplog.text
+
+
+@pytest.mark.parametrize("tokens", [[2, 7], torch.tensor([2, 7]), range(2, 8, 5)])
+def test_the_settings_for_generation_are_exported(trained, tmp_path, tokens):
+    (model := llama()).generation_config.eos_token_id = tokens
     assert export(of_tokens(trained, model), tmp_path / "out").exit_code == 0
     assert loaded_from(tmp_path / "out").generation_config.eos_token_id == [2, 7]
 

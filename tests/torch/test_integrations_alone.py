@@ -594,6 +594,15 @@ def test_a_save_that_is_killed_while_it_replaces_another_loads_as_one_step(group
     assert_same(*(loop.models for loop in loops))
 
 
+@pytest.mark.parametrize("folder", ["saved", Path("saved")])
+def test_a_hook_of_save_state_gets_the_kind_of_path_that_the_program_gave(group, folder):
+    (loop := Loop(group())).run(epochs=1)
+    seen = []
+    loop.accelerator.register_save_state_pre_hook(lambda *arguments: seen.append(arguments[-1]))
+    loop.accelerator.save_state(folder)
+    assert [type(each) for each in seen] == [type(folder)]
+
+
 def test_the_order_follows_the_seed(group):
     def order(seed):
         accelerator, seen = Accelerator(cpu=True, group=group()), []

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import json
 import logging
 import sys
@@ -55,10 +56,25 @@ def _files_of(model: Any) -> dict[str, Any]:
     kind = next(each for each in type(model).__mro__ if not each.__module__.startswith("torch."))
     config = json.loads(model.config.to_json_string()) | {"architectures": [kind.__name__]}
     found = {CONFIGURATION: config}
-    if to_json := getattr(getattr(model, "generation_config", None), "to_json_string", None):
-        found[GENERATION] = json.loads(to_json())
-        found[GENERATION].pop("compile_config", None)
+    if hasattr(getattr(model, "generation_config", None), "to_json_string"):
+        try:
+            found[GENERATION] = _settings_of(model.generation_config)
+        except Exception as error:  # A run must not fail to start over this.
+            log.warning("An export of this run will have no %s: %r", GENERATION, error)
     return found
+
+
+def _settings_of(generation: Any) -> dict[str, Any]:
+    """`generate` takes its tokens also as a tensor, an array or a range, and JSON does not."""
+    generation = copy.copy(generation)
+    for name, value in list(vars(generation).items()):
+        if isinstance(value, range):
+            setattr(generation, name, list(value))
+        elif hasattr(value, "tolist"):
+            setattr(generation, name, value.tolist())
+    settings: dict[str, Any] = json.loads(generation.to_json_string())
+    settings.pop("compile_config", None)
+    return settings
 
 
 def _adapter_of(model: Any) -> dict[str, Any]:

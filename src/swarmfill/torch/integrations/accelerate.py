@@ -161,8 +161,10 @@ class Accelerator(accelerate.Accelerator):
 
         def write(draft: folders.Draft) -> None:
             project.automatic_checkpoint_naming = False
+            as_path = isinstance(output_dir, Path) and not automatic  # As the hooks expect it.
+            folder = draft.folder if as_path else str(draft.folder)
             try:
-                super(Accelerator, self).save_state(draft.folder, *args, **kwargs)
+                super(Accelerator, self).save_state(folder, *args, **kwargs)
             finally:
                 project.automatic_checkpoint_naming = automatic
             draft.finish()
