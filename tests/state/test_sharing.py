@@ -255,3 +255,16 @@ def test_an_array_that_kept_one_of_its_paths_stays_beside_a_new_view_of_it(load)
     theirs["best"], theirs["head"] = theirs["w"].copy(), theirs["w"][:]
     load(source, target)
     assert ours["w"] is own and shape_of(ours) == shape_of(theirs)
+
+
+@pytest.mark.parametrize("load", [copy, restore])
+def test_an_array_whose_other_path_was_dropped_gives_way_to_one_that_was_not_replaced(load):
+    def built():
+        return {"w": np.zeros(8), "head": (head := np.zeros(8)), "initial": head}
+
+    ours, theirs = built(), built()
+    own, target, source = ours["w"], begun(ours), begun(theirs)
+    theirs["w"] += 1
+    theirs["head"], theirs["initial"] = theirs["w"][:], None
+    load(source, target)
+    assert ours["w"] is own and own.all() and np.shares_memory(own, ours["head"])

@@ -84,11 +84,14 @@ class Flat:
         pairs = sharing.matched(offers, rebound).items()
         return {names[id(array)]: str(name) for name, array in pairs}
 
-    def names_only_at(self, paths: Collection[Path]) -> set[str]:
-        """Of the arrays that have no path but these."""
+    def names_only_at(self, paths: Collection[Path], values: bytes) -> set[str]:
+        """Of the arrays that are at these paths, and at no other that has an array in `values`."""
         ids = self._outline.array_ids if paths else {}
-        elsewhere = {each for path, each in ids.items() if path not in paths}
-        return {self._outline.names[each] for each in {*ids.values()} - elsewhere}
+        there = {each for path, each in ids.items() if path in paths}
+        others = [(path, each) for path, each in ids.items() if each in there and path not in paths]
+        theirs = codec.decode(values, _named) if others else None
+        elsewhere = {each for path, each in others if type(sharing.at(theirs, path)) is _Name}
+        return {self._outline.names[each] for each in there - elsewhere}
 
     @collector.paused()
     def take_values(self, values: bytes, loaded: Mapping[str, Array], said: Sharing) -> None:

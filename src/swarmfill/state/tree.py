@@ -231,7 +231,7 @@ class _Root:
 
         places = placement.renamed(self.placement(flat).places, rename)
         held = {new: flat.arrays[old] for old, new in names.items()}
-        replaced = set(map(rename, flat.names_only_at(said.rebound)))
+        replaced = set(map(rename, flat.names_only_at(said.rebound, values)))
         kept = self._ranked(held, {*places, *theirs.places}, replaced)
         plan = placement.plan(places, theirs.places, kept, () if follows else kept)
         for name in plan.moved:
