@@ -10,7 +10,7 @@ all.
 tensor, and puts that back. A deep copy would have doubled Adagrad's memory. A third party's optimizer that had already stepped by then is
 still zeroed, since its first state is not known.
 
-The first version reset only those numbers in the groups that a trial's first step changed, and so left Prodigy's `d`. It now resets all that no scheduler sets.
+The first version reset only those numbers in the groups that a trial's first step changed, and so left Prodigy's `d`. It now resets all that a real step has changed.
 
 Of 117 optimizers and wrappers of `pytorch_optimizer`, none was refused, and 113 took the same seven steps after a reset as when new. Why the other four differ was not traced.
 

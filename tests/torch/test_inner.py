@@ -174,6 +174,7 @@ def test_a_roll_back_goes_on_as_a_new_process_would(configs, tmp_path, scheme, o
         return lr_scheduler.ExponentialLR(optimizer, 0.9)
 
     old, new = (Job(scheme, optimizer, falling) for _ in range(2))
+    old.optimizer.param_groups[0]["own"] = new.optimizer.param_groups[0]["own"] = 0.5
     with old.replica.found(configs[0]) as worker:
         old.run(worker, 8)
         path = worker.save(tmp_path / "saved")
@@ -182,7 +183,7 @@ def test_a_roll_back_goes_on_as_a_new_process_would(configs, tmp_path, scheme, o
         step = swarmfill.restore(job.replica.state, path)
         with job.replica.found(configs[0], step=step) as worker:
             job.run(worker, 12)
-    for key in ("step", "d"):
+    for key in ("step", "d", "own"):
         assert old.optimizer.param_groups[0].get(key) == new.optimizer.param_groups[0].get(key)
     assert old.rate == new.rate
     torch.testing.assert_close(old.weights(), new.weights())
@@ -401,3 +402,14 @@ def test_a_scheduler_that_holds_another_goes_back_with_it(configs, tmp_path, sch
     with job.replica.found(configs[0], step=step) as worker:
         assert job.run(worker, 8).rate == rate
     assert job.scheduler.after.optimizer is job.optimizer
+
+
+def test_a_round_with_no_gradient_does_not_say_what_offer_is_usual(configs):
+    model = nn.Linear(64, 1, dtype=torch.bfloat16)
+    replica = DiLoCo(model, torch.optim.SGD(model.parameters(), 0.1), inner_steps=1)
+    with replica.found(configs[0]) as worker:
+        model.weight.sum().backward()
+        worker.commit()
+        assert replica.state.notes["the usual size of an offer"]
+        worker.commit()
+        assert not replica.state.notes["the usual size of an offer"]

@@ -694,13 +694,16 @@ def step_of(step, headers, rows=b""):
     return swarmfill.Update(step, (), 0.0, b"", size=len(names), **terms)
 
 
-def test_workers_with_no_gradients_do_not_say_what_offer_is_usual():
+@pytest.mark.parametrize(("second", "usual"), [(None, 0.0), (1000.0, 1.0)])
+def test_workers_with_no_gradients_do_not_say_what_offer_is_usual(second, usual):
+    """With a usual size of 0, nobody is held back."""
     replica = Trainer(parts=1).replica
     busy, idle = Header(1.0, due=True, size=1.0), Header(1.0, due=True, size=1e-9, idle=True)
+    other = busy._replace(size=second) if second else idle
     for step in (1, 2):
-        update = step_of(step, {"a": busy, "b": idle, "c": idle}, bytes(replica.update_bytes()))
+        update = step_of(step, {"a": busy, "b": other, "c": idle}, bytes(replica.update_bytes()))
         replica._synced.apply(update, lambda _: True)
-    assert replica._synced.usual == [1.0]
+    assert replica._synced.usual == [usual]
 
 
 def test_a_last_word_in_a_step_with_a_newcomer_does_not_end_that_one():

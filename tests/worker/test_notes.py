@@ -48,10 +48,12 @@ def test_poll_tells_of_a_rank_that_changes_without_a_step():
 
 
 def test_a_gradient_from_before_a_poll_that_moved_the_worker_on_is_left_out(tmp_path, monkeypatch):
-    sampler = swarmfill.Sampler(40, 4)
+    sampler, earlier = swarmfill.Sampler(40, 4), swarmfill.Sampler(1)
+    state = {"data": sampler.state, "of an earlier stage": earlier.state}
+    assert earlier.batch(0, 1)
     keys = throwaway_run(tmp_path / "run", ["a"])["a"]
     config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0")
-    with swarmfill.found({"data": sampler.state}, sampler.advance, config) as worker:
+    with swarmfill.found(state, sampler.advance, config) as worker:
         moved = swarmfill.Commit(0, False, (), False)
         monkeypatch.setattr(worker._engine.life, "poll", lambda: returning(moved))
         first = sampler.batch(0, 1)

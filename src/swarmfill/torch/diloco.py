@@ -106,7 +106,7 @@ class DiLoCo(LocalTraining[Caller]):
         self._lock = threading.Lock()
         """For the masters and the vector, which the trainer and its delegate share."""
         self._outliers, self._restraint = outliers.Outliers(), outliers.Restraint(parts=1)
-        self._idle = self._failed = False
+        self._idle = self._failed = self._learned = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
         self._done = self._group_step = 0
@@ -137,6 +137,7 @@ class DiLoCo(LocalTraining[Caller]):
         assert self._delegate
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
+        self._learned |= any(param.grad is not None for param in self._inner.params.values())
         if used := self._step_inner(core, loss, self._idle):
             self._weight += weight
             if loss is not None and math.isfinite(loss):
@@ -299,7 +300,8 @@ class DiLoCo(LocalTraining[Caller]):
                 torch.sub(master, view, out=view)
             if not vector.finite():
                 return Offer(None, self._weight, True, report)
-            size = float(torch.linalg.vector_norm(vector.values))
+            # With no gradient, it is only the rounding to the model's dtype.
+            size = float(torch.linalg.vector_norm(vector.values)) if self._learned else 0.0
             usual = self.state.notes.get(_USUAL, 0.0)
             share = self._restraint.share(self._tally.rounds, size, usual)
         return Offer(vector.whole(), self._weight * share, False, report, size, share)
@@ -315,7 +317,7 @@ class DiLoCo(LocalTraining[Caller]):
             elif self._held != round.steps:
                 self._restart()
             self._step, self._share, self._finished = round.steps, caller.share, round.finished
-            self._done, self._failed = 0, False
+            self._done, self._failed, self._learned = 0, False, False
             self._weight = self._losses = self._losses_weight = 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)

@@ -177,8 +177,8 @@ class Inner:
     def _step_optimizers(self) -> None:
         self._stepping = self._stepped = True
         try:
-            for optimizer in self._optimizers:
-                optimizer.step()
+            for each in self._own:
+                each.step()
         finally:
             self._stepping = False
 

@@ -123,7 +123,7 @@ class Worker(_Peer):
         life, pulls = self._engine.life, self._engine.life.pulls
         if self._engine.paused:
             return self._resume(wait=True)
-        if any(sampler.reads == reads > 0 for sampler, reads in self._polled):
+        if self._polled and all(sampler.reads == reads for sampler, reads in self._polled):
             gradient, note = None, b""  # It is of a batch that may be another worker's by now.
         reduction, take = (
             life.standing.reduction if life.standing else "mean",
@@ -148,11 +148,12 @@ class Worker(_Peer):
 
         For steps of minutes: it tells a worker that the step it is working on has passed. None if
         neither the state nor this worker's rank changed. Otherwise the next gradient is left out,
-        if the state has a `Sampler` that has not been asked for a batch since.
+        if the state has a `Sampler` and none has been asked for a batch since.
         """
         if result := self._poll():
             owners = restoring.owners_in(self._state)
-            self._polled = [(each, each.reads) for each in owners if isinstance(each, Sampler)]
+            samplers = (each for each in owners if isinstance(each, Sampler))
+            self._polled = [(each, each.reads) for each in samplers if each.reads]
         return result
 
     def _poll(self) -> Commit | None:

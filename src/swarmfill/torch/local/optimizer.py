@@ -39,8 +39,21 @@ class _Layer(NamedTuple):
 class InnerOptimizer:
     def __init__(self, optimizer: Optimizer) -> None:
         self.optimizer, self._keys = optimizer, keys_of_copies(optimizer)
+        self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
-        self._counters = [copy.deepcopy(self._counters_in(each)) for each in optimizer.param_groups]
+        self._counters: dict[tuple[int, str], Any] = {}
+        """By group and key, the first value of each number that a step has changed, or None."""
+
+    def step(self) -> None:
+        groups = [] if self._is_ours else self.optimizer.param_groups
+        before = [_numbers_in(group) for group in groups]
+        firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
+        marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
+        self.optimizer.step()
+        for at, group in enumerate(groups):
+            for key, value in _numbers_in(group).items():
+                if marks[at].get(key) != _mark_of(value):
+                    self._counters.setdefault((at, key), firsts[at].get(key))
 
     def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
         """This rank's rows of the optimizer's own copies of a parameter."""
@@ -52,10 +65,11 @@ class InnerOptimizer:
         for layer, states in self._layers:
             for key, state in states.items():
                 layer.state[key] = pytree.tree_map(_again, state)
-        for group, first in zip(self.optimizer.param_groups, self._counters, strict=False):
-            for key in self._counters_in(group):
-                del group[key]
-            group.update(copy.deepcopy(first))
+        for (at, key), first in self._counters.items():
+            self.optimizer.param_groups[at].pop(key, None)
+            if first is not None:
+                self.optimizer.param_groups[at][key] = first
+        self._counters = {}
         self.take_weights()
 
     def take_weights(self) -> None:
@@ -63,16 +77,6 @@ class InnerOptimizer:
         for param in stepping.params_of(self.optimizer):
             for each in self.copies(param):
                 each.copy_(local(param))
-
-    def _counters_in(self, group: dict[str, Any]) -> dict[str, Any]:
-        """A third party's may count or estimate in its groups, as Prodigy does."""
-        if stepping.is_ours(self.optimizer):
-            return {}
-        return {
-            key: value
-            for key, value in group.items()
-            if key not in SCHEDULED and (type(value) in (int, float) or torch.is_tensor(value))
-        }
 
     def _first_states(self, layer: Any) -> dict[Any, Any]:
         """Most make their state in their first step. Adagrad and Lookahead have it at once."""
@@ -94,3 +98,14 @@ class InnerOptimizer:
 
 def _again(leaf: Any) -> Any:
     return leaf.again() if isinstance(leaf, _First) else copy.copy(leaf)
+
+
+def _numbers_in(group: dict[str, Any]) -> dict[str, Any]:
+    """A third party's optimizer may count or estimate in its groups, as Prodigy does."""
+    numbers = (k for k, v in group.items() if type(v) in (int, float) or torch.is_tensor(v))
+    return {key: group[key] for key in numbers if key not in SCHEDULED}
+
+
+def _mark_of(value: Any) -> object:
+    """It changes with the value. Reading a tensor would wait for its device."""
+    return (id(value), value._version) if torch.is_tensor(value) else value

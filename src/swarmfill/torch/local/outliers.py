@@ -19,7 +19,10 @@ _LEAST_SYNCS = 3
 
 
 def usual(sizes: Mapping[str, float]) -> float:
-    """Only a minority can be far above it, so a worker that hardly moves never takes over."""
+    """Only a minority can be far above it, so a worker that hardly moves never takes over.
+
+    The size of a worker with no gradients is 0. If most have none, nobody is held back.
+    """
     return statistics.median_high(sizes.values())
 
 

@@ -98,10 +98,9 @@ class Synced:
         self._name_spoiled({name for name, header in headers.items() if header.spoiled})
         outcome = Outcome(self.syncs, headers)
         # A worker that has no gradients offers only what is left of its rounding error.
-        sizes = {n: headers[n].size for n in outcome.contributors if not headers[n].idle}
-        self._outliers.name(sizes, {name: headers[name].share for name in sizes})
-        if outcome.contributors:
-            self.usual[part] = usual(sizes) if turn and sizes else 0.0
+        if sizes := {n: 0.0 if headers[n].idle else headers[n].size for n in outcome.contributors}:
+            self._outliers.name(sizes, {name: headers[name].share for name in sizes})
+            self.usual[part] = usual(sizes) if turn else 0.0
         if outcome.contributors and in_scope(self._names[part]):
             total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)
             synced, momentum = self.tensors[self._names[part]]
