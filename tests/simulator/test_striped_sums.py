@@ -259,6 +259,10 @@ def test_a_slow_member_is_named_and_remembered_however_long_a_step_takes(monkeyp
     take_steps(world, 1)
     assert "goes without w2" in caplog.text
     world.network.stream_s = usual_s
+    for defect, steps in ("nan", 20), ("", 0):  # Steps with no sum, as between DiLoCo's rounds.
+        for worker in world.live():
+            worker.defect = defect
+        take_steps(world, steps)
     take_steps(world, 2)
     world.timeline.run(1)
     assert "w2" in contributors(world, view(world).step)

@@ -19,7 +19,10 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, c
 
     def terms(name, *neighbors):
         config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
-        return {"w": np.ones(1000, np.float32)}, id, config
+        return {"w": np.ones(1000, np.float32)}, count if neighbors else id, config
+
+    def count(_):
+        own["applied"] = own.get("applied", 0) + 1
 
     def train():
         while not stop.wait(0.02):

@@ -244,7 +244,7 @@ class Engine:
             case effects.Publish(step=step, spot=spot):
                 self._publish(step, spot)
                 self._show_differences()
-            case effects.Reseed() if self._reseeder.should_load(self._state):
+            case effects.Reseed() if self._reseeder.should_load:
                 self._withdraw()
                 cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
                 self._publish(self.life.step, events.NOTHING)
@@ -322,6 +322,7 @@ class Engine:
         partial = scope is not None and len(scope) < len(names)
         self._hasher.drop()
         self._saver.withdraw()
+        self._reseeder.before_apply(self._state)
         with self._keeper.changing():
             torn, self._torn = self._torn, True
             self._apply(Update.of(stepped, names if scope is None else scope, partial, self.means))

@@ -64,7 +64,7 @@ class Reseeder:
         self._open_puller = open_puller
         self._began = self._due_at = 0.0
         self._asking: tuple[Puller, Describing] | None = None
-        self._loaded = b""
+        self._loaded, self._chosen = b"", False
         self.fetched = b""
         """A juror's, if that differs from the standby's own."""
 
@@ -88,17 +88,21 @@ class Reseeder:
     def joined(self, state: State) -> None:
         self._loaded = state.capture().describe().seeded if isinstance(state, Reseedable) else b""
 
-    def should_load(self, state: State) -> bool:
+    def before_apply(self, state: State) -> None:
+        """Only the first looks: what `apply` does to seeded state is no choice of the program's."""
+        if self._loaded and isinstance(state, Reseedable):
+            own = state.capture().describe().seeded
+            self._chosen, self._loaded = state.merge_seeded(own, self._loaded) != own, b""
+
+    @property
+    def should_load(self) -> bool:
         """Not over values that the program has put in since the join, such as a seed of its own."""
-        if not (self.fetched and isinstance(state, Reseedable)):
-            return False
-        own = state.capture().describe().seeded
-        return not self._loaded or state.merge_seeded(own, self._loaded) == own
+        return bool(self.fetched) and not self._chosen
 
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""
         self._hang_up()
-        self.fetched, self._loaded, self._began = b"", b"", 0.0
+        self.fetched, self._loaded, self._chosen, self._began = b"", b"", False, 0.0
 
     def _take(self, state: Reseedable, capture: Capture, outline: Outline, now: float) -> None:
         with contextlib.suppress(ProtocolError):

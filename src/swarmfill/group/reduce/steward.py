@@ -30,8 +30,8 @@ _SLOW_LINK = (
 _STILL_S = 1.0
 """Beyond the time to answer over a new link. A death is noticed sooner, and so is not a stall."""
 _OVERDUE, _OVERDUE_S = 1.5, 0.5
-_REMEMBERED_S, _REMEMBERED_STEPS = 120.0, 16
-"""A slow member is remembered for both, since one step may take longer than that time."""
+_REMEMBERED_S, _REMEMBERED_SUMS = 120.0, 16
+"""A slow member is remembered for both, since sums may be further apart than that time."""
 _HUB_STALLS = _RETURNS = 2
 _GUEST_TIME = 1.5
 """Of the others' time. A guest that needs longer fetches the update as a learner does."""
@@ -65,8 +65,10 @@ class Steward:
         self._rates: dict[str, float] = {}
         self._sums = 0
         """Since it last knew the rates of too few."""
+        self._count, self._counted = 0, -1
+        """How many sums it has led, and the round of the last. A step may have no gradient."""
         self._unfit: dict[str, tuple[float, int]] = {}
-        """The time and the step until which each owns no stripe. It is then known to be slow, and
+        """The time and the sum until which each owns no stripe. It is then known to be slow, and
         is waited for."""
 
     def foresee(self, round: Round, given_up: Iterable[str], ballot: Ballot) -> None:
@@ -92,6 +94,7 @@ class Steward:
     ) -> int | None:
         """Those of the `wanted` ranks whose total everybody holds. None until then."""
         context, attempts, plan = self._context, round.attempts, self._plan
+        self._count, self._counted = self._count + (self._counted != round.number), round.number
         if plan and plan.round != round.number:
             self._stalls = self._cut = self._missed = 0
         if plan and plan.length != length:
@@ -164,7 +167,7 @@ class Steward:
         self._unfit = {
             name: until
             for name, until in self._unfit.items()
-            if until[0] > now or until[1] > context.view.step
+            if until[0] > now or until[1] > self._count
         }
         owners = {*stripes.names_in(context.view, bits.pack(contributors))} - {*self._unfit}
         shares = stripes.shares(context.view, owners, self._rates)
@@ -265,7 +268,7 @@ class Steward:
 
     def _demote(self, names: Iterable[str]) -> None:
         context = self._context
-        until = context.clock.now + _REMEMBERED_S, context.view.step + _REMEMBERED_STEPS
+        until = context.clock.now + _REMEMBERED_S, self._count + _REMEMBERED_SUMS
         self._unfit |= dict.fromkeys(names, until)
 
     def _clogged(self, round: Round) -> set[frozenset[str]]:
