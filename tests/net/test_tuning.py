@@ -247,6 +247,22 @@ def test_a_port_that_was_tuned_once_follows_a_new_gateway_and_a_new_rule_until_u
     assert not any(each.get("sport") for each in host.routing())
 
 
+def test_a_port_is_tuned_again_after_the_host_had_no_route(host):
+    def copies():
+        show = [IP, "route", "show", "table", "all"]
+        return host.look(show)[0].count(f"table {tuning.FIRST_TABLE + 7400}")
+
+    host.tune()
+    for family in "-6", "-4":
+        host.run([IP, family, "route", "flush", "table", "main"])
+    eventually(lambda: not copies())
+    time.sleep(0.5)  # The test passes without it, but might then pass without the fix too.
+    host.ip("route add default dev cable")
+    eventually(lambda: host.route("192.0.2.1").get("initcwnd") == WIDE)
+    host.tune("--undo")
+    eventually(lambda: not followers(host))
+
+
 def test_routes_for_a_type_of_service_or_a_source_are_undone_too(host):
     host.ip("route add 10.11.0.0/16 tos 0x10 via 10.1.0.7")
     host.ip("route add fd06::/64 from fd01::/64 via fd01::2")

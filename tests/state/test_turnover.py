@@ -7,6 +7,7 @@ import pytest
 
 from swarmfill.state import turnover
 from swarmfill.state.tree import Tree
+from swarmfill.transfer.fetch.target import StateTarget
 from tests.worker.test_rolling import Trainer, group  # noqa: F401
 
 
@@ -42,3 +43,34 @@ def test_the_walk_of_a_state_that_changes_in_place_is_still_kept():
         walks.append(tree.capture()._flatten().memory)
         tree.changing(whole=True)
     assert walks[0] is not walks[1] and walks[-1] is walks[-2]
+
+
+def test_a_repair_keeps_nothing_that_apply_has_replaced():
+    state = {"a": np.zeros(1000), "b": np.zeros(1000)}
+    target = StateTarget(tree := Tree(state, parts={name: name for name in state}))
+    shape = target.open(None, whole=False)
+    target.settle(range(len(shape.shards)))
+    tree.changing(whole=True)
+    old, state["a"] = weakref.ref(state["a"]), state["a"].copy()
+    assert old() is None
+
+
+@pytest.mark.parametrize(("replacing", "kept"), [([0], True), ([0, 3], False)])
+def test_the_walk_is_kept_again_after_one_replacement_but_not_after_two(replacing, kept):
+    tree, walks = Tree(state := {"w": np.zeros(1000)}), []
+    for step in range(12):
+        walks.append(tree.capture()._flatten().memory)
+        tree.changing(whole=True)
+        if step in replacing:
+            state["w"] = state["w"].copy()
+    assert (walks[-1] is walks[-2]) == kept
+
+
+@pytest.mark.xfail(reason="The walk is kept by then.", raises=AssertionError, strict=True)
+def test_an_apply_that_begins_to_replace_after_some_steps_keeps_nothing():
+    tree = Tree(state := {"w": np.zeros(1000)})
+    for _ in range(10):
+        tree.capture().describe()
+        tree.changing(whole=True)
+    old, state["w"] = weakref.ref(state["w"]), state["w"].copy()
+    assert old() is None

@@ -96,7 +96,8 @@ def follow(port: int, seen: str = "") -> Generator[Outcome | None, None, None]:
                 with locked():
                     if not (revives or is_tuned(port)):
                         return
-                    outcome = None if "".join(_observe(port)) == seen else _refresh(port)
+                    same = "".join(_observe(port)) == seen
+                    outcome = None if same else _refresh(port, leaves_rule=not revives)
                 seen = outcome.seen if outcome else seen
                 yield outcome
                 if select.select([events], [], [], _RECHECK_S)[0]:
@@ -115,19 +116,24 @@ def locked() -> Iterator[None]:
         yield
 
 
-def _refresh(port: int) -> Outcome:
-    """It tries again for as long as it fails while the host's routes change under it."""
+def _refresh(port: int, leaves_rule: bool = False) -> Outcome:
+    """It tries again for as long as it fails while the host's routes change under it.
+
+    One that `leaves_rule` does so with no route to copy too, or the port would look as if undone.
+    """
     while True:
         _undo(port)
         theirs, _ = _observe(port)  # A change from here on shows at the next look.
         try:
-            lists = zip(*[_tune_family(family, port) for family in _families()], strict=True)
+            done = [_tune_family(each, port, leaves_rule and each == "-4") for each in _families()]
         except BaseException as error:
             _undo(port)
             if not isinstance(error, RoutingError) or theirs == _observe(port)[0]:
                 raise
         else:
-            copied, left_out, tables = (sorted(set().union(*each)) for each in lists)
+            copied, left_out, tables = (
+                sorted(set().union(*each)) for each in zip(*done, strict=True)
+            )
             return Outcome(copied, left_out, tables, theirs + _observe(port)[1])
 
 
@@ -157,7 +163,9 @@ def _observe(port: int) -> tuple[str, str]:
     )
 
 
-def _tune_family(family: str, port: int) -> tuple[list[str], list[str], list[str]]:
+def _tune_family(
+    family: str, port: int, leaves_rule: bool
+) -> tuple[list[str], list[str], list[str]]:
     """Returns the first fields of an `Outcome`."""
     table, rules = FIRST_TABLE + port, _rules(family)
     main = next((each for each in rules if _takes_all_to_main(each)), None)
@@ -168,6 +176,8 @@ def _tune_family(family: str, port: int) -> tuple[list[str], list[str], list[str
         )
     copied, left_out = _copy(family, table)
     lengths = sorted({_length(family, prefix) for prefix in copied}, reverse=True)
+    if leaves_rule and not lengths:
+        lengths = [_ADDRESS_BITS[family]]  # It leads to a table that forwards nothing.
     own = f"iif lo ipproto 6 sport {port}"  # What the host only forwards is not the worker's.
     match = f"rule add priority {main['priority'] - 1} protocol {_PROTOCOL} {own}"
     _change(family, [f"{match} {each}" for each in _lookups(family, table, lengths)])

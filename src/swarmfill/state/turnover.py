@@ -24,8 +24,8 @@ class Turnover:
         self._size_bytes = 0
         self._before: list[tuple[weakref.ref[Array], int]] = []
         """Those of the last walk that was let go, each with its size."""
-        self._stepped = self._replaces = False
-        self._trials = 0
+        self._stepped = False
+        self._trials = self._replacements = 0
 
     def walked(self, named: Mapping[str, Array]) -> None:
         if named is self._named:
@@ -34,15 +34,17 @@ class Turnover:
             self._let_go()
             ids = set(map(id, named.values()))
             gone_bytes = sum(size for ref, size in self._before if id(ref()) not in ids)
-            self._replaces |= gone_bytes > SLIGHT_BYTES
             self._trials, self._stepped = self._trials + self._stepped, False
+            if gone_bytes > SLIGHT_BYTES:
+                self._trials, self._replacements = 0, self._replacements + 1
         self._named, self._before = named, []
         self._size_bytes = sum(each.nbytes for each in named.values())
 
     def may_keep(self, whole: bool) -> bool:
         """Asked before `apply`. A large state's walk is kept once a few whole steps have been seen
-        to leave the arrays in place, and until one has not."""
-        if self._size_bytes <= SLIGHT_BYTES or (self._trials >= _TRIALS and not self._replaces):
+        to leave the arrays in place, and until two have not: one may only set the state up."""
+        in_place = self._trials >= _TRIALS and self._replacements < 2
+        if self._size_bytes <= SLIGHT_BYTES or in_place:
             return True
         self._let_go()
         self._stepped |= whole

@@ -39,11 +39,12 @@ class Loading:
     def release(self, bundles: Iterable[int]) -> None:
         """Nothing more is written to these, and `apply` may replace their arrays by new ones."""
         release = getattr(self.load, "release_settled", None)
-        if not (release and self.sink and isinstance(self._store, HostStore)):
+        if not (release and isinstance(self._store, HostStore)):
             return
         for bundle in {*bundles} - self._released:
             shards = self.division.shape.shards[bundle]
-            self.sink.release(shards.start, shards.stop)
+            if self.sink:  # A repair has none until it knows what to fetch, and opens anew then.
+                self.sink.release(shards.start, shards.stop)
             release(self.division.bundles[bundle].tensors)
             self._released.add(bundle)
         self._store.forget()

@@ -1,0 +1,19 @@
+# One replaced array slowed every later step of a tree with many arrays
+
+Subject: Views. Rank 4. Fixed.
+
+**Found by.** An independent test of this round's fixes, by a model.
+
+**How it showed.** With 100,000 small arrays, and a large one that `apply` replaced in step 1 alone, later steps took 130 to
+181 ms in place of about 60.
+
+**Cause.** After any replacement the tree's walk was never kept again.
+
+**Fix.** The trials begin again after the first replacement, and only a second ends them. To begin again every time lost: an
+`apply` that replaces in every tenth step would double the memory each time.
+
+**Cost.** A second replacement that comes four or more steps after the first [holds the old arrays for that
+step](late-replacement-doubles-memory.md).
+
+**Test.**
+`tests/state/test_turnover.py::test_the_walk_is_kept_again_after_one_replacement_but_not_after_two`
