@@ -121,6 +121,27 @@ def test_a_subclass_adds_to_its_checkpoint_and_to_the_folder_around_it(group):
     assert torch.load("out/checkpoint-3/training_args.bin", weights_only=False).output_dir == "out"
 
 
+def test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link(group):
+    class WithLast(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            home = Path(self.args.output_dir).absolute()
+            if (home / "copy").exists():
+                shutil.rmtree(home / "copy")
+            shutil.copytree(folder := home / f"checkpoint-{self.state.global_step}", home / "copy")
+            (home / "link").unlink(missing_ok=True)
+            (home / "link").symlink_to(folder)
+
+    Path("out/logs").mkdir(parents=True)
+    Path("out/logs/own").write_text("kept")
+    trainer = trainer_of(group(), max_steps=3, save_steps=1)
+    trainer.__class__ = type("Worker", (Trainer, WithLast), {})
+    trainer.train()
+    assert Path("out/link").samefile("out/checkpoint-3")
+    assert_same(job.LlamaForCausalLM.from_pretrained("out/copy"), trainer.model)
+    assert (Path("out/logs/own").read_text(), Path("out/logs/own").is_symlink()) == ("kept", False)
+
+
 def test_a_checkpoint_for_a_preemption_resumes(group):
     class Notice(transformers.TrainerCallback):
         def on_step_begin(self, args, state, control, **_):
@@ -701,6 +722,7 @@ class Averaged(callbacks.WeightAveraging):
         {"val_check_interval": 0.25},
         {"val_check_interval": 0.4},
         {"val_check_interval": 5},
+        {"val_check_interval": "00:01:00:00"},
         {"val_check_interval": 7, "check_val_every_n_epoch": None},
         {"check_val_every_n_epoch": 2},
         {"max_steps": 8, "gradient_clip_val": 0.1},

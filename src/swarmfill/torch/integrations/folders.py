@@ -104,20 +104,15 @@ class Draft:
 
     @contextlib.contextmanager
     def posing_as(self, home: Path, hiding: str) -> Iterator[None]:
-        """`root` has links to what `home` holds, and what is put there goes to `home` after."""
+        """`root` has links to the files in `home`, and what is put there goes to `home` after."""
+        home, root = home.absolute(), self.root.absolute()
         for each in home.iterdir():
             if not each.name.startswith((hiding, _DRAFT)):
-                with contextlib.suppress(OSError):
-                    (self.root / each.name).symlink_to(each.absolute())
+                _show(each, root / each.name, root)
         yield
-        for each in list(self.root.iterdir()):
-            place, link = (home / each.name).absolute(), each.is_symlink()
-            if each.name in (self.folder.name, _HELD) or (link and each.readlink() == place):
-                continue
-            if each.is_dir() and place.is_dir() and not link:
-                _move(each, place)
-            else:
-                each.replace(place)
+        for each in list(root.iterdir()):
+            if each.name not in (self.folder.name, _HELD):
+                _bring_home(each, root, home)
 
     def displace(self, target: Path) -> None:
         """Takes the place of another checkpoint, of which nothing stays."""
@@ -206,6 +201,31 @@ def _holding(draft: Draft) -> Iterator[None]:
     finally:
         shutil.rmtree(draft.root, ignore_errors=True)
         done.set()
+
+
+def _show(real: Path, shown: Path, root: Path) -> None:
+    with contextlib.suppress(OSError):
+        if real.is_symlink() or not real.is_dir() or root.is_relative_to(real):
+            shown.symlink_to(real)
+        else:
+            shown.mkdir()
+            for each in real.iterdir():
+                _show(each, shown / each.name, root)
+
+
+def _bring_home(path: Path, root: Path, home: Path) -> None:
+    place = home / path.relative_to(root)
+    if path.is_symlink():
+        if (leads_to := path.readlink()) == place:
+            return
+        if (found := leads_to.absolute()).is_relative_to(root):
+            path.unlink()
+            path.symlink_to(home / found.relative_to(root))
+    elif path.is_dir() and place.is_dir():
+        for each in list(path.iterdir()):
+            _bring_home(each, root, home)
+        return
+    path.replace(place)
 
 
 def _move(folder: Path, target: Path, last: str = STAMP) -> None:

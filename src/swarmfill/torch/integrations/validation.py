@@ -20,7 +20,7 @@ class Validation:
         self._every: int | None = trainer.val_check_batch
         """None if it goes by the clock."""
         self._length = epoch_steps * accumulate
-        self._by_data = isinstance(trainer.val_check_interval, float)
+        self._by_data = isinstance(getattr(trainer, "val_check_interval", None), float)
         self._across_epochs = not self._by_data and trainer.check_val_every_n_epoch is None
         self._epoch = group.replica.sampler.epoch
         self._reached = self._place()

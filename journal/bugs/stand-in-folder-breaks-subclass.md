@@ -1,0 +1,19 @@
+# A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled
+
+Subject: Connectors. Rank 2. Fixed.
+
+**Found by.** An independent test of this round's fixes, by a model.
+
+**How it showed.** `rmtree` of `output_dir/last` raised at the second save. A link to the checkpoint led into the deleted
+draft.
+
+**Cause.** [The stand-in for `output_dir`](subclass-cannot-add-to-checkpoint.md) showed folders as links, and moved new links
+home unchanged.
+
+**Fix.** It has real folders with links to the files, and a new link that leads into it is pointed at the real folder.
+
+**Cost.** Such a subclass's save makes a link for each file of `output_dir` outside the checkpoints. What it deletes in the
+stand-in stays in the real folder.
+
+**Test.**
+`tests/torch/test_integrations_alone.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link`
