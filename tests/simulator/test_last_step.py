@@ -87,3 +87,31 @@ def test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too():
     leave_after_a_step(world, ["w0"])
     world.timeline.run(LEAVE_S + 1)
     assert not world.workers["w0"].sidecar.lane.dead
+
+
+@pytest.mark.parametrize("name", ["w1", "w2"])
+def test_a_member_whose_last_bytes_are_still_arriving_is_not_made_the_only_voter(name):
+    world = group("abc", update_bytes=4_000_000)
+    next_step(world)
+    frozen = world.workers[name].sidecar
+    frozen.host = replace(frozen.host, gbps=0.01)
+    world.timeline.run(1)
+    world.pause(name, 100)
+    world.leave("w0")
+    step = view(world).step
+    world.timeline.run(20)
+    assert view(world).step > step + 3
+
+
+def test_most_voters_may_leave_while_the_heirs_gradient_takes_long_to_cross():
+    world = group("aaaaa", update_bytes=4_000_000)
+    next_step(world)
+    heir = world.workers["w4"].sidecar
+    heir.host = replace(heir.host, gbps=0.003)
+    world.fault("w4", "is slow")
+    world.timeline.run(1.5)
+    step = view(world).step
+    for name in ("w0", "w1", "w2", "w3"):
+        world.leave(name)
+    world.timeline.run(60)
+    assert view(world).step > step + 3
