@@ -751,6 +751,20 @@ def test_a_hook_may_look_at_the_loaders_first_batch(group, hook):
     assert_near(ours, plain)
 
 
+def test_early_stopping_passes_over_an_epoch_in_which_a_worker_had_no_batch(group):
+    """So it is for one that joins just before an epoch's end."""
+
+    def sit_out_the_epoch():
+        del own.next_share
+        while own.next_share():
+            own.commit(None)
+
+    own, stopper = group(), callbacks.EarlyStopping("loss", patience=9)
+    own.next_share = sit_out_the_epoch
+    assert fit(own, callback=lambda: stopper).trainer.global_step == 18
+    assert stopper.strict
+
+
 def test_an_average_over_epochs_ends_as_lightnings(group):
     assert_near(fit(group(), callback=Averaged), fit(None, callback=Averaged))
 

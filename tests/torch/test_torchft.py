@@ -89,6 +89,23 @@ def test_a_source_that_trains_on_heals_another(transports, size):
     assert got["frozen"].equal(state["frozen"])
 
 
+@pytest.mark.xfail(reason="A write through .data goes unseen.", raises=TimeoutError, strict=False)
+def test_a_source_whose_large_buffer_changes_through_data_heals_another(transports):
+    state, healed = {"codebook": torch.zeros(8_000_000)}, threading.Event()
+
+    def train():
+        while not healed.is_set():
+            state["codebook"].data.add_(1)
+
+    transports[0].send_checkpoint([1], 1, state, timeout := timedelta(seconds=3))
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(train)
+        try:
+            transports[1].recv_checkpoint(0, transports[0].metadata(), 1, timeout)
+        finally:
+            healed.set()
+
+
 def test_the_state_is_not_read_while_nobody_heals(transports):
     transport, reads = transports[0], []
     transport._manager = types.SimpleNamespace(

@@ -53,6 +53,7 @@ class Strategy(SingleDeviceStrategy):
             twin.Strategy.register(Strategy)  # Its `Trainer` gets as far as `connect`.
         self._saved: Saved | None = None
         self._averaging: Averaging | None = None
+        self._excused: list[Any] = []
         self._at = 0
         self._loss: Any = None
 
@@ -158,6 +159,7 @@ class Strategy(SingleDeviceStrategy):
 
     def teardown(self) -> None:
         self.group.close()
+        self._excuse_stoppers(False)
         for each in self.lr_scheduler_configs:
             if isinstance(each.scheduler, Idle):
                 each.scheduler = each.scheduler.target
@@ -209,6 +211,7 @@ class Strategy(SingleDeviceStrategy):
         group.begin_epoch()
         self._validation.begin_epoch()
         loop._data_fetcher.length = None  # It was only planned.
+        self._excuse_stoppers(not group.next_share())
         while share := group.next_share():
             if self._trainer.accumulate_grad_batches != accumulate:
                 raise _cannot_follow("a change of accumulate_grad_batches", "committed")
@@ -224,6 +227,15 @@ class Strategy(SingleDeviceStrategy):
                 self._commit()
         self._follow_steps(group.step)
         self._trainer.should_stop |= not group.replica.steps_left()
+
+    def _excuse_stoppers(self, excused: bool) -> None:
+        """A worker that gets no batch in an epoch does not validate, so a joiner has no metric."""
+        for each in self._excused:
+            each.strict = True
+        stoppers = self._trainer.early_stopping_callbacks if excused else ()
+        self._excused = [each for each in stoppers if each.strict]
+        for each in self._excused:
+            each.strict = False
 
     def _follow_epochs(self, started: bool) -> None:
         progress, epoch = self._trainer.fit_loop.epoch_progress, self.group.replica.sampler.epoch
