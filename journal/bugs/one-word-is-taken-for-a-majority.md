@@ -11,7 +11,8 @@ tie, and a checkpoint in doubt never takes the name.
 
 That rule went too far in one case. A rival that has since matched the very same donor shows that the copy
 inherited nothing, and two right workers were tied with one flipped bit (seed 910000577, as it then was). That
-rival's match now counts.
+rival's match now counts. So does
+a later step at which the donor and the rival both matched the group (seed 970101680).
 
 The judge now takes from the played faults whether two workers came to a wrong state by themselves. If not,
 nothing excuses that state's beating a right juror, being confirmed in a checkpoint, or starting a run

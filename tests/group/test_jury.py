@@ -266,3 +266,10 @@ def test_a_copy_seconds_its_donor_against_one_that_has_matched_that_donor_since(
     remarks = {1: Remark(0.0, Lineage(5, 4, "w0", compared=False))}
     remarks[2] = Remark(0.0, Lineage(5, 7, donor, compared=False))
     assert ruled("AAB", with_root, remarks=remarks, audited=True, length=8).verdict.root == root
+
+
+@pytest.mark.parametrize(("matched", "root"), [(7, b"a"), (4, None)])
+def test_a_copy_seconds_a_donor_that_has_matched_the_rival_since(matched, root):
+    remarks = {0: Remark(0.0, Lineage(matched=matched)), 2: Remark(0.0, Lineage(matched=7))}
+    remarks[1] = Remark(0.0, Lineage(5, 4, "w0", compared=False))
+    assert ruled("AAB", with_root, remarks=remarks, audited=True, length=8).verdict.root == root
