@@ -81,3 +81,18 @@ def test_a_survivor_that_is_between_two_runs_is_waited_for(site, monkeypatch):
     ask_all, calls = survey.ask_all, itertools.count()
     monkeypatch.setattr(survey, "ask_all", between_runs_at_first)
     assert "starts from c" in site.run("recover", "c", "--yes").stdout
+
+
+def test_an_old_copy_that_is_in_no_run_holds_up_no_recovery(site, monkeypatch):
+    async def with_a_leftover(*arguments):
+        examined = await usual(*arguments)
+        blank = {"name": "old", "group": GroupStatus("old", Traffic()), "held": (0, b"root")}
+        return examined | {"old:1": msgspec.structs.replace(next(iter(examined.values())), **blank)}
+
+    three_workers(site)
+    site.kill("a", "b")
+    eventually(lambda: site.run("status", "c").exit_code == 3)
+    usual = survey._examined
+    monkeypatch.setattr(survey, "_examined", with_a_leftover)
+    monkeypatch.setattr(survey, "_await_runs", lambda *_: pytest.fail("it waits"))
+    assert "starts from c" in site.run("recover", "c", "--yes").stdout

@@ -56,7 +56,7 @@ async def choose_origin(
     while True:
         require_stopped(found)
         found = await _examined(found, credentials)
-        if not (astray := [at for at, each in found.items() if each.held and not each.group.run]):
+        if not (astray := _astray(found, wanted)):
             break
         await _await_runs({at: found[at].name for at in astray}, credentials)
         found = await survey(list(found), credentials)
@@ -64,6 +64,17 @@ async def choose_origin(
     names = {each.name for each in examined if each.member or each.held}
     survivors = {address: each for address, each in found.items() if each.name in names}
     return recovery.choose(examined, wanted), survivors
+
+
+def _astray(found: Mapping[str, Status], wanted: str | None) -> list[str]:
+    """Those that are in no run, and hold the state that is wanted, or one newer than the rest."""
+    steps = {at: each.held[0] for at, each in found.items() if each.held}
+    newest = max((step for at, step in steps.items() if found[at].group.run), default=-1)
+    return [
+        at
+        for at, step in steps.items()
+        if not found[at].group.run and (found[at].name == wanted if wanted else step > newest)
+    ]
 
 
 async def _await_runs(astray: Mapping[str, str], credentials: Credentials) -> None:
@@ -78,7 +89,8 @@ async def _await_runs(astray: Mapping[str, str], credentials: Credentials) -> No
             return
     raise SwarmfillError(
         f"{names} holds a state, and is still looking for its run. Do not restart it: try again, "
-        "or save its copy with `swarmfill pull`. Nothing was changed."
+        "save its copy with `swarmfill pull`, or choose another with `--from NAME`. "
+        "Nothing was changed."
     )
 
 
