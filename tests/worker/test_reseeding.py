@@ -12,8 +12,12 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
 from tests.transfer.streams import wait_until
 
+DURING_WAIT = pytest.mark.xfail(
+    reason="It is looked at only before the first `apply`.", raises=AssertionError, strict=False
+)
 
-@pytest.mark.parametrize("changes_it", [False, True])
+
+@pytest.mark.parametrize("changes_it", ["", "before", pytest.param("during", marks=DURING_WAIT)])
 def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, changes_it):
     keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
 
@@ -40,10 +44,11 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, c
         threads.submit(train)
         try:
             spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
-            own["batches"] -= 1000 * changes_it
+            own["batches"] -= 1000 * (changes_it == "before")
             waiting, first = threads.submit(spare.wait), own["batches"]
             try:
-                wait_until(lambda: served() > first + 1000 * changes_it + 20)
+                wait_until(lambda: served() > first + 1000 * (changes_it == "before") + 20)
+                own["batches"] = first if changes_it == "during" else own["batches"]
             finally:
                 spare.promote()
                 waiting.result().close()
