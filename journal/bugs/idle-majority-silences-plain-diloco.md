@@ -5,6 +5,6 @@ Subject: Training. Rank 2. Fixed.
 Found by an independent test of this round's fixes, by a model. The [fix for streaming](idle-majority-silences-the-trainers.md) had passed
 it over, on the guess that an idle worker's offer is zero here. It is the rounding to the model's dtype.
 
-A round with no gradient now has the size 0. It costs nothing.
+The guard was [taken out of plain `DiLoCo`](first-wild-offers-pass.md) altogether.
 
-Test: `tests/torch/test_inner.py::test_a_round_with_no_gradient_does_not_say_what_offer_is_usual`.
+Test: `tests/torch/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.

@@ -12,7 +12,7 @@ Clipping the offer would still add noise at five times the usual size. Refusing 
 which the manual allows, and would miss bad data. Lowering weights does no harm when all offers grow together, as in a warm-up. The upper
 median is used, since with the lower one a worker that hardly moves would take over a pair.
 
-The first version judged each offer alone, which [threw away rare samples](rare-rows-are-held-back.md). It now takes most of a worker's recent offers. Plain `DiLoCo` has the same guard.
+The first version judged each offer alone, which [threw away rare samples](rare-rows-are-held-back.md). It now takes most of a worker's recent offers. Plain `DiLoCo` [has no such guard](first-wild-offers-pass.md).
 
 Costs: a pair is not protected, and neither are a run's first two rounds. The samples of a worker that is held back count for less.
 

@@ -35,8 +35,6 @@ class Offer(NamedTuple):
     weight: float = 0.0
     spoiled: bool = False
     report: Report = Report()
-    size: float = 0.0
-    share: float = 1.0
 
 
 class End(NamedTuple):
@@ -183,8 +181,6 @@ class Caller(Delegate):
                 weight=offer.weight,
                 spoiled=offer.spoiled,
                 report=offer.report,
-                size=offer.size,
-                share=offer.share,
             )
         values = offer.values
         if closing and values is None and not offer.spoiled:

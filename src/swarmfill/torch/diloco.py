@@ -23,7 +23,7 @@ from swarmfill.torch.components import Stateful
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
-from swarmfill.torch.local import momentum, outliers
+from swarmfill.torch.local import momentum
 from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
@@ -40,7 +40,6 @@ log = logging.getLogger(__name__)
 
 NESTEROV = functools.partial(optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
 _SIZED = "the outer momentum follows the group's size"
-_USUAL = "the usual size of an offer"
 
 
 class _Tally(NamedTuple):
@@ -105,8 +104,7 @@ class DiLoCo(LocalTraining[Caller]):
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
         """For the masters and the vector, which the trainer and its delegate share."""
-        self._outliers, self._restraint = outliers.Outliers(), outliers.Restraint(parts=1)
-        self._idle = self._failed = self._learned = False
+        self._idle = self._failed = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
         self._done = self._group_step = 0
@@ -137,7 +135,6 @@ class DiLoCo(LocalTraining[Caller]):
         assert self._delegate
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
-        self._learned |= any(param.grad is not None for param in self._inner.params.values())
         if used := self._step_inner(core, loss, self._idle):
             self._weight += weight
             if loss is not None and math.isfinite(loss):
@@ -197,9 +194,6 @@ class DiLoCo(LocalTraining[Caller]):
         if spoiled := [name for name in update.nonfinite if name not in excused]:
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
-        if sizes := {n: answers[n].size for n in update.contributors if n in answers}:
-            self._outliers.name(sizes, {name: answers[name].share for name in sizes})
-            self.state.notes[_USUAL] = outliers.usual(sizes)
         applied = self._step_outer(update)
         if not applied and (spoiled or update.contributors):
             log.warning("Skipped round %d: the group has no finite update.", tally.rounds + 1)
@@ -298,13 +292,8 @@ class DiLoCo(LocalTraining[Caller]):
             vector.fill(list(self._params.values()), loss)
             for master, view in zip(vector.params, vector.views, strict=True):
                 torch.sub(master, view, out=view)
-            if not vector.finite():
-                return Offer(None, self._weight, True, report)
-            # With no gradient, it is only the rounding to the model's dtype.
-            size = float(torch.linalg.vector_norm(vector.values)) if self._learned else 0.0
-            usual = self.state.notes.get(_USUAL, 0.0)
-            share = self._restraint.share(self._tally.rounds, size, usual)
-        return Offer(vector.whole(), self._weight * share, False, report, size, share)
+            finite = vector.finite()
+        return Offer(vector.whole() if finite else None, self._weight, not finite, report)
 
     def _next_round(self, caller: Caller) -> bool:
         """Whether the state was reloaded."""
@@ -317,7 +306,7 @@ class DiLoCo(LocalTraining[Caller]):
             elif self._held != round.steps:
                 self._restart()
             self._step, self._share, self._finished = round.steps, caller.share, round.finished
-            self._done, self._failed, self._learned = 0, False, False
+            self._done, self._failed = 0, False
             self._weight = self._losses = self._losses_weight = 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)

@@ -41,10 +41,6 @@ class Answer(NamedTuple):
     spoiled: bool = False
     """It has no offer because its training was not finite."""
     report: Report = Report()
-    size: float = 0.0
-    """The norm of its offer."""
-    share: float = 1.0
-    """By how much it has lowered the offer's weight for that."""
 
 
 def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:

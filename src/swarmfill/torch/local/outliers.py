@@ -15,7 +15,7 @@ log = logging.getLogger(__name__)
 _LIMIT = 5.0
 """A fresh optimizer, or a missed sync, makes an offer two or three times as large."""
 _LEAST_SHARE, _NOTABLE_SHARE = 1e-6, 0.25
-_LEAST_SYNCS = 3
+_LEAST_PARTS = 3
 
 
 def usual(sizes: Mapping[str, float]) -> float:
@@ -27,24 +27,22 @@ def usual(sizes: Mapping[str, float]) -> float:
 
 
 class Restraint:
-    """One worker's. A rare sample makes one part's offer large, and a wrong rate makes most.
+    """One worker's. A rare sample makes one part's offers large, and a wrong rate makes most.
 
-    An offer for the whole model is judged alone.
+    With fewer than three parts the two look alike, and so nothing is held back.
     """
 
     def __init__(self, parts: int) -> None:
-        self._most, self._least = parts, min(parts, _LEAST_SYNCS)
+        self._judges = parts >= _LEAST_PARTS
         self._excesses: dict[int, float] = {}
 
-    def share(self, sync: int, size: float, usual_size: float) -> float:
+    def share(self, part: int, size: float, usual_size: float) -> float:
         """The factor of its weight. The wilder its offers are, the less they move the mean."""
-        if not usual_size:
+        if not (self._judges and usual_size):
             return 1.0
-        self._excesses[sync] = excess = size / (_LIMIT * usual_size)
-        if len(self._excesses) > self._most:
-            del self._excesses[next(iter(self._excesses))]
+        self._excesses[part] = excess = size / (_LIMIT * usual_size)
         # Until it has made a few offers, those that it lacks count as sound.
-        sound = [0.0] * (self._least - len(self._excesses))
+        sound = [0.0] * (_LEAST_PARTS - len(self._excesses))
         excess = min(excess, statistics.median_low([*self._excesses.values(), *sound]))
         return max(1 / (excess * excess), _LEAST_SHARE) if excess > 1 else 1.0
 

@@ -270,9 +270,9 @@ class Syncer(Delegate):
 
     def _share_of(self, sync: int, size: float) -> float:
         """A part that most workers leave alone moves only by its decay, which is no measure."""
-        usual = self._synced.usual
-        own = usual[self._schedule.part(sync)]
-        return self._restraint.share(sync, size, own and max(own, statistics.median_high(usual)))
+        usual, part = self._synced.usual, self._schedule.part(sync)
+        floor = statistics.median_high(usual)
+        return self._restraint.share(part, size, usual[part] and max(usual[part], floor))
 
     def _weight(self, work: Work) -> float:
         """An offer grows with its steps already, so by their sum a slow worker's samples would
