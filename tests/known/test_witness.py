@@ -5,8 +5,10 @@ import dataclasses
 import numpy as np
 import pytest
 
+from swarmfill.lab.simulator import story
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.violation import Violation
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Server, pull
@@ -125,3 +127,12 @@ def test_a_join_that_fits_no_pools_holds_nobody_up():
     world.join(Host("j0"))
     world.timeline.run(5)
     assert max(gaps_s(world, since)) < 0.5
+
+
+@pytest.mark.xfail(
+    reason="Each replay that differs counts against its `apply`.",
+    raises=Violation,
+    strict=False,
+)
+def test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program():
+    story.play(940005139)
