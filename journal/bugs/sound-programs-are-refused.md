@@ -10,10 +10,11 @@ Lightning, and for a scheduler that was stepped only during its warm-up.
 **Cause.** This round's refusals went by what the loop called, and not by whether the result would be wrong.
 
 **Fix.** A `break` in the last epoch ends the run. A batch that has only been looked at is given again. A scheduler may be
-left alone in a step that changes no rate. Under Lightning, a loader may be begun again eight times with no step between,
-beyond which a hook is taken to skip the epoch.
+left alone in a step that changes no rate. Three
+first attempts fell short: [for schedulers](skipped-scheduler-steps-are-taken.md), [under Lightning](lightning-look-shifts-the-epoch.md)
+and [under Accelerate](accelerate-look-swallows-epoch-ends.md).
 
-**Cost.** A Lightning hook that skips an epoch at its first batch, and only once, is not obeyed.
+**Cost.** None.
 
 **Test.**
 `tests/torch/test_integrations_alone.py::test_a_break_in_the_last_epoch_ends_the_run`,

@@ -12,8 +12,7 @@ home unchanged.
 
 **Fix.** It has real folders with links to the files, and a new link that leads into it is pointed at the real folder.
 
-**Cost.** Such a subclass's save makes a link for each file of `output_dir` outside the checkpoints. What it deletes in the
-stand-in stays in the real folder.
+**Cost.** Such a subclass's save makes a link for each file of `output_dir` outside the checkpoints. [That can be slow](stand-in-walks-the-folder.md).
 
 **Test.**
 `tests/torch/test_integrations_alone.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link`

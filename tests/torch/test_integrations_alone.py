@@ -15,7 +15,7 @@ import torch
 from swarmfill import ConfigError
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
-from swarmfill.torch.integrations import stages
+from swarmfill.torch.integrations import folders, stages
 from swarmfill.worker import blame
 from tests.torch import job
 from tests.torch.test_integrations import (
@@ -129,14 +129,20 @@ def test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link(group):
             if (home / "copy").exists():
                 shutil.rmtree(home / "copy")
             shutil.copytree(folder := home / f"checkpoint-{self.state.global_step}", home / "copy")
+            if (home / "head").exists():
+                (home / "head").rename(home / "backup")
+            (home / "head").write_text(str(self.state.global_step))
+            (home / "logs/old").unlink(missing_ok=True)
             (home / "link").unlink(missing_ok=True)
             (home / "link").symlink_to(folder)
 
     Path("out/logs").mkdir(parents=True)
     Path("out/logs/own").write_text("kept")
+    Path("out/logs/old").touch()
     trainer = trainer_of(group(), max_steps=3, save_steps=1)
     trainer.__class__ = type("Worker", (Trainer, WithLast), {})
     trainer.train()
+    assert (Path("out/backup").read_text(), os.listdir("out/logs")) == ("2", ["own"])
     assert Path("out/link").samefile("out/checkpoint-3")
     assert_same(job.LlamaForCausalLM.from_pretrained("out/copy"), trainer.model)
     assert (Path("out/logs/own").read_text(), Path("out/logs/own").is_symlink()) == ("kept", False)
@@ -567,6 +573,47 @@ def test_a_scheduler_need_not_be_stepped_once_it_changes_no_rate(group):
     assert_near(run(group()), run(None))
 
 
+def test_a_scheduler_that_the_loop_steps_late_is_refused_once_that_matters(group):
+    def turn(loop, batch):
+        loop.scheduler.scheduler.gamma = 0.9 if loop.index else 1.0
+        (Loop.usual if loop.index else steps_no_scheduler)(loop, batch)
+
+    with pytest.raises(ConfigError, match="each prepared scheduler once"):
+        Loop(group()).run(turn, epochs=1)
+
+
+def test_a_look_after_an_epochs_last_step_leaves_the_epochs_apart(group):
+    def turn(loop, batch):
+        loop.usual(batch)
+        seen.append((loop.index, len(next(iter(loop.loader)))))
+
+    seen = []
+    Loop(group()).run(turn)
+    assert [index for index, _ in seen] == [*range(7)] * 2
+
+
+@pytest.mark.xfail(reason="No batch is left to give.", raises=StopIteration, strict=True)
+def test_a_look_after_the_last_epoch_gives_a_batch(group):
+    loop = Loop(group())
+    for _ in loop.accelerator.epochs(1):
+        for batch in loop.loader:
+            loop.usual(batch)
+        next(iter(loop.loader))
+
+
+@pytest.mark.xfail(reason="It links every file.", raises=AssertionError, strict=True)
+def test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder(tmp_path):
+    (tmp_path / "data").mkdir()
+    for number in range(50):
+        (tmp_path / f"data/{number}").touch()
+    with (
+        folders.claim(tmp_path, folders.Stamp(), lambda: False) as draft,
+        draft.posing_as(tmp_path, hiding="checkpoint-"),
+    ):
+        made = sum(len(names) for _, _, names in os.walk(draft.root))
+    assert made < 50
+
+
 @pytest.mark.parametrize(("epochs", "scheduled"), [(2, True), (3, False)])
 def test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it(group, epochs, scheduled):
     def turn(loop, batch):
@@ -740,10 +787,15 @@ def test_lightnings_options(group, options):
     assert_near(ours, plain)
 
 
-@pytest.mark.parametrize("hook", ["on_train_epoch_start", "on_train_epoch_end"])
+@pytest.mark.parametrize(
+    "hook",
+    ["on_train_epoch_start", "on_train_epoch_end", "on_train_batch_end", "on_validation_epoch_end"],
+)
 def test_a_hook_may_look_at_the_loaders_first_batch(group, hook):
-    def look(trainer, _):
-        next(iter(trainer.train_dataloader), None)
+    def look(trainer, module, *_):
+        if not trainer.sanity_checking:
+            next(iter(trainer.train_dataloader))
+            module.seen.append(trainer.current_epoch)
 
     callback = functools.partial(callbacks.LambdaCallback, **{hook: look})
     ours, plain = fit(group(), callback=callback), fit(None, callback=callback)

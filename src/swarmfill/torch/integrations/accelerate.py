@@ -5,6 +5,7 @@ from __future__ import annotations
 import dataclasses
 import functools
 import math
+import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -40,6 +41,9 @@ class Accelerator(accelerate.Accelerator):
         self._loader: _Loader | None = None
         self._turn: _Turn | None = None
         self._in_epoch = False
+        self._ahead = False
+        """The group has stepped a scheduler that the loop has not. No rate may change any more."""
+        self._outer: weakref.ref[Any] | None = None
         self._loss: Any = None
 
     def epochs(self, count: float | None = None, *, steps: int | None = None) -> Iterator[int]:
@@ -193,6 +197,16 @@ class Accelerator(accelerate.Accelerator):
         return super().load_state(input_dir, *args, **kwargs)
 
     def batches(self) -> Iterator[Any]:
+        """A look from inside the loop, after a step, must not begin the next epoch."""
+        if self._loader and self._outer and self._outer() and self._turn and self._turn.stepped:
+            device = self.device if self.device_placement else None
+            return (send_to_device(b, device) if device else b for b in self._loader.target)
+        batches = self._batches()
+        if not (self._outer and self._outer() and self._turn):
+            self._outer = weakref.ref(batches)
+        return batches
+
+    def _batches(self) -> Iterator[Any]:
         """Those of one epoch. A step is committed by the time that its last batch's turn ends."""
         group = self.group
         if not group.running:
@@ -268,8 +282,9 @@ class Accelerator(accelerate.Accelerator):
                 "moves every one. save_state() still works. Call its step() for each batch, or its "
                 "zero_grad() before the others step."
             )
-        allowed = (0, 1) if _rates_of(self._optimizers) == rates_before else (1,)
-        if any(turn.scheduled[id(each)] not in allowed for each in self._schedulers):
+        counts = {turn.scheduled[id(each)] for each in self._schedulers}
+        self._ahead |= 0 in counts
+        if counts - {0, 1} or (self._ahead and _rates_of(self._optimizers) != rates_before):
             raise _unscheduled()
 
     def _require_turn(self, call: str) -> _Turn:

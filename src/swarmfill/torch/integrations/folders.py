@@ -106,10 +106,17 @@ class Draft:
     def posing_as(self, home: Path, hiding: str) -> Iterator[None]:
         """`root` has links to the files in `home`, and what is put there goes to `home` after."""
         home, root = home.absolute(), self.root.absolute()
+        linked: dict[Path, int] = {}
         for each in home.iterdir():
             if not each.name.startswith((hiding, _DRAFT)):
-                _show(each, root / each.name, root)
+                _show(each, root / each.name, root, linked)
         yield
+        for path, inode in linked.items():
+            if not os.path.lexists(path):
+                if self.held:  # Otherwise it has gone with the draft.
+                    (home / path.relative_to(root)).unlink(missing_ok=True)
+            elif path.lstat().st_ino == inode:
+                path.unlink()
         for each in list(root.iterdir()):
             if each.name not in (self.folder.name, _HELD):
                 _bring_home(each, root, home)
@@ -203,14 +210,20 @@ def _holding(draft: Draft) -> Iterator[None]:
         done.set()
 
 
-def _show(real: Path, shown: Path, root: Path) -> None:
+def _show(real: Path, shown: Path, root: Path, linked: dict[Path, int]) -> None:
+    """By a hard link if it can, which may be renamed. `linked` gets the inodes of those."""
+    with contextlib.suppress(OSError):
+        if real.is_file() and not real.is_symlink():
+            shown.hardlink_to(real)
+            linked[shown] = shown.lstat().st_ino
+            return
     with contextlib.suppress(OSError):
         if real.is_symlink() or not real.is_dir() or root.is_relative_to(real):
             shown.symlink_to(real)
         else:
             shown.mkdir()
             for each in real.iterdir():
-                _show(each, shown / each.name, root)
+                _show(each, shown / each.name, root, linked)
 
 
 def _bring_home(path: Path, root: Path, home: Path) -> None:

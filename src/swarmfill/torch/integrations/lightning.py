@@ -35,8 +35,6 @@ require_names(
     {_FitLoop: "on_iteration_done", call: "_call_callback_hooks _call_lightning_module_hook"},
 )
 
-_MOST_LOOKS = 8
-"""A loader that is begun more often than this with no step between is one that a hook skips."""
 _KEY, _OBJECTS = "swarmfill", "swarmfill_objects"
 """In a checkpoint."""
 
@@ -102,8 +100,6 @@ class Strategy(SingleDeviceStrategy):
         if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
             saved = group.save().with_new_schedules()
         self._limits = trainer.max_steps, trainer.max_epochs
-        self._begun = -1, 0
-        """The step at which the loader was last begun, and how often it had been there before."""
         self._averaging = Averaging(trainer, group)
         group.start(
             self.lightning_module,
@@ -203,9 +199,7 @@ class Strategy(SingleDeviceStrategy):
         """Those of one epoch. The loop goes by its counts, so they are set to the group's."""
         group, loop, accumulate = self.group, self._trainer.fit_loop, self._accumulate
         progress = loop.epoch_loop.batch_progress
-        # A hook that looks at the first batch leaves a share too, but takes no step.
-        self._begun = group.step, (self._begun[1] + 1 if self._begun[0] == group.step else 0)
-        if group.share and not 0 < self._begun[1] <= _MOST_LOOKS:
+        if group.share:
             raise _skipped_epoch(group.step)
         self._follow_epochs(started=True)
         group.begin_epoch()
@@ -260,7 +254,9 @@ class _Loader(Idle):
         return self._length
 
     def __iter__(self) -> Iterator[Any]:
-        return self._batches()
+        """Only Lightning's loop gets the group's batches. A hook may look at the program's own."""
+        caller = sys._getframe(1).f_globals.get("__name__", "")
+        return self._batches() if caller.startswith("lightning.") else iter(self.target)
 
 
 def _tally_of(trainer: Any) -> Tally | None:

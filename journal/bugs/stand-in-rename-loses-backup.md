@@ -1,0 +1,16 @@
+# A `Trainer` subclass's backup became a link to the new file, and its deletions were undone
+
+Subject: Connectors. Rank 2. Fixed.
+
+**Found by.** An independent test of this round's fixes, by a model.
+
+**How it showed.** It renamed `head.pt` and wrote a new one. The earlier bytes were gone.
+
+**Cause.** The stand-in for `output_dir` showed files as symbolic links, and did not notice one that had gone.
+
+**Fix.** It shows hard links, and deletes the real file of one that has gone.
+
+**Cost.** On a file system with no hard links, both faults remain.
+
+**Test.**
+`tests/torch/test_integrations_alone.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link`
