@@ -5,7 +5,7 @@ import weakref
 import numpy as np
 import pytest
 
-from swarmfill.state import turnover
+from swarmfill.state import collector, turnover
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch.target import StateTarget
 from tests.worker.test_rolling import Trainer, group  # noqa: F401
@@ -74,3 +74,16 @@ def test_an_apply_that_begins_to_replace_after_some_steps_keeps_nothing():
         tree.changing(whole=True)
     old, state["w"] = weakref.ref(state["w"]), state["w"].copy()
     assert old() is None
+
+
+def test_a_load_leaves_no_cycle_that_keeps_an_array_until_the_next_collection():
+    def make():
+        log = []
+        return {"pair": (np.zeros(1000), log), "log": log}
+
+    tree, description = Tree(state := make()), Tree(make()).capture().describe()
+    with collector.paused():
+        tree.load(description).finish(description)
+        tree.changing(whole=True)
+        old = weakref.ref(state.pop("pair")[0])
+        assert old() is None

@@ -125,3 +125,5 @@ def decode(data: bytes, rebuild: Rebuild | None = None) -> Any:
         struct.error,
     ) as error:
         raise ProtocolError(f"malformed values: {error}") from None
+    finally:
+        rebuild = None  # It may hold arrays, and `untag` refers to itself, so it is freed late.

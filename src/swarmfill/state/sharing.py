@@ -83,7 +83,10 @@ def merged(ours: Any, theirs: Any, sharing: Sharing) -> Any:
             done[id(value)] = _filled(homes.get(id(value), value), value, items)
         return done[id(value)]
 
-    return build(theirs)
+    result = build(theirs)
+    homes.clear()  # `build` refers to itself, and would keep these until the next collection.
+    done.clear()
+    return result
 
 
 def at(root: Any, path: Path) -> Any:
