@@ -662,6 +662,29 @@ def test_a_save_that_is_killed_while_it_replaces_another_loads_as_one_step(group
     assert_same(*(loop.models for loop in loops))
 
 
+@pytest.mark.parametrize("moves", [0, 1])
+def test_a_writer_that_is_paused_in_its_merge_leaves_a_later_checkpoint_whole(
+    tmp_path, monkeypatch, moves
+):
+    def save(step, before=lambda: None):
+        with folders.claim(tmp_path, folders.Stamp(1, step, "a"), lambda: False) as draft:
+            draft.folder.mkdir()
+            for name in "xy":
+                (draft.folder / name).write_text(str(step))
+            draft.finish()
+            before()
+            draft.merge(tmp_path)
+
+    def move(path, target):
+        monkeypatch.undo()
+        path.replace(target)
+        save(8)
+
+    save(4, lambda: monkeypatch.setattr(Path, "replace", move) if moves else save(8))
+    assert [(tmp_path / name).read_text() for name in "xy"] == ["8", "8"]
+    assert folders.stamp_of(tmp_path).step == 8
+
+
 @pytest.mark.parametrize("folder", ["saved", Path("saved")])
 def test_a_hook_of_save_state_gets_the_kind_of_path_that_the_program_gave(group, folder):
     (loop := Loop(group())).run(epochs=1)

@@ -96,6 +96,12 @@ class Draft:
         """Keeps the other files that `target` holds. After a kill, `finish_merge` does the rest."""
         (self.root / _MERGING).touch()
         files.sync(self.root)
+        # A writer that was paused must move nothing over a later step.
+        later = self.stamp._replace(step=self.stamp.step + 1)
+        if any(stamp_of(each).reaches(later) for each in (*_merging(target), target)):
+            return
+        earlier = [each for each in _merging(target) if stamp_of(each)[:2] < self.stamp[:2]]
+        remove([each.parent for each in earlier], self)
         try:
             _move(self.folder, target, last)
         except (KeyboardInterrupt, SystemExit):  # The draft is about to be removed.
@@ -160,9 +166,7 @@ def claim(
 
 def finish_merge(target: Path) -> None:
     """A writer that was killed among its renames has left files of two steps in `target`."""
-    marks = target.glob(f"{_DRAFT}-*/{_MERGING}")
-    drafts = [each for mark in marks for each in mark.parent.glob("checkpoint-*")]
-    newest = max(drafts, key=stamp_of, default=None)
+    newest = max(_merging(target), key=stamp_of, default=None)
     if newest and stamp_of(newest)[:2] > stamp_of(target)[:2]:
         _move(newest, target)
 
@@ -239,6 +243,11 @@ def _bring_home(path: Path, root: Path, home: Path) -> None:
             _bring_home(each, root, home)
         return
     path.replace(place)
+
+
+def _merging(target: Path) -> list[Path]:
+    marks = target.glob(f"{_DRAFT}-*/{_MERGING}")
+    return [each for mark in marks for each in mark.parent.glob("checkpoint-*")]
 
 
 def _move(folder: Path, target: Path, last: str = STAMP) -> None:

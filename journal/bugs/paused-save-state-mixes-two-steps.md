@@ -1,0 +1,17 @@
+# A writer that was paused among `save_state`'s renames later spoiled a newer checkpoint
+
+Subject: Connectors. Rank 1. Fixed.
+
+**Found by.** An independent test of this round's fixes, by a model.
+
+**How it showed.** `load_state` gave the weights of step 8 with Adam's state of step 4, in silence.
+
+**Cause.** The folder's step was compared only before the first move.
+
+**Fix.** A writer marks its draft, and then gives way if the folder or another marked draft is later. Before its own first move it takes away every marked
+draft of an earlier step, so the sleeper finds nothing to move.
+
+**Cost.** None.
+
+**Test.**
+`tests/torch/test_integrations_alone.py::test_a_writer_that_is_paused_in_its_merge_leaves_a_later_checkpoint_whole`
