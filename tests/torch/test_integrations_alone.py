@@ -614,7 +614,12 @@ def test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder(tmp_pat
     assert made < 50
 
 
-@pytest.mark.parametrize(("epochs", "scheduled"), [(2, True), (3, False)])
+GOES_ON = pytest.mark.xfail(reason="It looks half done.", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize(
+    ("epochs", "scheduled"), [(2, True), (3, False), pytest.param(3, True, marks=GOES_ON)]
+)
 def test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it(group, epochs, scheduled):
     def turn(loop, batch):
         seen.append(len(batch))
