@@ -58,7 +58,7 @@ SOLE_JUROR = pytest.mark.xfail(
 
 @pytest.mark.parametrize(
     ("host", "step"),
-    [("w1", None), ("w1", 1), pytest.param("w0", None, marks=SOLE_JUROR)],
+    [("w1", None), ("w1", 1), *(pytest.param("w0", at, marks=SOLE_JUROR) for at in (None, 2))],
 )
 def test_a_bit_that_flips_in_a_runs_first_steps_is_repaired(played, host, step):
     flip = scenario.Corrupt(at_ms=0, hosts=(host,), from_step=step)
