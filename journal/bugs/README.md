@@ -16,6 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | --- | --- | --- |
 | 1 | [A flipped bit in one owner's sum ruined every state](flipped-bit-in-owner-ruins-all.md) | Fixed |
 | 1 | [A leave just after a silent death gave the votes to the dead](leaver-hands-the-run-to-the-dead.md) | Fixed |
+| 1 | [A leaver gave the only vote to a frozen worker whose bytes were still arriving](leaver-hands-the-vote-to-a-frozen-sender.md) | Fixed |
 | 1 | [A leaver gave up after 5 s while its last update was still moving](last-update-never-arrives.md) | Fixed |
 | 1 | [A leaver that was once evicted did not wait for the last step to arrive](once-evicted-leaver-drops-last-step.md) | Fixed |
 | 1 | [A member whose address stopped working was never found hidden](lapsed-address-goes-unnoticed.md) | Fixed |
@@ -38,6 +39,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Workers advertised temporary IPv6 addresses, which lapse](temporary-ipv6-address-ends-run.md) | Fixed |
 | 1 | [Workers in containers with one private address could not train together](containers-share-an-address.md) | Fixed |
 | 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
+| 2 | [A lone worker that is restarted under its name is never in `departed`](restarted-lone-worker-never-departs.md) | Open |
 | 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Open |
 | 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
 | 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
@@ -92,11 +94,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
 | 2 | [A checkpoint from outside a NAT can hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Open |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
+| 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
 | 2 | [A sound donor is shunned if the third juror is late](sound-donor-is-shunned.md) | Open |
+| 2 | [A standby whose `apply` moves a seeded value was promoted with its first buffers](promotion-beside-an-average-keeps-first-buffers.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [One donor's damaged seeded state reaches joiners and files](seeded-state-is-never-checked.md) | Open |
+| 2 | [Seeded state that another thread sets during `wait` is overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Open |
 | 2 | [The only juror's flipped bit beats newcomers and a lone standby](only-jurors-flip-wins.md) | Open |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Open |
@@ -104,12 +109,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
+| 3 | [A sound joiner is stopped when its witnesses run another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Open |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
 | 3 | [Under a limit on addresses, a group trained and nobody could join](address-limit-stops-all-joins.md) | Fixed |
 | 3 | [`Puller` did not take what `transfer.pull` takes](puller-takes-no-tree.md) | Fixed |
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
+| 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
 
@@ -117,6 +124,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 
 | rank | bug | status |
 | --- | --- | --- |
+| 1 | [A `--keep 0` given for another file deleted all of a checkpoint's earlier files](borrowed-keep-deletes-history.md) | Fixed |
 | 1 | [A `pull --resume` that reached nobody deleted the last earlier checkpoint](resume-deletes-before-it-asks.md) | Fixed |
 | 1 | [A `save` that failed closed a worker of several ranks](failed-save-closes-ranks.md) | Fixed |
 | 1 | [A bit that flipped in a waiting survivor replaced its own sound checkpoint](idle-flip-replaces-file.md) | Fixed |
@@ -133,6 +141,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Over a quota, one `pull` deleted every earlier checkpoint and saved nothing](quota-deletes-all-earlier.md) | Fixed |
 | 1 | [Ranks saw a notice at different steps, and hung](preemption-notice-under-torchrun.md) | Fixed |
 | 1 | [Restarts filled the disk, and every later save failed](restarts-fill-disk-and-save-fails.md) | Fixed |
+| 1 | [Under DiLoCo, a notice in a repair whose donors had died ended with no checkpoint](notice-in-failed-repair-hangs-diloco.md) | Fixed |
 | 1 | [Under a limit on address space, a state with NaN replaced a good file](memory-limit-lets-nan-replace-file.md) | Fixed |
 | 1 | [Workers that saved at once each deleted an earlier checkpoint](saves-at-once-delete-history.md) | Fixed |
 | 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
@@ -149,6 +158,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Open |
+| 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Open |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
@@ -165,17 +175,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
 | 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Open |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
+| 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Open |
+| 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
 | 2 | [`recover` said that nobody held a state while a survivor was between two runs](recover-denies-survivor-after-origin-dies.md) | Fixed |
 | 2 | [`restore` gave a mixture of two steps if the file was overwritten meanwhile](restore-reads-file-twice.md) | Fixed |
+| 2 | [`revoke` with a copy of a member's key took its own word for that member's](revoke-confirms-for-its-own-key.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
 | 3 | [A checkpoint for which the donors must stay never ends over a link that trickles](trickling-checkpoint-never-ends.md) | Open |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
+| 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
 | 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
+| 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
@@ -231,9 +246,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
+| 2 | [Under `Replica`, the last member's note used a step that no scheduler or hook saw](last-word-skips-a-step.md) | Fixed |
 | 2 | [Under both DiLoCos, an `optimizer.step()` in the loop stepped twice](own-step-under-diloco.md) | Fixed |
+| 2 | [Under plain `DiLoCo` with a 16-bit model, an idle majority held back the only trainer](idle-majority-silences-plain-diloco.md) | Fixed |
 | 2 | [Under streaming, `sampler.batch` gave a loop of its own the first batch again and again](own-loader-under-streaming.md) | Fixed |
 | 2 | [When most streaming workers had no gradients, the others were held back](idle-majority-silences-the-trainers.md) | Fixed |
+| 2 | [Wild offers are not held back under plain `DiLoCo`, in a pair, or at first](first-wild-offers-pass.md) | Open |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
 | 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Open |
 | 2 | [`DiLoCo`'s thread could send an offer while the trainer was writing the next over it](diloco-offer-shares-a-buffer.md) | Fixed |
@@ -246,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
 | 3 | [A loader's process could free pinned memory that a join had left as garbage](pinned-stage-is-garbage.md) | Fixed |
 | 3 | [A loader's processes kept a second copy of the synced weights](loader-doubles-the-synced-state.md) | Fixed |
+| 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queues behind the trainer's stream](stuck-stream-holds-up-group.md) | Open |
@@ -256,20 +275,27 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
+| 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
+| 4 | [With a loader's processes, a DiLoCo worker still takes more memory than the manual says](loader-grows-the-trainers-memory.md) | Open |
+| 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
 
 ## Connectors
 
 | rank | bug | status |
 | --- | --- | --- |
 | 1 | [A Lightning resume skipped the last epoch](lightning-resume-skips-last-epoch.md) | Fixed |
+| 1 | [A `Trainer` subclass that added a file to its checkpoint ended the whole run](subclass-cannot-add-to-checkpoint.md) | Fixed |
 | 1 | [A `break` in one Accelerate epoch ended the whole run in silence](accelerate-break-ends-the-run.md) | Fixed |
+| 1 | [A kill during `save_state` over an earlier folder left a mix of two steps](killed-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [A kill during rotation left only a checkpoint that was refused](trainer-killed-while-rotating.md) | Fixed |
 | 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
 | 1 | [A paused writer woke, and deleted the run's last checkpoint](paused-writer-deletes-newer.md) | Fixed |
 | 1 | [A replacement deleted the best checkpoint](trainer-replacement-deletes-best.md) | Fixed |
 | 1 | [A resume with another number of workers ran past its schedule, or short of it](resume-with-more-workers.md) | Fixed |
 | 1 | [A schedule-free run was exported at its training point](export-of-schedule-free-run.md) | Fixed |
+| 1 | [A stage that ended by `break` was joined by the next stage](stage-ended-by-break-is-joined.md) | Fixed |
+| 1 | [A writer that was paused among `save_state`'s renames later spoiled a newer checkpoint](paused-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [An exported LoRA model loaded as random weights](export-of-lora-is-random.md) | Fixed |
 | 1 | [An exported chat model never stopped](export-loses-stop-tokens.md) | Fixed |
 | 1 | [An outage of the storage between two epochs ended every worker](outage-between-epochs-ends-the-run.md) | Fixed |
@@ -281,13 +307,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Two writers on slow storage deleted each other's checkpoints](final-checkpoint-rotated-away.md) | Fixed |
 | 1 | [With val_check_interval, Lightning never validated or saved the end of the run](lightning-final-model-not-saved.md) | Fixed |
 | 1 | [Workers joined the end of the first stage's run in place of the second](second-stage-joins-the-first.md) | Fixed |
+| 2 | [A Lightning hook's look at the training loader shifted `current_epoch`, or ended the run](lightning-look-shifts-the-epoch.md) | Fixed |
+| 2 | [A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled](stand-in-folder-breaks-subclass.md) | Fixed |
+| 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
+| 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Open |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
 | 2 | [A loader's own sampler or `__iter__` was replaced in silence](sampler-of-own-is-replaced.md) | Fixed |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
 | 2 | [A scheduler that an Accelerate loop stepped once in an epoch was stepped at every step](accelerate-epoch-schedule-collapses.md) | Fixed |
+| 2 | [A scheduler that the loop stepped late decayed too early](skipped-scheduler-steps-are-taken.md) | Fixed |
 | 2 | [A second `fit` started again at epoch 0](lightning-second-fit-starts-again.md) | Fixed |
 | 2 | [A share with no label counted by its samples](trainer-batch-without-labels.md) | Fixed |
 | 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
@@ -296,25 +327,38 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
 | 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
+| 2 | [Loops that 028297a trained rightly were refused](sound-programs-are-refused.md) | Fixed |
 | 2 | [One optimizer's step also moved those that the loop did not step](accelerate-steps-every-optimizer.md) | Fixed |
+| 2 | [The hooks of `save_state` got a `Path` in the place of the program's `str`](save-hook-gets-a-path.md) | Fixed |
 | 2 | [The tools' checkpoints did not carry the revocations](tools-checkpoints-lack-revocations.md) | Fixed |
+| 2 | [Under Accelerate, a longer second stage with a scheduler skips the first epochs of its new data](second-stage-skips-new-data.md) | Open |
+| 2 | [Under Accelerate, a look at the loader after an epoch's last step merged the epochs](accelerate-look-swallows-epoch-ends.md) | Fixed |
+| 2 | [Under Accelerate, a resume on another data set trained on none of it](resume-on-new-data-trains-nothing.md) | Fixed |
 | 2 | [What a callback did to the data set at an epoch's start came late](trainer-epoch-callback-comes-late.md) | Fixed |
 | 2 | [With `drop_last`, one bad sample cost its whole batch](drop-last-drops-sound-batches.md) | Fixed |
 | 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
+| 2 | [`export --force` deleted a program's own `config.json`](export-deletes-own-config.md) | Fixed |
 | 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
+| 3 | [A Lightning joiner died if its first epoch had no batch left for it](joiner-has-no-metric-to-stop-by.md) | Fixed |
+| 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Open |
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
+| 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
+| 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Open |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
 | 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |
+| 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
 | 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
 | 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
+| 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Open |
 | 3 | [`StochasticWeightAveraging` ended in a bare `AttributeError`](lightning-swa-error-hidden.md) | Fixed |
 | 3 | [`auto_find_batch_size` ended in a bare error](trainer-finds-batch-size.md) | Fixed |
 | 3 | [`drop_last` was ignored, and a batch of one killed every worker](drop-last-kills-workers.md) | Fixed |
 | 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
+| 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Open |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
 | 4 | [Under torchft the state was read at every step](torchft-state-read-at-every-step.md) | Fixed |
 
@@ -333,6 +377,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A tuned port keeps the old gateway if its follower was killed](killed-follower-leaves-a-stale-copy.md) | Open |
 | 3 | [A tuned port kept the old gateway](tuned-port-keeps-old-gateway.md) | Fixed |
 | 3 | [An evicted member's return stalled a sum in stripes](returning-member-stalls-a-sum.md) | Fixed |
+| 3 | [An outvoted worker's repair kept every array that `apply` replaced](repair-keeps-replaced-arrays.md) | Fixed |
 | 3 | [With stripes, one fault can cost more than 3 s](one-fault-stalls-stripes.md) | Open |
 | 3 | [`tune --undo` failed beside a route for a type of service](tune-cannot-be-undone.md) | Fixed |
 | 3 | [`tune --watch` died beside containers that come and go](tune-watch-beside-pods.md) | Fixed |
@@ -341,9 +386,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A join of 200,000 small arrays takes over 2 s](many-tensors-slow-join.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
+| 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
+| 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Open |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
 | 4 | [One member's slow uplink sets the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Open |
+| 4 | [One replaced array slowed every later step of a tree with many arrays](one-replacement-slows-every-step.md) | Fixed |
 | 4 | [Some bad values waited for ever, gave a traceback, or passed](bad-values-wait-or-pass.md) | Fixed |
 | 4 | [The error for a wrong address did not say where it came from](address-error-names-no-source.md) | Fixed |
 | 4 | [The manual's pages contradicted each other in 15 places](pages-contradict-each-other.md) | Fixed |

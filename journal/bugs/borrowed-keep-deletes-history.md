@@ -2,7 +2,7 @@
 
 Subject: Operators. Rank 1. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** A one-off file, pulled with `--keep 0`, was renamed to the timer's file. The timer's next pull deleted all four
 earlier files in silence.

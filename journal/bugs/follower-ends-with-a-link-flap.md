@@ -2,7 +2,7 @@
 
 Subject: Views. Rank 4. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** After a second with the link down, or without its address, no rule and no background process were left.
 

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** `found` raised a bare `TypeError`.
 

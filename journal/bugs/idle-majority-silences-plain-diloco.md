@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 2. Fixed.
 
-Found by an independent test of this round's fixes, by a model. The [fix for streaming](idle-majority-silences-the-trainers.md) had passed
+Found by an independent test of the fixes, by a model. The [fix for streaming](idle-majority-silences-the-trainers.md) had passed
 it over, on the guess that an idle worker's offer is zero here. It is the rounding to the model's dtype.
 
 The guard was [taken out of plain `DiLoCo`](first-wild-offers-pass.md) altogether.

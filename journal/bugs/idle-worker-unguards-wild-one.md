@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 4. Fixed.
 
-Found by an independent test of this round's fixes, by a model. [Leaving idle workers out](idle-majority-silences-the-trainers.md) caused
+Found by an independent test of the fixes, by a model. [Leaving idle workers out](idle-majority-silences-the-trainers.md) caused
 it, since the upper median of the two that were left was the wild one.
 
 They now count with a size of 0. It costs nothing.

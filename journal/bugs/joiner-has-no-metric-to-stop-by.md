@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** 3 of 44 replacements died at their first epoch's end with "Early stopping conditioned on metric v which is
 not available". A lone worker that is made to sit out an epoch gives the same error. That this was their cause is likely, and

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 1. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** The run resumed in silence with the weights of step 4 and Adam's state of step 2.
 

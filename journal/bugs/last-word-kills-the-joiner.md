@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 1. Fixed.
 
-Found by an independent test of this round's fixes, by a model. [That note](fatal-sample-takes-the-standby.md) caused it. The member had
+Found by an independent test of the fixes, by a model. [That note](fatal-sample-takes-the-standby.md) caused it. The member had
 been alone when it began to close, but a sync that was due admitted a joiner, whose `apply` then took the note for a header and raised. The
 run ended.
 

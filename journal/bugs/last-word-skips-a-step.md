@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 2. Fixed.
 
-Found by an independent test of this round's fixes, by a model. [That note](fatal-sample-takes-the-standby.md) caused it, since its step
+Found by an independent test of the fixes, by a model. [That note](fatal-sample-takes-the-standby.md) caused it, since its step
 advanced only the sampler.
 
 It is now an ordinary skipped step, in which the schedulers and `after_step` run. Cost: it is logged as skipped, and a loss scale backs off

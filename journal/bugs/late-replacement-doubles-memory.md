@@ -2,7 +2,7 @@
 
 Subject: Views. Rank 4. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** With ten steps in place first, a founder peaked at 1,684 MiB for a state of 1,024, as with 028297a.
 

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** With a time as `val_check_interval`, each raised `AttributeError` once the group had formed.
 

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** A program that logs a sample after each epoch ends before its final save.
 

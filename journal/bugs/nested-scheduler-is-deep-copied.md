@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 2. Fixed.
 
-Found by an independent test of this round's fixes, by a model. The [marks of the schedulers](streaming-join-grows-with-run.md) caused it.
+Found by an independent test of the fixes, by a model. The [marks of the schedulers](streaming-join-grows-with-run.md) caused it.
 They were deep copies of the state dicts, and such a state dict holds the inner scheduler with its optimizer and parameters. After a step
 back, the copy was stepped in the place of the real optimizer.
 

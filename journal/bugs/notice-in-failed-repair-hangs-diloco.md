@@ -2,7 +2,7 @@
 
 Subject: Operators. Rank 1. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** The worker had put its sound copy back, and stayed in `commit` after its notice. If it was between two commits, `save`
 wrote the file and never returned, which [an earlier fix](save-and-repair-wait-for-each-other.md) had caused.

@@ -2,7 +2,7 @@
 
 Subject: Views. Rank 4. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** With 100,000 small arrays, and a large one that `apply` replaced in step 1 alone, later steps took 130 to
 181 ms in place of about 60.

@@ -2,7 +2,7 @@
 
 Subject: Operators. Rank 2. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** After one worker had saved to the timer's file, every `pull` and `save` failed with "No space left on device", until a
 person deleted a file.

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** A prefetching subclass of `DataLoader`, which 028297a trained rightly, gets `ConfigError` before the run.
 So does a `GradientAccumulationScheduler` with one constant factor.

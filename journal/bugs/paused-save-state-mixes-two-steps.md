@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 1. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** `load_state` gave the weights of step 8 with Adam's state of step 4, in silence.
 

@@ -2,7 +2,7 @@
 
 Subject: Views. Rank 3. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** With a state of 512 MiB and 450 MiB to spare, the worker died of `MemoryError` in its repair.
 

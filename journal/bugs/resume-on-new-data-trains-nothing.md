@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** After two epochs on one data set, `load_state` and `epochs(2)` on another used 0 of 96 samples, and ended
 well.

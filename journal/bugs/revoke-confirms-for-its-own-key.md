@@ -2,7 +2,7 @@
 
 Subject: Operators. Rank 2. Fixed.
 
-**Found by.** A reading of this round's fixes, by a model. A test with a real worker and a staged member then showed it.
+**Found by.** A reading of the fixes, by a model. A test with a real worker and a staged member then showed it.
 
 **How it showed.** The revocation counted as enforced, although that member could not be dialled and had not heard of it.
 

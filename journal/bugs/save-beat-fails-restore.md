@@ -2,7 +2,7 @@
 
 Subject: Operators. Rank 3. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** 2 of 10 restores of 1.2 GB raised, right after a worker's `save`.
 

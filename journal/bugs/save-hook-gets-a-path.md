@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** A hook that wrote to `output_dir + "/bias.pt"` raised `TypeError`, on each leader in turn.
 

@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 4. Fixed.
 
-Found by an independent test of this round's fixes, by a model. The [check for a stale gradient](gradient-from-before-poll.md) caused it, by
+Found by an independent test of the fixes, by a model. The [check for a stale gradient](gradient-from-before-poll.md) caused it, by
 wanting every sampler to have been asked again.
 
 One is now enough. It costs nothing.

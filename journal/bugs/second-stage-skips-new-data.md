@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** After two epochs on one data set, `load_state` and `epochs(3)` on another used 24 of 72 samples, with one
 warning. 028297a used all.

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** `MultiStepLR([12, 20])`, stepped from the second epoch on, fell at steps 12 and 20 in place of 20 and 28,
 in silence.

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** `ConfigError` came for a `break` in the last epoch, for `next(iter(loader))` under Accelerate and
 Lightning, and for a scheduler that was stepped only during its warm-up.

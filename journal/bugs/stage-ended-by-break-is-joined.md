@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 1. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** One worker trained its second stage inside the first one's run, and the other waited for it in the second.
 

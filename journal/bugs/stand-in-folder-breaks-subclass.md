@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** `rmtree` of `output_dir/last` raised at the second save. A link to the checkpoint led into the deleted
 draft.

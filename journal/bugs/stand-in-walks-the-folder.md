@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 4. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** With 50,000 other files, a run of three saves took 16 s, against 1.7 s with 028297a.
 

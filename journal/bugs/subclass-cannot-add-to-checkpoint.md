@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 1. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** It wrote to `args.output_dir/checkpoint-STEP` after `super()`. Each worker in turn owed the checkpoint and
 died, and none was written.

@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Open.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** With a buffer of 32 MB that `forward` writes, the heal timed out 4 times of 4, and a healthy replica took
 no step for 26 s. So it is with 028297a.

@@ -2,7 +2,7 @@
 
 Subject: States. Rank 2. Fixed.
 
-**Found by.** An independent test of this round's fixes, by a model.
+**Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** One array was built at `head` and `initial`. `apply` set `initial` to None and tied `head` to a view of
 `w`. After a restore the program's own `w` still held zeros.

@@ -2,7 +2,7 @@
 
 Subject: Operators. Rank 2. Fixed.
 
-**Found by.** A reading of this round's fixes, by a model. A unit test then showed it.
+**Found by.** A reading of the fixes, by a model. A unit test then showed it.
 
 **How it showed.** An hour after a pull had failed to rename `FILE.partial`, a worker's save deleted it.
 
