@@ -16,7 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | --- | --- | --- |
 | 1 | [A flipped bit in one owner's sum ruined every state](flipped-bit-in-owner-ruins-all.md) | Fixed |
 | 1 | [A leave just after a silent death gave the votes to the dead](leaver-hands-the-run-to-the-dead.md) | Fixed |
-| 1 | [A leaver gave the only vote to a frozen worker whose bytes were still arriving](leaver-hands-the-vote-to-a-frozen-sender.md) | Fixed |
+| 1 | [A leaver can give the only vote to a frozen worker whose bytes are still arriving](leaver-hands-the-vote-to-a-frozen-sender.md) | Open |
 | 1 | [A leaver gave up after 5 s while its last update was still moving](last-update-never-arrives.md) | Fixed |
 | 1 | [A leaver that was once evicted did not wait for the last step to arrive](once-evicted-leaver-drops-last-step.md) | Fixed |
 | 1 | [A member whose address stopped working was never found hidden](lapsed-address-goes-unnoticed.md) | Fixed |
@@ -243,6 +243,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Open |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Open |
+| 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
@@ -325,6 +326,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Accelerate's `optimizer.zero_grad()` did nothing](accelerate-zero-grad-ignored.md) | Fixed |
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
+| 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
 | 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
 | 2 | [Loops that 028297a trained rightly were refused](sound-programs-are-refused.md) | Fixed |

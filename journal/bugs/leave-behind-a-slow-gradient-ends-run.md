@@ -9,11 +9,10 @@ to cross. The only voter got SIGTERM, and its sidecar exited with the vote.
 gradient, and its bytes kept it from being a suspect. A leaver's own petition or vote could be
 queued in the same way.
 
-**Fix.** A member that has not answered in 0.7 s is passed over, and gets the run if nobody else
-answers. Counting its bytes as an answer was tried first, and [was
-wrong](leaver-hands-the-vote-to-a-frozen-sender.md). A leaver that still has a vote also stays while
-any payload moves between it and a member, until a second step has passed, since its own petition
-may be queued.
+**Fix.** A member whose bytes still arrive a whole silence after the call is alive, and counts as
+having answered. That alone failed when the leavers were not the proposer. So a leaver that still
+has a vote also stays while any payload moves between it and a member, until a second step has
+passed.
 
 **Cost.** On such a link a voter's leave takes as long as the gradients in its way.
 

@@ -8,7 +8,7 @@ most workers left alone, the usual offer was only the weight decay, so the one o
 The wrong guess was that a part's offers are alike on sound workers. A worker is now held back only if most of its last round's offers were
 too large, and only if there are at least three parts. What is usual is never less than the median over all parts.
 
-An offer for the whole model was first judged alone, and then by two of three in a row. A tester lost most of ten rare samples either way, so the guard was taken out of plain `DiLoCo`, and does nothing with one or two parts.
+An offer for the whole model was first judged alone, and then by two of three in a row. An independent test lost most of ten rare samples either way, so the guard was taken out of plain `DiLoCo`, and does nothing with one or two parts.
 
 Cost: [a worker's first wild offers pass](first-wild-offers-pass.md).
 

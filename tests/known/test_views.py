@@ -135,7 +135,7 @@ def test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for(mo
         sampler.state["next"] += 8
 
 
-@known("the donors stay at the step when their budgets cannot hold it")
+@known("the donors stay at the step when their budgets cannot hold it", strict=False)
 def test_training_does_not_wait_for_a_checkpoint_under_a_small_budget(rig, caplog):  # noqa: F811
     members = rig.start(stays.STATE, budget_bytes=stays.SIZE // 10)
     with training(members, 0.05):

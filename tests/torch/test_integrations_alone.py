@@ -582,6 +582,16 @@ def test_a_scheduler_that_the_loop_steps_late_is_refused_once_that_matters(group
         Loop(group()).run(turn, epochs=1)
 
 
+def test_an_iterator_that_outlives_its_epoch_does_not_hide_the_next(group):
+    loop, steps = Loop(group()), 0
+    for _ in loop.accelerator.epochs(2):
+        batches = iter(loop.loader)
+        for _ in range(7):
+            loop.usual(next(batches))
+            steps += 1
+    assert loop.group.step == steps == 14
+
+
 def test_a_look_after_an_epochs_last_step_leaves_the_epochs_apart(group):
     def turn(loop, batch):
         loop.usual(batch)

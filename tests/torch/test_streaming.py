@@ -648,8 +648,15 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
             hung.until(worker, lambda _: not lagging())
 
 
-@pytest.mark.parametrize("parts", [1, 2, 4])
-def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplog, parts):
+HELD_BACK = pytest.mark.xfail(
+    reason="It looks like a wrong rate.", raises=AssertionError, strict=False
+)
+
+
+@pytest.mark.parametrize(
+    ("parts", "rows"), [(1, 3), (2, 3), (4, 3), pytest.param(4, slice(None), marks=HELD_BACK)]
+)
+def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplog, parts, rows):
     models = [nn.Linear(64, 4, bias=False) for _ in range(3)]
     options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32}
     replicas = [
@@ -664,7 +671,7 @@ def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplo
     def loop(index, worker):
         for sample in worker.batches(range(90)):
             models[index].weight.grad = torch.full((4, 64), 1e-5)
-            models[index].weight.grad[3, 5] = sample.item() == 70
+            models[index].weight.grad[rows, 5] = sample.item() == 70
             worker.commit()
 
     together(configs, replicas, loop)

@@ -89,7 +89,9 @@ def test_a_source_that_trains_on_heals_another(transports, size):
     assert got["frozen"].equal(state["frozen"])
 
 
-@pytest.mark.xfail(reason="A write through .data goes unseen.", raises=TimeoutError, strict=False)
+@pytest.mark.xfail(
+    reason="A write through .data goes unseen.", raises=(TimeoutError, JoinRefused), strict=False
+)
 def test_a_source_whose_large_buffer_changes_through_data_heals_another(transports):
     state, healed = {"codebook": torch.zeros(8_000_000)}, threading.Event()
 

@@ -14,32 +14,19 @@ class RollCall:
 
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.number = 0
-        self._called_at: dict[Member, float] = {}
+        self.number, self._began = 0, 0.0
         self.called: tuple[str, ...] = ()
         self._going: set[str] = set()
 
     def end(self) -> None:
-        self.called, self._called_at = (), {}
-
-    def overdue(self) -> set[str]:
-        """The call or the answer may be queued behind a large payload. Its bytes prove nothing,
-        since a host goes on sending what a frozen worker had written."""
-        context, now = self._context, self._context.clock.now
-        return {
-            member.name
-            for member, at in self._called_at.items()
-            if not self._answered(member)
-            and now - at > SILENCE_S + 2 * context.peer(member.name).rtt_s
-        }
+        self.called = ()
 
     def passed(self, voters: Collection[Member], going: set[str]) -> bool:
         """Whether most of them have answered since the last of the `going` was known to go."""
-        now = self._context.clock.now
         if not (self.called and going <= self._going):
-            self.number, self._called_at = int(now * 1e6), {}  # No earlier call had that number.
-        self._called_at = dict.fromkeys(voters, now) | self._called_at
-        self._going, self.called = going, tuple(each.name for each in self._called_at)
+            self._began = self._context.clock.now
+            self.number = int(self._began * 1e6)  # No earlier call of its own had it.
+        self._going, self.called = going, tuple(each.name for each in voters)
         return 2 * sum(map(self._answered, voters)) > len(voters)
 
     def _answered(self, member: Member) -> bool:
@@ -48,4 +35,6 @@ class RollCall:
         if member == context.me or not context.view.has(member.name, member.incarnation):
             return True
         peer = context.peer(member.name)
-        return peer.stance.present == self.number and context.confirms(member.name)
+        # The call or its answer may be queued behind a large payload. The dead are silent by now.
+        outlasted = peer.heard_at > self._began + SILENCE_S + 2 * peer.rtt_s
+        return (peer.stance.present == self.number or outlasted) and context.confirms(member.name)

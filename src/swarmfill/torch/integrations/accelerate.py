@@ -73,7 +73,7 @@ class Accelerator(accelerate.Accelerator):
         )
         try:
             while group.replica.steps_left():
-                self._in_epoch, step = False, group.step
+                self._in_epoch, self._outer, step = False, None, group.step
                 yield (epoch := group.replica.sampler.epoch)
                 if self._in_epoch and not group.replica.finished():
                     if count is not None and epoch + 1 >= count:  # No other would have begun.
