@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import os
 import signal
+from types import SimpleNamespace
 
 import click
 import msgspec
@@ -96,3 +97,12 @@ def test_an_old_copy_that_is_in_no_run_holds_up_no_recovery(site, monkeypatch):
     monkeypatch.setattr(survey, "_examined", with_a_leftover)
     monkeypatch.setattr(survey, "_await_runs", lambda *_: pytest.fail("it waits"))
     assert "starts from c" in site.run("recover", "c", "--yes").stdout
+
+
+@pytest.mark.xfail(reason="Only a newer one is waited for.", raises=AssertionError, strict=True)
+def test_a_copy_between_two_runs_that_differs_at_the_newest_step_is_not_passed_over():
+    def holder(name, run, root):
+        return SimpleNamespace(name=name, held=(7, root), group=SimpleNamespace(run=run))
+
+    found = {"c:1": holder("c", b"run", b"flipped"), "e:1": holder("e", b"", b"right")}
+    assert survey._astray(found, None) == ["e:1"]

@@ -1,0 +1,16 @@
+# `recover` passes over a survivor between two runs that holds the same step
+
+Subject: Operators. Rank 2. Open.
+
+**Found by.** An independent test of the repairs to `recover`, by a model.
+
+**How it showed.** A first recovery's origin died just after one survivor had followed it. A second `recover` called
+that survivor missing, and started from another's flipped copy of the same step, 3 times of 3. 028297a does the same.
+
+**Cause.** A survivor that is in no run is waited for only if its step is newer than the rest, and its root is otherwise
+dropped.
+
+**Tried.** Waiting for every such copy refused rightly here, but an old copy whose trainer hangs then blocked every
+recovery, so 8c98626 narrowed it. Next to try: also wait for a copy of the newest step whose root differs.
+
+**Test.** `tests/cli/test_recover.py::test_a_copy_between_two_runs_that_differs_at_the_newest_step_is_not_passed_over`
