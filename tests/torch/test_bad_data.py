@@ -310,3 +310,28 @@ def test_a_slow_data_set_is_not_probed_for_so_long_that_the_worker_is_dropped(mo
     sampler.state["next"] += 4
     assert reader.load(0, 1, 0) == loader.Unreadable([5])
     assert dataset.loads < 25
+
+
+@pytest.mark.parametrize("cached", [0.6, 0.75])
+def test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples(monkeypatch, cached):
+    class Cached:
+        away, clock_s = False, 0.0
+
+        def __len__(self):
+            return 4000
+
+        def __getitem__(self, index):
+            if self.away and index >= 4000 * cached:
+                self.clock_s += 0.3
+                raise TimeoutError("the storage is away")
+            return index
+
+    dataset, sampler = Cached(), Sampler(4000, 4, shuffle=False)
+    clock = SimpleNamespace(
+        monotonic=lambda: dataset.clock_s, sleep=lambda _: setattr(dataset, "away", False)
+    )
+    monkeypatch.setattr(loader, "time", clock)
+    reader = Loader(sampler, dataset, {})
+    for start in range(0, 4000, 4):
+        sampler.state["next"], dataset.away = start, True
+        assert not isinstance(reader.load(0, 1, 0), Unreadable), start

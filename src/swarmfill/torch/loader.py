@@ -26,7 +26,7 @@ OUTAGE_S = 300.0
 _CONTROLS = 3
 _PROBES = 64
 _PROBING_S, _SOUND_RUN = 0.25, 6
-"""After so long, so many probes in a row that load are enough. The group waits meanwhile."""
+"""Once probes that load have taken so long, so many in a row are enough. The group waits."""
 _USUAL_TIMES, _BY_CHANCE = 3, 2
 """If so many more samples fail than have so far, the storage is taken to be away."""
 _OWN_OPTIONS = {"batch_sampler", "batch_size", "drop_last", "in_order", "sampler", "shuffle"}
@@ -147,10 +147,12 @@ class Loader:
         """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
         draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
         fails: list[bool] = []
-        hurry_at = time.monotonic() + _PROBING_S
+        loading_s = 0.0  # Reads that time out are no reason to believe the cached ones sooner.
         for index in (each for each in draws if each not in batch):
+            began = time.monotonic()
             fails.append(self._fails(batch.like([index])))
-            if time.monotonic() > hurry_at and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
+            loading_s += 0.0 if fails[-1] else time.monotonic() - began
+            if loading_s > _PROBING_S and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
                 break
         return fails
 

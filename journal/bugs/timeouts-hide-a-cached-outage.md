@@ -1,0 +1,16 @@
+# Reads that timed out made a cached outage look like bad samples
+
+Subject: Training. Rank 2. Fixed.
+
+**Found by.** A reading of [the fix for slow probes](probes-get-the-worker-dropped.md), by a model.
+
+**How it showed.** With 60% or 75% of the data cached, and other reads failing after 0.3 s, sound samples were reported as unreadable.
+
+**Cause.** One read that timed out used up the 0.25 s for probes, and six cached samples in a row then ended them.
+
+**Fix.** Only probes that load count against that time. Going on while unusually many had failed lost: one bad sample among the probes of a slow
+data set would bring back all 64.
+
+**Cost.** More probes where failures are slow and loads are quick. If cached samples are slow too, six in a row still end the probes.
+
+**Test.** `tests/torch/test_bad_data.py::test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples`
