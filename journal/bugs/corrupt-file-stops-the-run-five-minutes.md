@@ -10,7 +10,12 @@ Both show as many failures where there were none, beside other samples that load
 
 **Options.** A shorter wait while most samples load gives up sound ones when a cache holds most of
 the data. A sample that this worker never read may still be in a cache of whole files, or in the
-host's. A wait is better than a loss, so neither was built.
+host's. A wait is better than a loss, so neither was built. Putting the batches back unblamed and going on only moves the
+wait to the epoch's end, and in a real outage it would list the whole epoch in the replicated state. Probing at the start, to learn the
+usual share, would give every worker 64 random samples, any of which may kill it.
+
+**Why it has no fix.** A file that is ruined and one whose server is away for four minutes give the same failures for four minutes.
+Whatever gives up the first sooner loses the second's samples.
 
 **Test.**
 `tests/known/test_views.py::test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for`

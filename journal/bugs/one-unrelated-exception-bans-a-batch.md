@@ -5,13 +5,17 @@ Subject: Training. Rank 2. Open.
 **Found by.** An independent test of the fixes to the sampler, by a model.
 
 **How it showed.** One of two workers raised `OSError` from its own logging, with a batch in hand, and nobody replaced
-it within the epoch. That batch was left out of every epoch, counted and logged. 028297a trained on it.
+it within the epoch. That batch was left out, counted and logged. 028297a trained on it.
 
 **Cause.** It is the price of [sparing the last worker](fatal-sample-outlasts-checkpoints.md). The group has the same
 history whether the batch caused the exception or not. Trying it risks the only copy of the state, which is the worse
 loss, so that fix stays.
 
-**Tried.** Nothing yet. The ban could be lifted once the worker has company again. That changes the samples of batches
-that are out on lease, so it needs the ban to be dated by position.
+**Tried.** [Later epochs now get it back](spared-batch-stays-out-for-good.md) once the worker has company.
+
+**Why the rest has no fix.** Take two runs of a pair. In one, a label of batch 7 is out of range. In the other, a logger raises while
+batch 7 is in hand. The survivor has the same updates and the same farewell in both, and the only further evidence is to run the
+program's loop on the batch, which ends the first run and its only state. The exception's type does not tell either: a loop that opens a
+file for each sample raises `OSError` on a bad one. Waiting for company never ends the second run.
 
 **Test.** `tests/known/test_blame.py::test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample`

@@ -199,3 +199,42 @@ def test_the_last_worker_present_gets_no_batch_of_one_that_may_be_leaving():
         assert held not in (sampler.batch(0, 2), sampler.batch(1, 2))
     sampler.advance(Update(60, ("a", "b"), 1, b"", ranks=(0, 1), size=2))
     assert held in (sampler.batch(0, 2), sampler.batch(1, 2))
+
+
+def after_a_batch_was_spared(seed):
+    """One of a pair has raised an exception, and the other has finished that epoch alone."""
+    group = Leases(Sampler(400, 4, epochs=6, seed=seed), "ab", held=3)
+    group.play()
+    batch = group.in_hand("b")
+    group.play({"b": batch.seed})
+    while not group.sampler.skipped:
+        group.play()
+    return group, batch
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_batch_that_was_only_kept_from_the_last_worker_returns_with_company(seed):
+    (group, batch), used = after_a_batch_was_spared(seed), []
+    group.names.append("c")
+    while not group.sampler.done:
+        held = [group.in_hand(name) for name in group.names]
+        used += [(each.epoch, index) for each in held for index in each if index in batch]
+        group.play()
+    assert len(used) == len({*used}) == 6 * 4 - group.sampler.skipped
+    assert {*used} >= {(epoch, index) for epoch in range(2, 6) for index in batch}
+    assert not group.sampler.state["spared"]
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("stay", [3, 60, 10**6])
+def test_such_a_batch_never_costs_the_last_worker_and_at_most_one_other(seed, stay):
+    (group, batch), deaths = after_a_batch_was_spared(seed), 0
+    for step in range(700):
+        if step % 100 == 0 and len(group.names) == 1:
+            group.names.append(f"new {step}")
+        dying = [name for name in group.names if batch[0] in group.in_hand(name)]
+        assert dying != group.names
+        leaving = dict.fromkeys(group.names[1:] if step % 100 == stay else (), IN_ORDER)
+        group.play(dict.fromkeys(dying) or leaving)
+        deaths += len(dying)
+    assert group.sampler.done and deaths <= 1

@@ -259,6 +259,10 @@ def is_fatal(record: Record, case: Case, step: int, size: int, pressing: bool) -
     waited = step - case["since"]
     if pressing and waited >= _WAIT_STEPS and _spares_last_worker(record, case, size):
         return True
+    return is_proven(record, case)
+
+
+def is_proven(record: Record, case: Case) -> bool:
     return _beyond_chance(record, case, case["lost"])
 
 

@@ -11,6 +11,7 @@ import operator
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypedDict
 
+from swarmfill.worker.bans import Bans
 from swarmfill.worker.blame import Case, new_case
 
 _START = operator.itemgetter(0)
@@ -106,7 +107,8 @@ class Ledger:
                     case: Any = new_case(each["start"], each["start"] + each["size"])
                     case |= each["history"]
                     # The samples that are banned were counted as skipped when it was reported.
-                    case["without"] = sorted({*case["without"], *self._state["fatal"]})
+                    banned = Bans(self._state).at(case["start"])
+                    case["without"] = sorted({*case["without"], *banned})
                     cases.append(case)
                     masks += [[case["start"], case["stop"], f"{mask:x}"]] * bool(mask)
         self._state["partial"] = sorted([*self._state["partial"], *masks])

@@ -31,7 +31,9 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "partial": [],
         "open": None,  # With leases, the first position that has yet to be used.
         "record": blame.new_record(),
-        "fatal": [],  # Samples that no later epoch gets.
+        "fatal": [],  # This and the next two are the `Bans`.
+        "spared": [],
+        "trial_from": None,
         "skipped": 0,
     }
 
@@ -39,7 +41,7 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
 def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form. The first form counted shares, and had no seed unless it shuffled."""
     if "made_with" in saved:
-        state = copy.deepcopy({"leases": {}, "owed": {}, "partial": [], "open": None, **saved})
+        state = copy.deepcopy(first_state(saved["made_with"]) | dict(saved))
         for cases in (state["returned"], *(each["batches"] for each in state["leases"].values())):
             cases[:] = [blame.new_case(0, 0) | c if isinstance(c, dict) else c for c in cases]
         return state
@@ -72,7 +74,7 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
     leased = (case for entry in state["leases"].values() for case in Lease.of(entry).cases)
     owed = [case for name in list(state["owed"]) for case in Ledger(state).recall(name)]
     returned = sorted([*state["returned"], *leased, *owed], key=lambda case: case["start"])
-    state.update(returned=returned, leases={}, open=None)
+    state.update(returned=returned, leases={}, open=None, trial_from=None)
     changed = {name: new for name, new in settings.items() if new != state["made_with"][name]}
     for name, new in changed.items():
         restoring.log_replaced(f"the sampler's {name}", state["made_with"][name], new)
@@ -83,7 +85,7 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
         begun = -(-state["next"] // state["length"])
         state["orders"].append((begun, state["shuffle"], state["seed"]))
     if size := changed.get("batch_size"):
-        state["fatal"] = []  # They may only have been too many for the memory.
+        state.update(fatal=[], spared=[])  # They may only have been too many for the memory.
         state["returned"] = [
             {**blame.new_case(start, min(start + size, case["stop"])), "without": [*given_up]}
             for case in state["returned"]

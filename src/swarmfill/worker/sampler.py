@@ -16,6 +16,7 @@ import xxhash
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 from swarmfill.worker import blame, resuming
+from swarmfill.worker.bans import Bans
 from swarmfill.worker.blame import Case, Note
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.results import Update
@@ -204,7 +205,7 @@ class Sampler:
 
     def is_empty(self, case: Case) -> bool:
         """Whether all of its samples have been given up."""
-        return bool(case["without"] or self.state["fatal"]) and not self._indices(case)
+        return bool(self._left_out(case)) and not self._indices(case)
 
     def _withdraw(self, dealt: Sequence[Case]) -> list[Case]:
         """Those that are barred stay behind."""
@@ -263,8 +264,11 @@ class Sampler:
                 state["next"] = max(state["next"], *dealt.values())
                 state["steps"] += 1
 
+    def _left_out(self, case: Case) -> set[int]:
+        return {*case["without"], *Bans(self.state).at(case["start"])}
+
     def _indices(self, case: Case) -> Batch:
-        left_out = {*case["without"], *self.state["fatal"]}
+        left_out = self._left_out(case)
         batch = Batch(index for index in self._order(case) if index not in left_out)
         batch.epoch = case["start"] // self.length
         batch.seed = self._seed(case)
@@ -326,6 +330,9 @@ class Sampler:
             else:
                 used.append(case)
                 self._count_banned(case)
+                # A batch from before the trial must still be counted without them.
+                if self.state["spared"] and Bans(self.state).on_trial(self.first_open()):
+                    Bans(self.state).acquit(self._on_trial(case))
         blame.note_share(record, outcome.name, used, [case for case, _ in failed])
         for case, note in failed:
             convicted = blame.note_failure(record, case, outcome.name, note, update.size)
@@ -340,6 +347,9 @@ class Sampler:
         state, record = self.state, self.state["record"]
         terms = update, state["steps"], dealt, hung, self._seed
         for case in blame.note_departures(record, cases.values(), *terms):
+            if again := self._on_trial(case):
+                log.warning("Another worker died on these samples, so they stay out: %s", again)
+                Bans(state).ban(again)
             # A batch that is too large for the memory may fit in halves.
             if case["lost"] > 1 and not self._is_fatal(case, update.size):
                 cases |= {half["start"]: half for half in self._halves(case)}
@@ -348,6 +358,7 @@ class Sampler:
             self._ban(case)
         blame.note_fatal(record, fatal)
         state["returned"] = [cases[at] for at in sorted(cases)]
+        Bans(state).note_company(update.size - len({*update.absent, *update.departed}))
 
     def _convict(self, case: Case, note: Note) -> list[Case]:
         """Gives up as little of it as it can, and gives what is to be tried again."""
@@ -378,15 +389,20 @@ class Sampler:
         return blame.is_fatal(state["record"], case, state["steps"], size, self._is_pressing(case))
 
     def _ban(self, case: Case) -> None:
-        """For the rest of the run, or it would cost as many workers in each epoch."""
-        indices = self._indices(case)
+        """For the later epochs too, or it would cost as many workers in each."""
+        indices, bans = self._indices(case), Bans(self.state)
+        proven = blame.is_proven(self.state["record"], case)
+        until = "for the rest of the run" + ("" if proven else " unless a worker joins")
         self._count_banned(case)
-        self._skip(indices, f"for the rest of the run, since {case['lost']} workers died on them")
-        self.state["fatal"] = sorted({*self.state["fatal"], *indices})
+        self._skip(indices, f"{until}, since {case['lost']} workers died on them")
+        (bans.ban if proven else bans.spare)(indices)
+
+    def _on_trial(self, case: Case) -> list[int]:
+        tried = Bans(self.state).on_trial(case["start"])
+        return sorted(tried.intersection(self._indices(case))) if tried else []
 
     def _count_banned(self, case: Case) -> None:
-        if self.state["fatal"]:
-            banned = set(self.state["fatal"]).difference(case["without"])
+        if banned := self._left_out(case).difference(case["without"]):
             self.state["skipped"] += len(banned.intersection(self._order(case)))
 
     def _skip(self, indices: list[int], why: str) -> None:
