@@ -8,4 +8,6 @@ it. An idle worker offers its shrinking rounding error, and the median was then 
 Workers whose last commit had no gradient now count with a size of 0, and nobody is held back while that is usual. A majority that sends gradients of exact zeros would still
 do the same.
 
-Test: `tests/torch/test_streaming.py::test_workers_with_no_gradients_do_not_say_what_offer_is_usual`.
+That guard was later [replaced by a comparison of rates](../wrong-rates.md), in which gradients play no part.
+
+Test: `tests/torch/test_rates.py::test_a_sound_workers_rate_is_left_alone`.

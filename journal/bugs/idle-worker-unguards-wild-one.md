@@ -7,4 +7,6 @@ it, since the upper median of the two that were left was the wild one.
 
 They now count with a size of 0. It costs nothing.
 
-Test: `tests/torch/test_streaming.py::test_workers_with_no_gradients_do_not_say_what_offer_is_usual`.
+That guard was later [replaced by a comparison of rates](../wrong-rates.md), in which gradients play no part.
+
+Test: `tests/torch/test_rates.py::test_a_sound_workers_rate_is_left_alone`.

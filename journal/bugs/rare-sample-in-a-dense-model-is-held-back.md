@@ -1,6 +1,6 @@
 # The guard against wild offers holds back a rare sample in a dense model
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by.** An independent test of the fixes to streaming, by a model.
 
@@ -10,7 +10,8 @@ stayed 0, and healthy workers were told to check their rate. 028297a gave each i
 **Cause.** [The guard](one-wrong-rate-ruins-streaming.md) takes large offers for most parts as a wrong rate. In a dense
 model one sample enters every part's next offer. It must move a round's distance to over five times the usual.
 
-**Tried.** Nothing yet. The guard stays, since a wrong rate ruins every worker's model. A rare sample makes each part
-large once and a wrong rate does so in every round, so the guard could ask for two rounds in a row.
+**Fix.** No offer is judged by its size any more. The workers [compare their rates](../wrong-rates.md), and that page has the options that lost.
+
+**Cost.** [Wild gradients](wild-gradients-pass.md) at the right rate count in full again, as at 028297a.
 
 **Test.** `tests/torch/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`, with all rows

@@ -301,22 +301,6 @@ def test_a_warning_of_the_loop_is_shown_once(configs, scheme):
     assert [str(each.message) for each in shown] == ["deprecated"]
 
 
-@pytest.mark.xfail(
-    reason="A wild round looks like a rare sample.", strict=True, raises=AssertionError
-)
-def test_one_workers_wild_rounds_are_held_back(configs, caplog, unhurried):
-    jobs = [Job("diloco") for _ in range(3)]
-
-    def loop(index, worker):
-        before = jobs[index].run(worker, 8).weights()
-        while worker.step < 16:
-            jobs[index].step(worker, 1e3 if index == 2 else 1)
-        return (jobs[index].weights() - before).abs().max()
-
-    assert together(configs, [job.replica for job in jobs], loop)[0] < 0.1
-    assert "The offers of w2 are held back" in caplog.text
-
-
 @both_dilocos
 def test_a_loop_that_loads_its_own_batches_is_given_each_once(configs, scheme):
     job, seen = Job(scheme, sampler=(sampler := sampler_for(scheme, 50, 4))), []

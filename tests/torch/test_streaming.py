@@ -544,41 +544,6 @@ def test_an_update_does_not_grow_with_the_group(configs):
     assert sizes[3] == trainers[0].replica.update_bytes() == 34
 
 
-_WHOLE = pytest.mark.xfail(reason="With one part, it looks like a rare sample.", strict=False)
-
-
-@pytest.mark.parametrize("parts", [4, pytest.param(1, marks=_WHOLE)])
-def test_one_workers_wild_offers_are_held_back(configs, caplog, parts):
-    """From when it has made such an offer for most parts."""
-    rates = [1e-3, 1e-3, 1.0]
-    models = [nn.Linear(64, 1, bias=False) for _ in rates]
-    options = {"inner_steps": 4, "parts": parts, "outer_momentum": 0, "precision": torch.float32}
-    replicas = [
-        StreamingDiLoCo(model, torch.optim.SGD(model.parameters(), rate), **options)
-        for model, rate in zip(models, rates, strict=True)
-    ]
-    synced, moves, judged = replicas[0]._synced, [], set()
-    apply = synced.apply
-
-    def spy(*arguments):
-        part = synced.syncs % parts
-        before, known = synced.weights(part).clone(), 0 < synced.usual[part] < 0.01
-        outcome = apply(*arguments)
-        if known and len(outcome.contributors) == 3 and max(synced.usual) < 0.01:
-            judged.add(part)
-            moves.extend([(synced.weights(part) - before).abs().max()] * (len(judged) == parts))
-        return outcome
-
-    def loop(index, worker):
-        while len(moves) < 3:
-            models[index].weight.grad = torch.ones(1, 64)
-            worker.commit()
-
-    synced.apply = spy
-    together(configs, replicas, loop)
-    assert max(moves) < 0.1 and "The offers of w2 are held back" in caplog.text
-
-
 def test_a_joiner_with_another_overlap_computes_the_groups_leases(configs):
     options = [{"overlap": overlap, "sampler": swarmfill.Sampler(10**6)} for overlap in (1, 5)]
     trainers = [Trainer(**each) for each in options]
@@ -648,15 +613,8 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
             hung.until(worker, lambda _: not lagging())
 
 
-HELD_BACK = pytest.mark.xfail(
-    reason="It looks like a wrong rate.", raises=AssertionError, strict=False
-)
-
-
-@pytest.mark.parametrize(
-    ("parts", "rows"), [(1, 3), (2, 3), (4, 3), pytest.param(4, slice(None), marks=HELD_BACK)]
-)
-def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplog, parts, rows):
+@pytest.mark.parametrize(("parts", "rows"), [(1, 3), (2, 3), (4, 3), (4, slice(None))])
+def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, parts, rows):
     models = [nn.Linear(64, 4, bias=False) for _ in range(3)]
     options = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32}
     replicas = [
@@ -664,18 +622,18 @@ def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, caplo
             each, torch.optim.SGD(each.parameters(), 1.0), parts=parts, sampler=sampler, **options
         )
         for each in models
-        for sampler in [swarmfill.Sampler(90, shuffle=False)]
+        for sampler in [swarmfill.Sampler(400, shuffle=False)]
     ]
-    before = models[0].weight[3, 5].item()
+    before = models[0].weight[rows, 5].detach().clone()
 
     def loop(index, worker):
-        for sample in worker.batches(range(90)):
+        for sample in worker.batches(range(400)):
             models[index].weight.grad = torch.full((4, 64), 1e-5)
-            models[index].weight.grad[rows, 5] = sample.item() == 70
+            models[index].weight.grad[rows, 5] = sample.item() == 200
             worker.commit()
 
     together(configs, replicas, loop)
-    assert before - replicas[0].synced()["weight"][3, 5] > 0.25 and "held back" not in caplog.text
+    assert (before - replicas[0].synced()["weight"][rows, 5]).min() > 0.25
 
 
 def test_a_trainer_that_stalls_as_it_merges_counts_as_hung(configs):
@@ -706,18 +664,6 @@ def step_of(step, headers, rows=b""):
         return swarmfill.Update(step, names, 1.0, rows, ranks=ranks, size=len(names), notes=notes)
     terms = {"nonfinite": names, "nonfinite_ranks": ranks, "declared": names, "notes": notes}
     return swarmfill.Update(step, (), 0.0, b"", size=len(names), **terms)
-
-
-@pytest.mark.parametrize(("second", "usual"), [(None, 0.0), (1000.0, 1.0)])
-def test_workers_with_no_gradients_do_not_say_what_offer_is_usual(second, usual):
-    """With a usual size of 0, nobody is held back."""
-    replica = Trainer(parts=1).replica
-    busy, idle = Header(1.0, due=True, size=1.0), Header(1.0, due=True, size=1e-9, idle=True)
-    other = busy._replace(size=second) if second else idle
-    for step in (1, 2):
-        update = step_of(step, {"a": busy, "b": other, "c": idle}, bytes(replica.update_bytes()))
-        replica._synced.apply(update, lambda _: True)
-    assert replica._synced.usual == [usual]
 
 
 def test_a_last_word_in_a_step_with_a_newcomer_does_not_end_that_one():

@@ -181,6 +181,7 @@ class Caller(Delegate):
                 weight=offer.weight,
                 spoiled=offer.spoiled,
                 report=offer.report,
+                rates=self.rates,
             )
         values = offer.values
         if closing and values is None and not offer.spoiled:

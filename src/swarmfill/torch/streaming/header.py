@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from typing import NamedTuple
 
+from swarmfill.torch.local.rates import Rates
 from swarmfill.worker.lending import Report
 
 
@@ -24,10 +25,7 @@ class Header(NamedTuple):
     pending: bool = False
     """It has steps that some part has yet to send."""
     report: Report = Report()
-    size: float = 0.0
-    """Of the offer: the root of the mean square of its scales."""
-    share: float = 1.0
-    """By how much it has lowered the offer's weight for that."""
+    rates: Rates | None = None
     still: bool = False
     """It has not moved the part's rows for padding."""
     offered: int = 0

@@ -14,7 +14,6 @@ from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.momentum import for_group
-from swarmfill.torch.local.outliers import Outliers, usual
 from swarmfill.torch.quantizer import blocks_in
 from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.rule import Rule
@@ -67,9 +66,6 @@ class Synced:
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.padding: list[list[slice]] = [[] for _ in lengths]
         """Each part's pieces of the embeddings' rows for padding."""
-        self.usual = [0.0] * len(lengths)
-        """For each part, the usual size of an offer in its last whole round."""
-        self._outliers = Outliers()
         self.lock = threading.Lock()
         """Held while a part changes."""
         self.missed: dict[int, torch.Tensor] = {}
@@ -97,10 +93,6 @@ class Synced:
             return Outcome(None, headers)
         self._name_spoiled({name for name, header in headers.items() if header.spoiled})
         outcome = Outcome(self.syncs, headers)
-        # A worker that has no gradients offers only what is left of its rounding error.
-        if sizes := {n: 0.0 if headers[n].idle else headers[n].size for n in outcome.contributors}:
-            self._outliers.name(sizes, {name: headers[name].share for name in sizes})
-            self.usual[part] = usual(sizes) if turn else 0.0
         if outcome.contributors and in_scope(self._names[part]):
             total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)
             synced, momentum = self.tensors[self._names[part]]
@@ -130,12 +122,11 @@ class Synced:
             return self.weights(part).clone()
 
     def state_dict(self) -> dict[str, Any]:
-        return {"syncs": self.syncs, "usual": list(self.usual), "outer": dict(self.outer)}
+        return {"syncs": self.syncs, "outer": dict(self.outer)}
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self.syncs = state_dict["syncs"]
         self.outer = dict(state_dict.get("outer", {}))
-        self.usual = list(state_dict.get("usual", [0.0] * len(self._names)))
 
     def _name_spoiled(self, names: set[str]) -> None:
         """Once for a spell of such syncs."""

@@ -7,7 +7,6 @@ from __future__ import annotations
 
 import dataclasses
 import math
-import statistics
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -16,10 +15,8 @@ from typing import NamedTuple
 import msgspec
 import torch
 
-from swarmfill.torch.local import outliers
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.quantizer import scales
 from swarmfill.torch.streaming import rule
 from swarmfill.torch.streaming.dealer import Hand
 from swarmfill.torch.streaming.header import Header
@@ -100,7 +97,6 @@ class Syncer(Delegate):
         self._step = schedule.step_after(synced.syncs)
         self._header = Header()
         self._resting = False
-        self._restraint = outliers.Restraint(schedule.parts)
         self.fell_short = False
         """It has left without a due sync or repair, and no error has told the program so."""
         self._sets_length = core.report is None
@@ -246,6 +242,7 @@ class Syncer(Delegate):
                 pending=self._header.pending or bool(self._staged),
                 offered=staged.reached if staged else 0,
                 lead=self._schedule.lead,
+                rates=self.rates,
             )
         offer = None
         if staged and self._core.ranked:
@@ -254,10 +251,7 @@ class Syncer(Delegate):
             if offer is None:
                 self.give_up_lease(ruined=True)
             else:
-                size = float(scales(offer).double().square().mean().sqrt())
-                share = self._share_of(sync, size)
-                header = header._replace(size=size, share=share, still=staged.still)
-                header = header._replace(weight=self._weight(staged.work) * share)
+                header = header._replace(weight=self._weight(staged.work), still=staged.still)
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
@@ -267,12 +261,6 @@ class Syncer(Delegate):
         rows, note = None if offer is None else offer.numpy(), msgspec.msgpack.encode(header)
         if self._core.commit(rows, header.weight or NO_WEIGHT, note=note).used:
             self._sets_length = False
-
-    def _share_of(self, sync: int, size: float) -> float:
-        """A part that most workers leave alone moves only by its decay, which is no measure."""
-        usual, part = self._synced.usual, self._schedule.part(sync)
-        floor = statistics.median_high(usual)
-        return self._restraint.share(part, size, usual[part] and max(usual[part], floor))
 
     def _weight(self, work: Work) -> float:
         """An offer grows with its steps already, so by their sum a slow worker's samples would
