@@ -16,10 +16,11 @@ has accepted is proposed again unchanged, as Paxos requires.
 | Wait for every next voter | One with a large update in its queue would hold up each leave. |
 | Hold the step until the call has passed | It would cost everybody a round trip. The step goes with the old voters instead. |
 
-A member whose bytes still arrive 0.7 s after the call counts as having answered, since the call or its
-answer may be [queued behind a gradient](bugs/leave-behind-a-slow-gradient-ends-run.md).
+The call or its answer may be [queued behind a gradient](bugs/leave-behind-a-slow-gradient-ends-run.md).
+Its bytes are [no answer](bugs/leaver-hands-the-vote-to-a-frozen-sender.md), so the old voters wait for one,
+unless another candidate can have the seat.
 
-One that does not answer is watched, so it is a suspect within 0.7 s and others are chosen. When seats
+One that is silent is watched, so it is a suspect within 0.7 s and others are chosen. When seats
 are given up, most of the next voters are never suspects. If only suspects are left they get the run
 without answering, since one may be merely paused and the run would otherwise end.
 

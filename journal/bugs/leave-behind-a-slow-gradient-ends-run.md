@@ -9,10 +9,9 @@ to cross. The only voter got SIGTERM, and its sidecar exited with the vote.
 gradient, and its bytes kept it from being a suspect. A leaver's own petition or vote could be
 queued in the same way.
 
-**Fix.** A member whose bytes still arrive a whole silence after the call is alive, and counts as
-having answered. That alone failed when the leavers were not the proposer. So a leaver that still
-has a vote also stays while any payload moves between it and a member, until a second step has
-passed.
+**Fix.** A leaver that still has a vote stays while any payload moves between it and a member, until a
+second step has passed, and while the proposer waits for an answer. Counting a member's bytes as its
+answer [was wrong](leaver-hands-the-vote-to-a-frozen-sender.md).
 
 **Cost.** On such a link a voter's leave takes as long as the gradients in its way.
 

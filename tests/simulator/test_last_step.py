@@ -89,23 +89,68 @@ def test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too():
     assert not world.workers["w0"].sidecar.lane.dead
 
 
-FROZEN = pytest.mark.xfail(
-    reason="Its bytes pass for an answer.", raises=AssertionError, strict=True
-)
+def slow_down(world, names, gbps):
+    for name in names:
+        sidecar = world.workers[name].sidecar
+        sidecar.host = replace(sidecar.host, gbps=gbps)
 
 
-@pytest.mark.parametrize("name", ["w1", pytest.param("w2", marks=FROZEN)])
-def test_a_member_whose_last_bytes_are_still_arriving_is_not_made_the_only_voter(name):
+@pytest.mark.parametrize("live_gbps", [None, 0.02, 0.003])
+@pytest.mark.parametrize(("frozen", "live"), [("w1", "w2"), ("w2", "w1")])
+def test_a_member_whose_last_bytes_are_still_arriving_is_not_made_the_only_voter(
+    frozen, live, live_gbps
+):
     world = group("abc", update_bytes=4_000_000)
     next_step(world)
-    frozen = world.workers[name].sidecar
-    frozen.host = replace(frozen.host, gbps=0.01)
+    slow_down(world, [frozen], 0.01)
+    if live_gbps:
+        slow_down(world, [live], live_gbps)
     world.timeline.run(1)
-    world.pause(name, 100)
+    world.pause(frozen, 100)
     world.leave("w0")
     step = view(world).step
-    world.timeline.run(20)
+    world.timeline.run(60 if live_gbps else 20)
+    assert view(world).voters == (live,) and view(world).step > step + 3
+
+
+@pytest.mark.parametrize(("regions", "sending"), [("ab", "w1"), ("abc", "w1"), ("abc", "w2")])
+def test_a_leaver_does_not_wait_for_a_slow_answer_that_it_can_do_without(regions, sending):
+    world = group(regions, update_bytes=4_000_000)
+    next_step(world)
+    slow_down(world, [sending], 0.001)
+    world.timeline.run(1)
+    world.leave("w0")
+    world.timeline.run(2)
+    assert "w0" not in view(world).members
+
+
+@pytest.mark.parametrize("sending", [["w2", "w3"], ["w1", "w3"], ["w1", "w2", "w3"]])
+def test_members_with_gradients_in_transit_keep_their_seats_at_a_leave(sending):
+    world = group("abcd", update_bytes=4_000_000)
+    next_step(world)
+    slow_down(world, sending, 0.003)
+    world.fault("some links", "are slow")
+    world.timeline.run(1)
+    world.leave("w0")
+    world.run_until(lambda: "w0" not in view(world).members, "it has not left", look_s=0.01)
+    assert len(view(world).voters) == 3
+
+
+@pytest.mark.parametrize("frozen", [None, "w3", "w4"])
+def test_leavers_that_see_no_payload_stay_until_an_heir_has_answered(frozen):
+    world = group("abcde", update_bytes=4_000_000)
+    next_step(world)
+    slow_down(world, ["w3", "w4"], 0.003)
+    world.fault("two links", "are slow")
+    world.timeline.run(1.5)
+    step = view(world).step
+    if frozen:
+        world.pause(frozen, 100)
+    for name in ("w0", "w1", "w2"):
+        world.leave(name)
+    world.timeline.run(90)
     assert view(world).step > step + 3
+    assert all(world.workers[name].sidecar.lane.dead for name in ("w0", "w1", "w2"))
 
 
 def test_most_voters_may_leave_while_the_heirs_gradient_takes_long_to_cross():

@@ -33,8 +33,10 @@ class Petitioner:
         self.farewell: int | None = None
         self._leaving_since: float | None = None
         self._left = False
-        self._owed_step = self._owed_index = -1
+        self._owed_index = -1
         """The last record that its trainer may have heard of."""
+        self._asked_step = -1
+        """Since which step nothing but payloads has stood in the way of its leave."""
         self._taken_at = self._lingered_at = 0.0
         self._petitioned: tuple[object, float] = (None, 0.0)
 
@@ -46,7 +48,7 @@ class Petitioner:
         if not self.leaving:
             self._leaving_since = self._taken_at = now = self._context.clock.now
             self._lingered_at = now + LEAVE_S - _LINGERING_S
-            self._owed_step, self._owed_index = (view.step, view.index) if view else (-1, -1)
+            self._asked_step, self._owed_index = (view.step, view.index) if view else (-1, -1)
 
     def see_off(self) -> None:
         context, now = self._context, self._context.clock.now
@@ -78,6 +80,8 @@ class Petitioner:
     def poll(self, replica: Replica, follower: Follower) -> None:
         context, wish, source = self._context, self._wish(), follower.source
         now = context.clock.now
+        if self.leaving and context.voter and self._awaits_heir(replica):
+            self._taken_at, self._asked_step = now, context.view.step
         key = (wish, replica.leader, replica.upstream(), source)
         if wish is None or (key == self._petitioned[0] and now < self._petitioned[1]):
             return
@@ -97,6 +101,13 @@ class Petitioner:
         near = follower.sources[:NEAR_SOURCES] if wish is Wish.ADMIT else []
         for address in dict.fromkeys(filter(None, (source, *near))):
             context.send(context.peers.at(address), petition)
+
+    def _awaits_heir(self, replica: Replica) -> bool:
+        """The leader cannot yet tell who is alive to take this worker's vote."""
+        context, leader = self._context, replica.leader
+        if leader == context.me.name:
+            return bool(replica.office and replica.office.roll.overdue())
+        return context.confirms(leader) and context.peer(leader).gossip.calling
 
     def _may_go(self) -> bool:
         """A leaver stays until most of the next voters hold every update that it voted for, and
@@ -121,7 +132,7 @@ class Petitioner:
         payload moves, since the word that would take that vote may be queued behind it."""
         context = self._context
         moving = [peer for peer in self._lacking() if peer.gossip.taking]
-        if context.voter and context.view.step <= self._owed_step + 1:
+        if context.voter and context.view.step <= self._asked_step + 1:
             members = filter(context.is_member, context.peers.table.values())
             moving += [p for p in members if p.gossip.taking or context.peers.is_sending(p)]
         return moving

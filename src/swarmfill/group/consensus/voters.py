@@ -21,11 +21,13 @@ def choose(
     hidden: Collection[str] = (),
     untried: Collection[str] = (),
     shrinking: bool = False,
+    overdue: Collection[str] = (),
 ) -> tuple[str, ...]:
     """An odd number of seasoned members, spread over the regions, and as before if possible.
 
     Fresh members vote only when nobody else is left, and the `untried` after all others, the
     oldest first. `first` is kept if it is eligible at all. If `shrinking`, most are no suspects.
+    The `overdue` yield a seat to another candidate, but never make the seats fewer.
     """
     pool = eligible(members, seasoned, current, suspects)
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
@@ -46,12 +48,12 @@ def choose(
     turns = {}
     doubt = {n: at for at, n in enumerate(members, 1) if n in untried and n not in current}
     for name in sorted(
-        pool, key=lambda n: (n in suspects, n in doubt, n != first, n not in current)
+        pool, key=lambda n: (n in suspects, n in doubt, n in overdue, n != first, n not in current)
     ):
         region = members[name].region
         # Regions take turns, the largest first, so no smaller one gets half of the seats.
         turn = taken[region], -sizes[region], name not in current
-        turns[name] = (name in suspects, doubt.get(name, 0), *turn)
+        turns[name] = (name in suspects, doubt.get(name, 0), name in overdue, *turn)
         taken[region] += 1
     chosen = sorted(turns, key=turns.__getitem__)[:count]
     if first in pool and first not in chosen and count == 1:
