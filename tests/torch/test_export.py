@@ -196,6 +196,15 @@ def test_a_programs_own_config_file_stays(trained, tmp_path):
     assert (tmp_path / "config.json").read_text() == "{}"
 
 
+@pytest.mark.parametrize("name", ["holder", "lora"])
+@pytest.mark.parametrize("own", ['{"rate": 0.1}', "rate: 0.1"])
+def test_a_programs_own_config_file_stays_beside_a_hugging_face_model(name, own, tmp_path):
+    pytest.importorskip("transformers")
+    (tmp_path / "config.json").write_text(own)
+    assert export(DATA / f"028297a/exports/{name}.safetensors", tmp_path, "--force").exit_code == 0
+    assert (tmp_path / "config.json").read_text() == own
+
+
 @pytest.mark.parametrize(("name", "loads"), [("llama", True), ("holder", False), ("lora", False)])
 def test_a_config_of_028297a_is_written_only_if_it_fits_the_weights(name, loads, tmp_path, caplog):
     pytest.importorskip("transformers")

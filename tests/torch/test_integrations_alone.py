@@ -164,6 +164,28 @@ def test_a_checkpoint_for_a_preemption_resumes(group):
     assert_same(resumed.model, whole.model)
 
 
+def ends_an_epoch(trainer, step):
+    class Ending(transformers.TrainerCallback):
+        def on_step_end(self, args, state, control, **_):
+            control.should_epoch_stop |= state.global_step == step
+
+    trainer.add_callback(Ending)
+    return trainer.train().global_step
+
+
+@pytest.mark.parametrize("step", [6, 8], ids=["its last step", "in the last epoch"])
+def test_a_callback_ends_an_epoch_as_under_trainer(group, step):
+    ours, plain = (trainer_of(each, num_train_epochs=2) for each in (group(), None))
+    assert ends_an_epoch(ours, step) == ends_an_epoch(plain, step)
+    assert_near(ours.model, plain.model)
+
+
+def test_a_callback_that_skips_to_the_next_epoch_is_refused(group):
+    with pytest.raises(ConfigError, match="should_epoch_stop at step 2"):
+        ends_an_epoch(trainer := trainer_of(group(), num_train_epochs=2), 2)
+    trainer.save_model("saved")
+
+
 def test_a_new_runs_checkpoints_outlast_the_later_steps_of_a_former_run(group):
     trainer_of(group(), max_steps=6, save_steps=2).train()
     (second := trainer_of(group(), max_steps=4, save_steps=1, save_total_limit=2)).train()
@@ -624,12 +646,7 @@ def test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder(tmp_pat
     assert made < 50
 
 
-GOES_ON = pytest.mark.xfail(reason="It looks half done.", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize(
-    ("epochs", "scheduled"), [(2, True), (3, False), pytest.param(3, True, marks=GOES_ON)]
-)
+@pytest.mark.parametrize(("epochs", "scheduled"), [(2, True), (3, False), (3, True)])
 def test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it(group, epochs, scheduled):
     def turn(loop, batch):
         seen.append(len(batch))
@@ -643,6 +660,50 @@ def test_an_accelerate_run_that_resumes_on_new_data_trains_on_all_of_it(group, e
         second.accelerator._schedulers.clear()
     second.run(turn, epochs)
     assert sum(seen) == 10 * epochs
+
+
+def stage(group, samples, epochs, schedule, resume=None):
+    """Gives the rate of each step. It saves after each epoch."""
+    make = functools.partial(Accelerator, group=group) if group else accelerate.Accelerator
+    accelerator, model, rates = make(cpu=True), torch.nn.Linear(1, 1), []
+    optimizer = torch.optim.SGD(model.parameters(), 1.0)
+    model, optimizer, loader, scheduler = accelerator.prepare(
+        model, optimizer, loader_of(torch.ones(samples, 1)), schedule(optimizer)
+    )
+    if resume:
+        accelerator.load_state(resume)
+    for epoch in accelerator.epochs(epochs) if group else range(epochs):
+        for batch in loader:
+            rates.append(optimizer.param_groups[0]["lr"])
+            accelerator.backward(model(batch).sum())
+            optimizer.step()
+            scheduler.step()
+            optimizer.zero_grad()
+        accelerator.save_state(f"{'ours' if group else 'plain'}-{samples}-{epoch}")
+    return rates
+
+
+def linear(steps):
+    return lambda optimizer: transformers.get_linear_schedule_with_warmup(optimizer, 0, steps)
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [linear(8 + 9), lambda optimizer: torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)],
+    ids=["over both stages", "exponential"],
+)
+def test_a_second_stage_goes_on_with_its_schedule_as_accelerate_does(group, schedule):
+    stage(group(), 8, 2, schedule)
+    stage(None, 8, 2, schedule)
+    plain = stage(None, 6, 3, schedule, "plain-8-1")
+    assert stage(group(), 6, 3, schedule, "ours-8-1") == pytest.approx(plain)
+
+
+@pytest.mark.parametrize(("saved", "epochs", "first"), [(1, 3, 0), (1, 2, 0), (0, 3, 0), (0, 2, 4)])
+def test_a_schedule_that_is_made_for_the_new_data_ends_with_it(group, saved, epochs, first):
+    stage(group(), 8, 2, linear(8))
+    rates = stage(group(), 7, epochs, linear(steps := 4 * epochs), f"ours-8-{saved}")
+    assert rates == pytest.approx([1 - at / steps for at in range(first, steps)])
 
 
 def test_a_stage_that_a_break_has_ended_is_noted(group, monkeypatch):

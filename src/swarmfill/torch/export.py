@@ -50,7 +50,9 @@ def export(path: Path, folder: Path, *, ema: bool = False, replace: bool = False
         binaries[ADAPTER] = {key: weights[name].clone() for key, name in adapter.items()}
     written = [folder / name for name in (*binaries, *(texts or ()))]
     # `from_pretrained` would take another model's files for this one's.
-    others = [ADAPTER, ADAPTER_CONFIGURATION, *([] if texts is None else [CONFIGURATION])]
+    others = [ADAPTER, ADAPTER_CONFIGURATION]
+    if texts is not None and _describes_a_model(folder / CONFIGURATION):
+        others.append(CONFIGURATION)
     stale = [folder / name for name in others if folder / name not in written]
     for each in filter(Path.exists, written + stale):
         if each.samefile(path):
@@ -109,6 +111,15 @@ def model_in(path: Path, ema: bool) -> Model:
             WEIGHTS,
         )
     return Model(weights, texts, note.get("adapter", {}))
+
+
+def _describes_a_model(config: Path) -> bool:
+    """A program may keep its own settings under the same name."""
+    try:
+        settings = json.loads(config.read_bytes())
+    except (OSError, ValueError):
+        return False
+    return isinstance(settings, dict) and "model_type" in settings
 
 
 def _view(spec: Tensor, content: memoryview) -> torch.Tensor:

@@ -133,15 +133,16 @@ class Group:
             shuffle=_shuffles(loader),
             seed=seed,
         )
-        saved = saved if self.founds else None
+        saved, new_stage = saved if self.founds else None, False
         if saved:
-            scheduled = (epochs or math.inf) if paces and not by_step else 0
-            saved.load(sampler, self._objects(), math.inf if counts_epochs else scheduled)
+            scheduled = epochs if paces and not by_step else None
+            new_stage = not counts_epochs and saved.is_earlier_stage(sampler.length, scheduled)
+            saved.load(sampler, self._objects(), new_stage)
         plan = Plan(steps, epochs, micro * accumulate, tuple(paces), dropped)
         options = {"clip_norm": clip_norm or None, **self.options, **(further or {})}
         self.replica = PlannedReplica(plan, sampler, model, optimizer, schedulers, scaler, options)
         if self.founds:
-            self._found(saved, tally)
+            self._found(saved, new_stage, tally)
         else:
             stages.wait_out(self.config)
             self.worker = self.replica.join(self.config)
@@ -225,11 +226,11 @@ class Group:
     def stamp(self) -> Stamp:
         return Stamp(self.replica.state.notes["founded_ns"], self.step, self.worker.core.name)
 
-    def _found(self, saved: Saved | None, tally: Tally | None) -> None:
+    def _found(self, saved: Saved | None, new_stage: bool, tally: Tally | None) -> None:
         notes = self.replica.state.notes
         notes["founded_ns"] = time.time_ns()
         if saved:
-            saved.resume(self.replica)
+            saved.resume(self.replica, new_stage)
         if tally:
             notes["tally"] = 0, codec.encode(tally.read())
         step = self.replica.sampler.state["steps"]

@@ -174,6 +174,15 @@ class PlannedReplica(Replica):
             elif old[1]:
                 paces[at] = old
 
+    def begin_stage(self) -> None:
+        """Loaded schedules go on, but a `LambdaLR` that would run out before the data restarts."""
+        for each, (by_step, rate) in zip(self._schedulers.values(), self._plan.paces, strict=True):
+            if isinstance(each, LambdaLR) and not by_step and self._plan.epochs is not None:
+                coming = range(each.last_epoch, each.last_epoch + int(self._plan.epochs * rate))
+                if any(all(factor(at) <= 0 for factor in each.lr_lambdas) for at in coming):
+                    each.last_epoch = -1
+                    stepping.step_scheduler(each, math.nan)
+
     def save_average(self) -> Any:
         return self._average.state_dict() if self._average else None
 

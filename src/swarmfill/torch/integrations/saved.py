@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
@@ -62,11 +63,20 @@ class Saved(NamedTuple):
         """For a second `fit`, which keeps Lightning's counts and makes the schedulers again."""
         return self._replace(text=_text(self._counts()._replace(paces=[])))
 
-    def load(self, sampler: Sampler, objects: Mapping[str, Any], until_epoch: float) -> None:
-        """Another data set begins at its first epoch if the saved run had reached `until_epoch`."""
+    def is_earlier_stage(self, length: int, epochs: float | None) -> bool:
+        """Whether it is of other data, unless it was cut short in a run of as many `epochs`."""
+        saved = self._counts().sampler
+        goes_on = (
+            epochs is not None
+            and saved["epochs"] == math.ceil(epochs)
+            and saved["next"] < epochs * saved["length"]
+        )
+        return saved["length"] != length and not goes_on
+
+    def load(self, sampler: Sampler, objects: Mapping[str, Any], new_stage: bool) -> None:
+        """A `new_stage` begins at the first epoch of its data."""
         counts, states = self._counts(), self._states()
-        length = counts.sampler["length"]
-        if length == sampler.length or counts.sampler["next"] >= until_epoch * length:
+        if new_stage or counts.sampler["length"] == sampler.length:
             state = sampler.resumed(counts.sampler)
         else:
             state = _as_far_as(counts.sampler, sampler)
@@ -79,12 +89,15 @@ class Saved(NamedTuple):
             else:
                 restoring.log_fresh(name)
 
-    def resume(self, replica: PlannedReplica) -> None:
+    def resume(self, replica: PlannedReplica, new_stage: bool) -> None:
         """Comes after `load`, and before the run is founded."""
         counts, notes = self._counts(), replica.state.notes
-        notes["epoch_step"] = counts.epoch_step
+        notes["epoch_step"] = 0 if new_stage else counts.epoch_step
         notes["founded_ns"] = max(notes["founded_ns"], counts.founded_ns + 1)
-        replica.resume_paces(counts.paces)
+        if new_stage:
+            replica.begin_stage()
+        else:
+            replica.resume_paces(counts.paces)
         replica.load_average(self._states().get("ema"))
 
     def _counts(self) -> _Counts:

@@ -107,7 +107,7 @@ class Trainer(Saving):
         self._catch_up()
         self._flow.stops = self.control.should_training_stop
         if not share or self._flow.stops:
-            self.control.should_epoch_stop = True
+            self.control.should_epoch_stop = self._flow.ran_out = True
             return [], None
         batches, items = super().get_batch_samples((m.batch for m in share), len(share), device)
         self._at, self._loss, self._items = 0, 0.0, None if items is None else float(items)
@@ -201,14 +201,23 @@ class _Flow(transformers.TrainerCallback):
         self._trainer, self._step = trainer, 0
         self.idle = self.stops = False
         """Whether this worker has had no batch in the epoch, and was asked to stop before one."""
+        self.ran_out = self._broken_off = False
+        """Whether the epoch had no more batches, and whether a callback ended it before that."""
 
     def on_train_begin(self, args: Any, state: Any, control: Any, **given: Any) -> None:
         self._trainer.enter(given["train_dataloader"])
+        self._broken_off = False
         self._follow(state)
 
     def on_epoch_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        if self._broken_off:
+            raise ConfigError(
+                f"A callback set should_epoch_stop at step {self._step}, and the group cannot skip "
+                "the rest of an epoch. This worker has left, and save_model() still works. For a "
+                "shorter run, use max_steps or should_training_stop."
+            )
         self._trainer.group.begin_epoch()
-        self.idle, self.stops = True, False
+        self.idle, self.stops, self.ran_out = True, False, False
 
     def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         """A worker may pass several steps at once, and so the one that was due."""
@@ -241,7 +250,10 @@ class _Flow(transformers.TrainerCallback):
         self._follow(state)
         ended = state.global_step >= state.max_steps
         stops = self.stops if self.idle else control.should_training_stop
-        control.should_training_stop = ended or stops
+        replica = self._trainer.group.replica
+        self._broken_off = not (self.ran_out or replica.finished())
+        is_last = args.max_steps <= 0 and replica.sampler.epoch + 1 >= args.num_train_epochs
+        control.should_training_stop = ended or stops or (self._broken_off and is_last)
         control.should_save |= ended and self.idle and args.save_strategy == "steps"
 
     def on_train_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
