@@ -1,6 +1,6 @@
 # Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Fixed.
 
 **Found by.** An independent test of the fixes, by a model.
 
@@ -8,7 +8,11 @@ Subject: Connectors. Rank 3. Open.
 
 **Cause.** The group has no batch left to give.
 
-**Tried.** Nothing was built. Outside the loop, a look cannot be told from a second training loop, which must get nothing.
+**Fix.** Once the run has ended, the loader gives the program's own batches. A look cannot be told from a second training loop
+until that calls `backward`. That call does nothing, and ends the loop. To raise there lost, since such a loop ended well before.
+
+**Cost.** A loop that trains on after the run's end makes one forward pass, and counts a turn, for nothing.
 
 **Test.**
-`tests/torch/test_integrations_alone.py::test_a_look_after_the_last_epoch_gives_a_batch`
+`tests/torch/test_integrations_alone.py::test_a_look_after_the_last_epoch_gives_a_batch` and
+`test_a_training_loop_after_the_runs_end_changes_nothing`

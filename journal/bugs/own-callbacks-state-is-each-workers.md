@@ -1,6 +1,6 @@
 # A joiner lacks the state of a program's own callbacks and registered objects
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** A reading of the connectors, by a model.
 
@@ -9,8 +9,17 @@ writes hold that. By reading, Lightning's callbacks and Accelerate's `register_f
 
 **Cause.** A joiner replays steps without the loop, so no hook runs for them.
 
-**What was tried.** Only considered. Copying a member's state at the join would miss the replayed steps, and the tally
-would overwrite what is rightly one worker's, such as a timer. Objects that are given as `extra` and advanced in
-`after_step` are right.
+**Fix.** Each worker counts the steps that its hooks have run for. The first three ranks put that count and the states in the
+note of each commit, and all do once those have fallen silent. The state with the most steps is replicated. A worker with fewer
+loads it just after its commit, where the teller was when it read it, so the step's remaining hooks run once on both. That
+also mends a member that has sat a step out. An object that changes during a commit is a clock, or wraps the group's own
+state, and is left alone. So are the tools' own callbacks.
 
-**Test.** `tests/known/test_connectors.py::test_a_joiner_has_the_state_of_a_programs_own_callback`
+**Options that lost.** Seeded state is copied at the join, and would miss the replayed steps. A state that is told only when a
+joiner asks comes a step late, and the joiner may write that step's checkpoint. If all workers told, each record would grow
+with the group.
+
+**Cost.** A program with such objects has them read twice in each step, and each record grows by up to 6 KiB. An object that
+is meant to differ by worker must be given as `seeded`. [Large states are not covered](large-hooked-state-is-each-workers.md).
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_the_state_of_a_programs_own_callback`

@@ -10,8 +10,8 @@ well.
 **Cause.** [Going on at the same share of the epochs](resume-with-other-length-trains-at-zero.md) held also for a run that
 had ended, or had no schedule.
 
-**Fix.** Accelerate begins at the first epoch unless a schedule follows the data and has some way to go. `Trainer` and
-Lightning keep the count of epochs in their own checkpoints, and go on with it.
+**Fix.** Accelerate begins at the first epoch unless a schedule follows the data and [the saved run was cut short](second-stage-skips-new-data.md).
+`Trainer` and Lightning keep the count of epochs in their own checkpoints, and go on with it.
 
 **Cost.** None.
 

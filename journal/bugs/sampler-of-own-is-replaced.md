@@ -10,6 +10,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** Both must iterate as PyTorch's or Accelerate's do, over the whole data set. Others are refused before the run.
 
-**Cost.** [A loader that only passes its batches on](passing-loader-is-refused.md) is refused too.
+**Cost.** At first, [a loader that only passes its batches on](passing-loader-is-refused.md) was refused too.
 
 **Test.** `tests/torch/test_integrations_alone.py::test_a_loader_that_chooses_or_changes_its_samples_is_refused`

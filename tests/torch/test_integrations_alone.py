@@ -1,9 +1,12 @@
 """A lone worker does what the plain tool does, or refuses by name."""
 
 import functools
+import itertools
 import math
 import os
+import queue
 import shutil
+import threading
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -21,6 +24,7 @@ from tests.torch import job
 from tests.torch.test_integrations import (
     DATA,
     Accelerator,
+    Group,
     Module,
     Strategy,
     Trainer,
@@ -306,27 +310,87 @@ def test_an_outage_between_two_epochs_is_waited_out(group, monkeypatch):
     assert (loop.group.step, loop.group.replica.sampler.skipped) == (12, 0)
 
 
-class Normalizing(torch.utils.data.DataLoader):
-    def __iter__(self):
-        yield from super().__iter__()
+def subclassed(own, dataset=DATA, **options):
+    """A loader whose `__iter__` gives what `own` makes of PyTorch's."""
+
+    class Subclassed(torch.utils.data.DataLoader):
+        def __iter__(self):
+            return iter(own(super().__iter__()))
+
+    return Subclassed(dataset, 2, **options)
 
 
-class Even(torch.utils.data.RandomSampler):
-    def __iter__(self):
-        return (index // 2 * 2 for index in super().__iter__())
+def sampled(kind, own):
+    class Ordering(kind):
+        def __iter__(self):
+            return iter(own(super().__iter__()))
+
+    return loader_of(sampler=Ordering(DATA))
+
+
+def halved(batch):
+    batch["input_ids"] //= 2
+    return batch
+
+
+def prefetched(batches):
+    def fetch():
+        for batch in itertools.chain(batches, [None]):
+            ready.put(batch and {key: each.to("cpu", copy=True) for key, each in batch.items()})
+
+    ready = queue.Queue(3)
+    threading.Thread(target=fetch, daemon=True).start()
+    return iter(ready.get, None)
+
+
+RANDOM, SEQUENTIAL = torch.utils.data.RandomSampler, torch.utils.data.SequentialSampler
 
 
 @pytest.mark.parametrize(
     ("loader", "name"),
     [
-        (loader_of(sampler=torch.utils.data.SequentialSampler(range(20))), "SequentialSampler"),
-        (loader_of(sampler=Even(DATA)), "Even"),
-        (Normalizing(DATA, 2), "Normalizing"),
+        (loader_of(sampler=SEQUENTIAL(range(20))), "SequentialSampler"),
+        (sampled(RANDOM, lambda order: (index // 2 * 2 for index in order)), "Ordering"),
+        (sampled(RANDOM, sorted), "Ordering"),
+        (sampled(SEQUENTIAL, lambda order: [*order][::-1]), "Ordering"),
+        (subclassed(lambda batches: map(halved, batches)), "Subclassed"),
+        (subclassed(lambda batches: itertools.islice(batches, 11)), "Subclassed"),
+        (subclassed(itertools.cycle), "Subclassed"),
+        (subclassed(lambda _: loader_of(DATA[::-1])), "Subclassed"),
     ],
 )
 def test_a_loader_that_chooses_or_changes_its_samples_is_refused(group, loader, name):
-    with pytest.raises(ConfigError, match=name):
+    with pytest.raises(ConfigError, match=f"{name}.*Nothing was started"):
         fit(group(), loader=loader)
+
+
+def test_a_loader_that_leaves_out_a_later_batch_is_refused_before_its_step(group):
+    def without_one(batches):
+        return (each for each in batches if not each["input_ids"][0].equal(DATA[8]["input_ids"]))
+
+    with pytest.raises(ConfigError, match=r"Subclassed.*Nothing was committed"):
+        fit(own := group(), loader=subclassed(without_one))
+    assert own.step == 2
+
+
+@pytest.mark.parametrize(
+    "loader", [subclassed(iter), subclassed(prefetched), sampled(SEQUENTIAL, list)]
+)
+def test_a_loader_that_only_passes_its_batches_on_trains(group, loader):
+    ours, plain = fit(group(), loader=loader), fit(None, loader=loader)
+    assert ours.seen == plain.seen
+    assert_near(ours, plain)
+
+
+def test_a_sampler_that_only_passes_its_shuffle_on_trains(group):
+    usual = fit(group(), loader=loader_of(shuffle=True))
+    assert_same(fit(group(), loader=sampled(RANDOM, list)), usual)
+
+
+def test_a_loaders_own_iter_is_left_out_as_accelerate_leaves_it_out(group, monkeypatch):
+    doubling = functools.partial(subclassed, lambda batches: (2 * each for each in batches))
+    monkeypatch.setitem(globals(), "loader_of", doubling)
+    assert_near(Loop(group()).run(), Loop(None).run())
 
 
 def test_a_tools_checkpoint_carries_the_revocations(group, configs, tmp_path, monkeypatch):
@@ -444,6 +508,12 @@ def skips_batches(loop, batch):
         loop.usual(batch)
 
 
+def clips_by_value(loop, batch):
+    loop.backward(batch)
+    loop.accelerator.clip_grad_value_(loop.models.parameters(), 0.01)
+    loop.step()
+
+
 def drops_a_spike(loop, batch):
     loop.backward(batch)
     if loop.index == 2:
@@ -459,6 +529,7 @@ def drops_a_spike(loop, batch):
         (skips_batches, {}),
         (drops_a_spike, {}),
         (Loop.usual, {"drop_last": True}),
+        (clips_by_value, {}),
     ],
 )
 def test_an_accelerate_loops_calls(group, turn, loading):
@@ -526,12 +597,6 @@ def clips_one_model(loop, batch):
     loop.step()
 
 
-def clips_by_value(loop, batch):
-    loop.backward(batch)
-    loop.accelerator.clip_grad_value_(loop.models.parameters(), 1.0)
-    loop.step()
-
-
 def breaks_off(loop, batch):
     loop.usual(batch)
     return "break"
@@ -543,7 +608,6 @@ def breaks_off(loop, batch):
         (steps_no_scheduler, "each prepared scheduler once", 1),
         (steps_one_optimizer, "did not step an optimizer", 1),
         (clips_one_model, "only some of the trained parameters", 0),
-        (clips_by_value, "clip_grad_value_", 0),
         (breaks_off, "broke off an epoch", 1),
     ],
 )
@@ -553,6 +617,49 @@ def test_an_accelerate_loop_that_the_group_cannot_follow(group, turn, message, s
         loop.run(turn)
     assert loop.group.step == step
     loop.accelerator.save_state("saved")
+
+
+@pytest.mark.parametrize(("size", "found"), [(2, True), (1, False)])
+def test_clipping_by_value_is_refused_in_a_group(configs, size, found):
+    loop = Loop(Group(size, found=found, config=configs[0]))
+    with pytest.raises(ConfigError, match="clip_grad_value_"):
+        loop.accelerator.clip_grad_value_(loop.models.parameters(), 1.0)
+
+
+@pytest.mark.parametrize("length", [{"count": 4}, {"steps": 28}, {}])
+@pytest.mark.parametrize("where", ["before each batch", "before each epoch"])
+def test_a_loop_that_trains_no_more_after_a_break_has_stopped(group, length, where):
+    def run(own):
+        loop, steps = Loop(own), 0
+        for _ in loop.accelerator.epochs(**length) if own else range(4):
+            if steps == 9 and where == "before each epoch":
+                break
+            for batch in loop.loader:
+                if steps == 9:
+                    break
+                loop.usual(batch)
+                steps += 1
+        return loop.models
+
+    assert_near(run(group()), run(None))
+
+
+@pytest.mark.parametrize("gamma", [1.0, 0.9])
+def test_a_scheduler_may_be_stepped_after_each_epoch_if_it_changes_no_rate(group, gamma):
+    def run(own):
+        (loop := Loop(own)).scheduler.scheduler.gamma = gamma
+        for _ in loop.accelerator.epochs(2) if own else range(2):
+            for batch in loop.loader:
+                steps_no_scheduler(loop, batch)
+                loop.models.zero_grad()
+            loop.scheduler.step()
+        return loop.models
+
+    if gamma == 1:
+        assert_near(run(group()), run(None))
+    else:
+        with pytest.raises(ConfigError, match="each prepared scheduler once"):
+            run(group())
 
 
 def test_a_break_in_the_last_epoch_ends_the_run(group):
@@ -624,13 +731,25 @@ def test_a_look_after_an_epochs_last_step_leaves_the_epochs_apart(group):
     assert [index for index, _ in seen] == [*range(7)] * 2
 
 
-@pytest.mark.xfail(reason="No batch is left to give.", raises=StopIteration, strict=True)
-def test_a_look_after_the_last_epoch_gives_a_batch(group):
-    loop = Loop(group())
+@pytest.mark.parametrize("breaks", [False, True])
+def test_a_look_after_the_last_epoch_gives_a_batch(group, breaks):
+    loop = Loop(group(), data := list(torch.randn(4, 2)))
     for _ in loop.accelerator.epochs(1):
         for batch in loop.loader:
             loop.usual(batch)
-        next(iter(loop.loader))
+            if breaks and loop.group.step == 2:
+                break
+        assert next(iter(loop.loader)).equal(torch.stack(data[:2]))
+
+
+def test_a_training_loop_after_the_runs_end_changes_nothing(group):
+    loop, turns = Loop(group()), 0
+    for _ in loop.accelerator.epochs(steps=7):
+        for batch in itertools.chain(loop.loader, loop.loader):
+            loop.usual(batch)
+            turns += 1
+    assert (turns, loop.group.step) == (8, 7)
+    assert_near(loop.models, Loop(None).run(epochs=1))
 
 
 @pytest.mark.xfail(reason="It links every file.", raises=AssertionError, strict=True)
@@ -877,6 +996,11 @@ class Averaged(callbacks.WeightAveraging):
         {"callback": lambda: callbacks.EarlyStopping("loss", 9.0, 0), "min_epochs": 3},
         {"callback": lambda: callbacks.EMAWeightAveraging(decay=0.8, update_every_n_steps=2)},
         {"precision": "64-true"},
+        *(
+            {"callback": functools.partial(callbacks.GradientAccumulationScheduler, factors)}
+            | {"accumulate_grad_batches": 1}
+            for factors in ({0: 1}, {0: 4}, {0: 3, 1: 3, 3: 1})
+        ),
     ],
     ids=lambda options: next(iter(options)),
 )

@@ -14,11 +14,13 @@ from typing import Any
 import accelerate
 import torch
 from accelerate.optimizer import AcceleratedOptimizer
+from accelerate.scheduler import AcceleratedScheduler
 from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.integrations import folders
 from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_values
+from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.integrations.versions import require_names
 from swarmfill.torch.stepping import params_of
@@ -41,8 +43,10 @@ class Accelerator(accelerate.Accelerator):
         self._loader: _Loader | None = None
         self._turn: _Turn | None = None
         self._in_epoch = False
-        self._ahead = False
-        """The group has stepped a scheduler that the loop has not. No rate may change any more."""
+        self._ahead = Counter[int]()
+        """Each scheduler's steps that the loop has left out. With any, no rate may change."""
+        self._broken_off = self._overran = False
+        """The loop has left an epoch unfinished, or has tried to train after the run's end."""
         self._outer: weakref.ref[Any] | None = None
         self._loss: Any = None
 
@@ -70,27 +74,26 @@ class Accelerator(accelerate.Accelerator):
             seed=saved.seed if saved else self._loader.seed,
             saved=saved,
             counts_epochs=False,
+            iterates=False,  # `prepare` makes a loader of its own.
+            hooked=[Kept.of(each) for each in self._custom_objects if not self._replicates(each)],
         )
         try:
             while group.replica.steps_left():
                 self._in_epoch, self._outer, step = False, None, group.step
                 yield (epoch := group.replica.sampler.epoch)
                 if self._in_epoch and not group.replica.finished():
-                    if count is not None and epoch + 1 >= count:  # No other would have begun.
-                        group.end()
-                        break
-                    raise ConfigError(
-                        f"The loop broke off an epoch at step {group.step}, and the group cannot "
-                        "skip the rest of one. This worker has left, and save_state() still works. "
-                        "For a shorter run, use epochs(steps=...), or break out of both loops."
-                    )
+                    # The program means to stop, unless it trains in a later epoch.
+                    group.end()
+                    self._turn, self._broken_off = None, True
+                    yield from range(epoch + 1, epoch + 2 if count is None else math.ceil(count))
+                    break
                 if group.step == step:
                     raise ValueError("Loop over the prepared training loader in each epoch.")
         except GeneratorExit:  # The program has broken out of both loops.
             group.end()
             raise
         finally:
-            self._turn = None
+            self._turn, self._broken_off, self._overran = None, False, False
             if not group.replica.steps_left():
                 group.end()
             group.close()
@@ -125,6 +128,9 @@ class Accelerator(accelerate.Accelerator):
 
     def backward(self, loss: torch.Tensor, **kwargs: Any) -> None:
         """Each batch counts by its samples, also where a step has fewer than usual."""
+        if self._at_the_end():
+            self._overran = True
+            return
         if self._turn and self._turn.stepped:
             raise ValueError(
                 "A step of the group moves every optimizer at once, so call each backward() of a "
@@ -151,10 +157,13 @@ class Accelerator(accelerate.Accelerator):
         return super().clip_grad_norm_(given, math.inf)
 
     def clip_grad_value_(self, parameters: Any, clip_value: float) -> None:
-        raise ConfigError(
-            "clip_grad_value_ would clip this worker's gradient, and not the group's mean. Nothing "
-            "was committed. Use clip_grad_norm_, with Group(..., clip_norm=...)."
-        )
+        """Only the gradient of a founder that trains alone is the group's mean."""
+        if not (self.group.founds and self.group.size == 1):
+            raise ConfigError(
+                "clip_grad_value_ would clip this worker's gradient, and not the group's mean. "
+                "Nothing was committed. Use clip_grad_norm_, with Group(..., clip_norm=...)."
+            )
+        super().clip_grad_value_(parameters, clip_value)
 
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
         """Of the workers that ask for one checkpoint, one writes it."""
@@ -198,13 +207,27 @@ class Accelerator(accelerate.Accelerator):
 
     def batches(self) -> Iterator[Any]:
         """A look from inside the loop, after a step, must not begin the next epoch."""
-        if self._loader and self._outer and self._outer() and self._turn and self._turn.stepped:
-            device = self.device if self.device_placement else None
-            return (send_to_device(b, device) if device else b for b in self._loader.target)
+        looks = self._outer and self._outer() and self._turn and self._turn.stepped
+        if self.group.running and not (looks or self.group.replica.steps_left()):
+            self._turn = None  # The loop may have broken off after the last step.
+        if looks or self._broken_off or self._at_the_end():
+            return self._own_batches()
         batches = self._batches()
         if not (self._outer and self._outer() and self._turn):
             self._outer = weakref.ref(batches)
         return batches
+
+    def _own_batches(self) -> Iterator[Any]:
+        """The program's loader, to look at. A loop that trains after the run's end gets no more."""
+        assert self._loader
+        for batch in self._loader.target:
+            yield send_to_device(batch, self.device) if self.device_placement else batch
+            if self._overran:
+                self._overran = False
+                return
+
+    def _at_the_end(self) -> bool:
+        return self.group.running and not (self._turn or self.group.replica.steps_left())
 
     def _batches(self) -> Iterator[Any]:
         """Those of one epoch. A step is committed by the time that its last batch's turn ends."""
@@ -233,6 +256,13 @@ class Accelerator(accelerate.Accelerator):
             else:
                 self._require_steps(turn, rates)
         self._in_epoch = False
+
+    def _replicates(self, registered: object) -> bool:
+        """Whether the group's steps change it, and not the loop."""
+        optim, modules = torch.optim, (each for model in self._models for each in model.modules())
+        stepped = optim.Optimizer, optim.lr_scheduler.LRScheduler, AcceleratedScheduler, Idle
+        ours = self._progress, self.scaler, *modules
+        return isinstance(registered, stepped) or any(registered is each for each in ours)
 
     def _numbered(self) -> dict[Path, int]:
         return folders.numbered(Path(self.project_dir, "checkpoints"), _NUMBERED)
@@ -282,12 +312,19 @@ class Accelerator(accelerate.Accelerator):
                 "moves every one. save_state() still works. Call its step() for each batch, or its "
                 "zero_grad() before the others step."
             )
-        counts = {turn.scheduled[id(each)] for each in self._schedulers}
-        self._ahead |= 0 in counts
-        if counts - {0, 1} or (self._ahead and _rates_of(self._optimizers) != rates_before):
+        for each in map(id, self._schedulers):
+            self._ahead[each] += 1 - turn.scheduled[each]
+        changed = _rates_of(self._optimizers) != rates_before
+        if any(steps < 0 or (steps and changed) for steps in self._ahead.values()):
             raise _unscheduled()
 
     def _require_turn(self, call: str) -> _Turn:
+        if self._broken_off:
+            raise ConfigError(
+                f"The loop broke off an epoch at step {self.group.step}, and the group cannot "
+                "skip the rest of one. This worker has left, and save_state() still works. "
+                "For a shorter run, use epochs(steps=...), or break out of both loops."
+            )
         if not self._turn:
             raise ConfigError(
                 f"{call} was called for a batch that did not come from the prepared training "
@@ -299,6 +336,9 @@ class Accelerator(accelerate.Accelerator):
     def _on_step(self, optimizer: _Optimizer) -> None:
         if not (self._turn or _with_gradients(optimizer)):  # As after an epoch's last batch.
             return
+        if self._at_the_end():
+            self._overran = True
+            return
         turn = self._require_turn("optimizer.step()")
         if self.sync_gradients and not turn.stepped:
             turn.due = {id(each) for each in self._optimizers if _with_gradients(each)}
@@ -306,9 +346,12 @@ class Accelerator(accelerate.Accelerator):
         turn.stepped.add(id(optimizer))
 
     def _on_scheduler_step(self, scheduler: Any) -> None:
-        if not self._turn:
+        if self._turn:
+            self._turn.scheduled[id(scheduler)] += 1
+        elif self._ahead[id(scheduler)]:
+            self._ahead[id(scheduler)] -= 1
+        elif not self._overran:
             raise _unscheduled()
-        self._turn.scheduled[id(scheduler)] += 1
 
     def _may_clear(self) -> bool:
         """Before a `backward`, it would throw away the step's earlier batches, which count."""

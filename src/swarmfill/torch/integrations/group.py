@@ -19,8 +19,9 @@ from torch.utils import data
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec
-from swarmfill.torch.integrations import stages
+from swarmfill.torch.integrations import passing, stages
 from swarmfill.torch.integrations.folders import Stamp
+from swarmfill.torch.integrations.hooked import Hooked, Kept
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
@@ -100,13 +101,17 @@ class Group:
         tally: Tally | None = None,
         further: Mapping[str, Any] | None = None,
         counts_epochs: bool = True,
+        hooked: Sequence[Kept] = (),
+        iterates: bool = True,
     ) -> None:
         """Founds or joins. The run ends after `steps` or `epochs`, whichever comes first.
 
         Each schedule has how many steps, or epochs, lie between two of its own. The program made
         them for `epoch_steps` steps in an epoch. A founder goes on from what was `saved`.
         `further` options of `Replica` take the place of the program's. A tool that `counts_epochs`
-        in its checkpoints goes on with that count on another data set.
+        in its checkpoints goes on with that count on another data set. `hooked` are the
+        program's own objects in those checkpoints. A tool that `iterates` the loader itself would
+        run a subclass's `__iter__`.
         """
         by_step = steps is not None and (epochs is None or steps < epochs * epoch_steps)
         rates = [Fraction(1 if by_step else epoch_steps, every) for every in schedules.values()]
@@ -133,6 +138,9 @@ class Group:
             shuffle=_shuffles(loader),
             seed=seed,
         )
+        self._subclassed = loader if iterates and passing.is_own(loader) else None
+        if self._subclassed is not None:
+            passing.try_loader(loader, self._loading)
         saved, new_stage = saved if self.founds else None, False
         if saved:
             scheduled = epochs if paces and not by_step else None
@@ -150,6 +158,9 @@ class Group:
         self.running = self.began = True
         self._tally, self._tally_step, self._looked_at = tally, -1, self.step
         self.follow_tally()
+        given = set(map(id, self._objects().values()))
+        own = (each for each in hooked if id(each.target) not in given)
+        self._hooked = Hooked(own, self.step if self.founds else 0)
 
     def begin_epoch(self) -> None:
         """`next_share` then gives what is left of the group's epoch."""
@@ -163,7 +174,10 @@ class Group:
         while not self.share and (share := next(self._shares, None)) is not None:
             self.share = share
             if not share:
-                self.commit(None)
+                self._commit(None, 0)
+            elif self._subclassed is not None:
+                passing.require_passed(self._subclassed, [m.batch for m in share], "committed")
+        self._hooked.catch_up(self.replica.hooked)
         return self.share
 
     def commit(self, loss: torch.Tensor | float | None, weight: float | None = None) -> None:
@@ -171,9 +185,11 @@ class Group:
         assert self.share is not None
         if weight is None:
             weight = sum(micro.samples for micro in self.share)
-        self._tell_tally()
-        self.worker.commit(loss, weight if weight and loss is not None else NO_WEIGHT)
-        self.share = None
+        replica = self.replica
+        replica.telling_hooked = self._hooked.before_commit(self.worker.rank, replica.hooked)
+        self._commit(loss, weight)
+        replica.telling_hooked = None
+        self._hooked.after_commit(self.step, replica.hooked)
 
     def fraction(self, at: int) -> float:
         """How much of the `share` this one of its batches is. The last of an epoch may be short."""
@@ -225,6 +241,11 @@ class Group:
     @property
     def stamp(self) -> Stamp:
         return Stamp(self.replica.state.notes["founded_ns"], self.step, self.worker.core.name)
+
+    def _commit(self, loss: torch.Tensor | float | None, weight: float) -> None:
+        self._tell_tally()
+        self.worker.commit(loss, weight if weight and loss is not None else NO_WEIGHT)
+        self.share = None
 
     def _found(self, saved: Saved | None, new_stage: bool, tally: Tally | None) -> None:
         notes = self.replica.state.notes
@@ -319,11 +340,6 @@ def _dataset_of(loader: Any) -> Any:
             "The group hands out samples by index, so it needs one DataLoader over a data set that "
             "has a length and indices. Nothing was started."
         )
-    if not _iterates_as_usual(loader):
-        raise ConfigError(
-            f"The group loads the batches itself, and cannot follow the __iter__ of "
-            f"{type(loader).__name__}. Nothing was started. Do its work in a collate_fn."
-        )
     return loader.dataset
 
 
@@ -337,13 +353,12 @@ def _shuffles(loader: Any) -> bool:
     order = loader.batch_sampler.sampler
     shuffles = isinstance(order, data.RandomSampler) and not order.replacement
     known = shuffles or isinstance(order, data.SequentialSampler)
-    if not (known and _iterates_as_usual(order) and len(order) == len(loader.dataset)):
+    if not (known and len(order) == len(loader.dataset)):
+        raise _unknown_order(order)
+    kind = data.RandomSampler if shuffles else data.SequentialSampler
+    if passing.is_own(order) and not passing.passes_order(order, kind):
         raise _unknown_order(order)
     return shuffles
-
-
-def _iterates_as_usual(source: Any) -> bool:
-    return type(source).__iter__.__module__.partition(".")[0] in ("torch", "accelerate")
 
 
 def _unknown_order(order: object) -> ConfigError:

@@ -24,6 +24,7 @@ from swarmfill.torch.integrations.group import (
     require_one_process,
     require_values,
 )
+from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved, require_saved
 from swarmfill.torch.integrations.validation import Validation
 from swarmfill.torch.integrations.versions import require_names
@@ -84,7 +85,7 @@ class Strategy(SingleDeviceStrategy):
     def process_dataloader(self, dataloader: Any) -> Any:
         if not self._trainer.training:
             return dataloader
-        self._loader, self._accumulate = dataloader, self._trainer.accumulate_grad_batches
+        self._loader, self._accumulate = dataloader, _accumulation_of(self._trainer)
         self._epoch_steps = self.group.steps_in(dataloader, self._accumulate)
         return _Loader(dataloader, self._epoch_steps * self._accumulate, self._batches)
 
@@ -117,6 +118,7 @@ class Strategy(SingleDeviceStrategy):
             saved=saved,
             tally=_tally_of(trainer),
             further=self._averaging.options(),
+            hooked=[Kept.of(each) for each in trainer.callbacks if _has_own_state(each)],
         )
         self._averaging.take_over(self._require_end)
         for each in configs:
@@ -272,6 +274,27 @@ def _tally_of(trainer: Any) -> Tally | None:
     return Tally(read, write) if stoppers else None
 
 
+def _accumulation_of(trainer: Any) -> int:
+    """A `GradientAccumulationScheduler` sets it only as each epoch begins."""
+    factors = {
+        each.get_accumulate_grad_batches(epoch)
+        for each in trainer.callbacks
+        if isinstance(each, callbacks.GradientAccumulationScheduler)
+        for epoch in each.epochs
+        if not epoch >= trainer.max_epochs > 0
+    }
+    if len(factors) > 1:
+        raise _cannot_follow("a GradientAccumulationScheduler with several factors", "started")
+    return int(factors.pop() if factors else trainer.accumulate_grad_batches)
+
+
+def _has_own_state(callback: Any) -> bool:
+    """That of Lightning's own is the group's already, or is about this worker's files and time."""
+    *owners, _ = (kind for kind in type(callback).__mro__ if "state_dict" in vars(kind))
+    bundled = any(kind.__module__.startswith("lightning.") for kind in owners)
+    return bool(owners) and not (bundled or isinstance(callback, callbacks.Checkpoint))
+
+
 def _set(counts: object, value: int) -> None:
     vars(counts).update(dict.fromkeys(vars(counts), value))
 
@@ -290,7 +313,6 @@ def _require_replayable(trainer: Any) -> None:
             kind.__name__: any(isinstance(each, kind) for each in trainer.callbacks)
             for kind in (
                 callbacks.BatchSizeFinder,
-                callbacks.GradientAccumulationScheduler,
                 callbacks.LearningRateFinder,
                 callbacks.StochasticWeightAveraging,
             )

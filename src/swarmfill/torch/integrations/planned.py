@@ -20,10 +20,10 @@ from swarmfill.worker import api, blame
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
-_IDLE, _STOP, _TOLD = b"\2i", b"\2s", b"\2t"
-"""How a note begins: its worker had no batch, ends the run, or tells of an evaluation."""
+_IDLE, _STOP, _TOLD, _HOOKED = b"\2i", b"\2s", b"\2t", b"\2h"
+"""How a note begins: its worker had no batch, ends the run, or tells a tally or hooks' state."""
 _TOLD_HEAD = struct.Struct("<2sQH")
-"""Then the step of the tally that it builds on, and the size of the new one."""
+"""Then a step, and the size of what is told."""
 
 
 class Plan(NamedTuple):
@@ -79,6 +79,7 @@ class PlannedReplica(Replica):
         """For what this worker alone keeps of each step, also of one that its loop never sees."""
         self.telling: tuple[int, bytes] | None = None
         """A new `tally` for the next commit, with the step of the one that it builds on."""
+        self.telling_hooked: tuple[int, bytes] | None = None
         self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
         self._epoch = self._epoch_before = 0
@@ -99,6 +100,12 @@ class PlannedReplica(Replica):
         """What the tool keeps of its evaluations, and the step that last changed it."""
         step, content = self.state.notes.get("tally", (0, b""))
         return step, content
+
+    @property
+    def hooked(self) -> tuple[int, bytes]:
+        """Of the states of the program's hooks that were told, the one with the most steps."""
+        steps, content = self.state.notes.get("hooked", (0, b""))
+        return steps, content
 
     @property
     def progress(self) -> Fraction:
@@ -212,9 +219,9 @@ class PlannedReplica(Replica):
     def send(self, core: api.Worker, gradient: Any, weight: float) -> Commit:
         if gradient is not None and not blame.decode_notes(self.note):
             head = _IDLE if self._sits_out else b""
-            if self.telling:
-                step, content = self.telling
-                head += _TOLD_HEAD.pack(_TOLD, step, len(content)) + content
+            for kind, told in ((_TOLD, self.telling), (_HOOKED, self.telling_hooked)):
+                if told:
+                    head += _TOLD_HEAD.pack(kind, told[0], len(told[1])) + told[1]
             self.note = (_STOP if self.asks_to_stop else head) + self.note
         return super().send(core, gradient, weight)
 
@@ -230,10 +237,13 @@ class PlannedReplica(Replica):
         notes["leader"] = _leader_of(update)
         for rank in sorted(update.notes):
             note = update.notes[rank].removeprefix(_IDLE)
-            if note.startswith(_TOLD):
-                _, step, size = _TOLD_HEAD.unpack_from(note)
-                if step == self.tally[0]:
-                    notes["tally"] = update.step, note[_TOLD_HEAD.size :][:size]
+            while note.startswith((_TOLD, _HOOKED)):
+                kind, step, size = _TOLD_HEAD.unpack_from(note)
+                content, note = note[_TOLD_HEAD.size :][:size], note[_TOLD_HEAD.size + size :]
+                if kind == _TOLD and step == self.tally[0]:
+                    notes["tally"] = update.step, content
+                elif kind == _HOOKED and step > self.hooked[0]:
+                    notes["hooked"] = step, content
         self._since_log.add(self.loss)
         self._since_start.add(self.loss)
         self.on_update(update)

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import sys
 from typing import Any
 
 import torch
 import transformers
+from transformers.trainer_callback import ExportableState
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.integrations.group import (
@@ -17,6 +19,7 @@ from swarmfill.torch.integrations.group import (
     require_one_process,
     require_values,
 )
+from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in
 from swarmfill.torch.integrations.versions import require_names
 
@@ -88,6 +91,11 @@ class Trainer(Saving):
             seed=args.seed if args.data_seed is None else args.data_seed,
             saved=self._saved,
             tally=Tally(self._read_tally, self._write_tally),
+            hooked=[
+                Kept(each, functools.partial(_attributes, each), vars(each).update)
+                for each in self.callback_handler.callbacks
+                if isinstance(each, ExportableState) and each not in self._stoppers
+            ],
         )
         self.begin_saving()
         self.optimizer: Any = Idle(self.optimizer, self._commit)
@@ -192,6 +200,12 @@ class Trainer(Saving):
         self.state.best_metric, self.state.best_global_step, counts = tally
         for each, count in zip(self._stoppers, counts, strict=False):
             each.early_stopping_patience_counter = count
+
+
+def _attributes(callback: Any) -> dict[str, Any]:
+    """Those that a resume sets. One that `state` has converted cannot take its own place."""
+    own, exported = vars(callback), callback.state().get("attributes", {})
+    return {name: each for name, each in exported.items() if type(own.get(name)) is type(each)}
 
 
 class _Flow(transformers.TrainerCallback):

@@ -1,0 +1,19 @@
+# A joiner lacks a large state of a program's own callback or registered object
+
+Subject: Connectors. Rank 2. Open.
+
+**Found by.** The fix for [small states](own-callbacks-state-is-each-workers.md), by a model.
+
+**How it showed.** A registered object with a tensor of 4 KB counts fewer steps on a joiner. An average of the weights that the
+loop keeps would begin there from the joiner's first weights. A warning names the object. A small state also lacks the steps
+that its worker has sat out since its last batch, so a checkpoint that this worker writes just then may be a step behind.
+
+**Cause.** A commit's note has 4 KiB. Hooks do not run for a step without a batch, and the state after a step's hooks is told
+only with the next step.
+
+**Tried.** Notes carry up to 2 KiB. Seeded state is copied twice at every step, which an average of the model cannot afford,
+and would still miss the replayed steps. To run `on_step_end` for a step that was sat out would break callbacks that pair it with
+`on_step_begin`. To refuse such objects would end runs that no worker ever joins late. Given as `extra` and changed in
+`after_step`, they are right.
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object`

@@ -1,0 +1,147 @@
+"""The state of a program's own callbacks and registered objects is the group's."""
+
+import functools
+import random
+
+import pytest
+import torch
+
+from swarmfill.torch.integrations.hooked import Hooked, Kept
+from tests.torch.test_integrations import DATA, lightning, loader_of, trainer_of, transformers
+from tests.torch.test_integrations_alone import Loop, Steps, fit
+from tests.torch.test_integrations_together import hear, hooks, tell, together  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+class Counting(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
+    def __init__(self):
+        self.begun = self.ended = 0
+
+    def on_step_begin(self, args, state, control, **_):
+        self.begun += 1
+
+    def on_step_end(self, args, state, control, **_):
+        self.ended += 1
+
+    def state(self):
+        return {"args": {}, "attributes": vars(self).copy()}
+
+
+class Large(Steps):
+    def state_dict(self):
+        return {"count": self.count, "average": torch.zeros(1000)}
+
+
+def meet(group):
+    """The second worker joins at step 5. No epoch ends, so every step has a batch for both."""
+    if not group.founds:
+        tell("joined")
+    elif group.step == 5:
+        tell("under way")
+        hear("joined")
+
+
+def under_trainer(group, note):
+    trainer = trainer_of(group, dataset=DATA * 12, max_steps=30, save_strategy="no")
+    trainer.add_callback(counting := Counting())
+    trainer.add_callback(
+        hooks(
+            on_step_begin=lambda *_: meet(group),
+            on_step_end=lambda *_: (note(counting.begun), note(counting.ended)),
+        )
+    )
+    trainer.train()
+
+
+def under_accelerate(group, note, kind=Steps):
+    loop, steps = Loop(group, list(torch.ones(200, 2))), kind()
+    loop.accelerator.register_for_checkpointing(loop.scheduler, steps, *loop.models)
+    for _ in loop.accelerator.epochs(steps=30):
+        for batch in loop.loader:
+            meet(group)
+            loop.usual(batch)
+            steps.count += 1
+            note(steps.count)
+
+
+def under_lightning(group, note):
+    class Batches(Steps, lightning.Callback):
+        def on_train_batch_start(self, *_):
+            meet(group)
+
+        def on_train_batch_end(self, trainer, *_):
+            self.count += 1
+            note(self.count, trainer.global_step)
+
+    options = {"max_epochs": -1, "max_steps": 30, "accumulate_grad_batches": 1}
+    fit(group, loader=loader_of(DATA * 12), callback=Batches, limit_val_batches=0, **options)
+
+
+def shortfalls(together, under):  # noqa: F811
+    """By how much each worker's count fell short of the group's steps, whenever it had trained."""
+
+    def work(group, index):
+        if index:
+            hear("under way")
+        own, found = group(), []
+        under(own, lambda count, step=None: found.append((step or own.step) - count))
+        return set(found)
+
+    return together(work, size=1)
+
+
+@pytest.mark.parametrize("under", [under_trainer, under_accelerate, under_lightning])
+def test_a_joiner_has_the_state_of_a_programs_own_callback(together, under):  # noqa: F811
+    assert shortfalls(together, under) == [{0}, {0}]
+
+
+@pytest.mark.xfail(reason="A note has no room for it.", strict=False)
+def test_a_joiner_has_a_large_state_of_a_registered_object(together):  # noqa: F811
+    assert shortfalls(together, functools.partial(under_accelerate, kind=Large)) == [{0}, {0}]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_worker_that_commits_beside_a_teller_has_counted_every_step(seed):
+    def worker():
+        return (steps := Steps()), Hooked([Kept.of(steps)], 0)
+
+    dice, workers, told = random.Random(seed), [worker() for _ in range(6)], (0, b"")
+    for step in range(1, 60):
+        if dice.random() < 0.2:
+            workers[dice.randrange(1, 6)] = worker()
+        busy = [
+            (rank, *each) for rank, each in enumerate(workers) if not rank or dice.random() < 0.6
+        ]
+        tellings = [hooked.before_commit(rank, told) for rank, _, hooked in busy]
+        told = max([told, *filter(None, tellings)])
+        for _, steps, hooked in busy:
+            hooked.after_commit(step, told)
+            steps.count += 1
+            assert steps.count == step
+
+
+def test_every_worker_tells_once_the_first_have_fallen_silent():
+    hooked = Hooked([Kept.of(Steps())], 7)
+    hooked.after_commit(8, (7, b""))
+    assert [bool(hooked.before_commit(9, (steps, b""))) for steps in (7, 6)] == [False, True]
+
+
+def test_what_a_commit_changes_is_not_wound_back():
+    hooked = Hooked([Kept.of(steps := Steps())], 0)
+    hooked.before_commit(0, (0, b""))
+    steps.count += 1
+    hooked.after_commit(1, (0, b""))
+    assert hooked.before_commit(0, (0, b"")) is None
+
+
+@pytest.mark.parametrize("state", [torch.zeros(1000), [0.5] * 1000, print])
+def test_a_state_that_cannot_be_told_is_named_and_costs_no_other(state, caplog):
+    hooked = Hooked([Kept(odd := Large(), lambda: state, id), Kept.of(steps := Steps())], 0)
+    hooked.after_commit(1, (0, b""))
+    steps.count = 1
+    Hooked([Kept.of(odd), Kept.of(theirs := Steps())], 0).catch_up(
+        hooked.before_commit(0, (0, b""))
+    )
+    assert theirs.count == 1
+    assert caplog.text.count("A joiner will lack the state of Large") == 1
