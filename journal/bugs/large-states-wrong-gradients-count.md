@@ -4,11 +4,29 @@ Subject: States. Rank 1. Open.
 
 Found by a review of the project's own record, by a model. A state that takes over 2% of a step to hash is
 checked a spot at a time. Until a flipped bit's spot comes, that member's gradients count if they stay within
-8 times the usual peak.
+8 times the usual peak. All members apply the same updates, so they stay alike.
 
-Only a hash of every byte after each gradient would prevent it, and a hash beside the gradient misses a bit
-that flips after it. That adds a whole hash to every step of the jobs that this project is for. Holding
-updates back until a turn has cleared them needs a way to undo `apply`. Neither was built. All members apply
-the same updates, so they stay alike.
+**Nothing short of reading every byte after every gradient prevents it.** Take any check that leaves a byte
+unread between a gradient and its use. A run in which that byte flipped before the gradient, and one in which
+nothing flipped, show the check the same bytes, and two gradients of the usual size from different data. Nor
+is there a cheaper read than the hash: on two cores, 6 GB hashed in 0.19 to 0.20 s, and a bare OR of its
+words took 0.16 to 0.31 s.
+
+**Tried.** Both ways to hash at every step were built. Each cell is the mean step with the hashing on over that
+with it off, in two runs of `benchmarks.audits --gb 6 --members 2 --steps 25`, on two cores for each worker
+of a shared machine. The load for each core is that of 24 GB on eight.
+
+| | a trainer that waits 400 ms | one that computes on its cores | wrong gradients that count |
+| --- | --- | --- | --- |
+| Spots, as they are | 1.00, 1.00 | 1.06, 1.16 | Those of 16 to 19 s |
+| Every byte beside each gradient | 1.01, 1.05 | 1.91, 1.76 | One, if the bit flips after its block was hashed |
+| Every byte after each gradient | 1.77, 1.90 | 1.56, 1.69 | None |
+
+The last is a fix, and needs only `AUDIT_SHARE` to be infinite. It was not kept, since it takes 36 to 47% of the training
+of every large run, against about 20 s of one worker's gradients for each flipped bit. A standby would have to hash at
+every step too. The second is no fix, and is as dear wherever the cores are in use.
+
+Not built: hashing while the sum travels, and holding the proposal until the roots have come. It saves time only where a sum
+takes as long as a hash, and it changes how every step is decided. Holding updates back until a turn has cleared them needs a way to undo `apply`.
 
 Test: `tests/known/test_witness.py::test_no_gradient_from_a_large_states_flipped_bit_counts`.

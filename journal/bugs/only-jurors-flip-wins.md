@@ -2,12 +2,16 @@
 
 Subject: States. Rank 2. Open.
 
-Found by a census of the simulator's excused runs, by a model. A bit flips in a group's only juror, as in a
-founder before step 2. The others' `apply` has never matched, or the only other is a standby, or they are
-away. They are stopped with their right states, and the run goes on with the bit.
+Found by a census of the simulator's excused runs, by a model. A bit flips in a group's only juror. The others'
+`apply` has never matched, or the only other is a standby, or they are away. They are stopped with their right
+states, and the run goes on with the bit.
 
-The same roots come about if the juror is right and the newcomers are misbuilt, so any rule is wrong in one of
-the two. Stopping the run would let one misbuilt newcomer end it. The cases in which [the order of two
-roots](../first-root.md) tells them apart are mended. The simulator still excuses the rest, and counts them.
+A flip [between `apply` and the next `commit`](only-jurors-flip-at-rest-wins.md) is mended for a state that is cheap to hash. What is left is one
+during `commit` or before a run's first step, and one in a state that is checked in spots.
+
+For a flip inside `apply` no fix is possible. In one run the juror's `apply` gives X by a flip, and the newcomer's gives Y. In
+another the juror's gives X rightly, and the newcomer is misbuilt. Every root before and after is the same in both.
+Stopping the run would let one misbuilt newcomer end it. The other cases need more hashes of everything, at [this price](large-states-wrong-gradients-count.md) for a large state.
+The simulator excuses them, and counts them.
 
 Test: `tests/known/test_witness.py::test_the_only_jurors_flip_does_not_beat_a_newcomers_right_state`.

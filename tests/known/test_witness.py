@@ -6,7 +6,6 @@ import numpy as np
 import pytest
 
 from swarmfill.lab.simulator import story
-from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.net.authority import throwaway_run
@@ -21,11 +20,12 @@ from tests.simulator.staging import (
     group,
     joined,
     next_step,
+    run_briskly_until,
     take_steps,
     tight_group,
     view,
 )
-from tests.simulator.test_one_word import LAB, between_audits, keeps_its_first_state
+from tests.simulator.test_one_word import between_audits, keeps_its_first_state
 from tests.simulator.test_striped_sums import GAP_S, slow_down, striped
 from tests.transfer.test_rolling_check import landed, verdict
 
@@ -48,20 +48,11 @@ def test_no_gradient_from_a_large_states_flipped_bit_counts():
 def test_the_only_jurors_flip_does_not_beat_a_newcomers_right_state():
     world = group("a", step_s=1.5)
     joined(world, "a", proven=False)
-    take_steps(world, 1)
+    step = view(world).step
+    run_briskly_until(world, lambda: world.workers["w0"].step > step)  # It is inside `apply`.
     flip(world, "w0")
     world.timeline.run(5)
     assert keeps_its_first_state(world)
-
-
-@known("An operator cannot ask a hidden juror.")
-def test_a_checkpoint_from_outside_a_nat_is_not_the_one_open_jurors_flip():
-    world = between_audits(LAB, setup_s=4.0)
-    flip(world, "w0")
-    checkpoint = Checkpoint(world, "a", ("w0",))
-    world.timeline.run(10)
-    run = world.checker.runs[view(world).run]
-    assert not checkpoint.pulled or run.is_right(checkpoint.step, checkpoint.state)
 
 
 @known("The longest-serving juror could make a second program with the flipped one.")

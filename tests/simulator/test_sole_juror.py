@@ -47,7 +47,9 @@ def copies_of_this_very_step_repair_the_founder():
 def unproven_newcomers_keep_their_copies(standby=False):
     world = group("a", step_s=1.5)
     joiners, said = joined(world, "aaa", proven=False, standby=standby), listen(world)
-    take_steps(world, 1)  # Their first `apply` is now as likely to blame as the founder's memory.
+    step = view(world).step
+    # Inside its `apply`, so that their own first one is as likely to blame.
+    run_briskly_until(world, lambda: world.workers["w0"].step > step)
     flip(world, "w0")
     take_steps(world, 3)
     run = world.checker.runs[view(world).run]

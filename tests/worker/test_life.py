@@ -83,6 +83,9 @@ class World:
     def hash(self, effect):
         return root(self.step)
 
+    def glance(self, _):
+        return b""
+
     def cost(self, effect):
         return 0.0, 0.0
 

@@ -10,14 +10,11 @@ import swarmfill
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
+from swarmfill.worker.reseeding import Reseeder
 from tests.transfer.streams import wait_until
 
-DURING_WAIT = pytest.mark.xfail(
-    reason="It is looked at only before the first `apply`.", raises=AssertionError, strict=False
-)
 
-
-@pytest.mark.parametrize("changes_it", ["", "before", pytest.param("during", marks=DURING_WAIT)])
+@pytest.mark.parametrize("changes_it", ["", "before", "during"])
 def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, changes_it):
     keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
 
@@ -41,20 +38,40 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, c
 
     seeded, own = {"batches": 0}, {"batches": 0}
     with swarmfill.found(*terms("a"), seeded=seeded) as founder, ThreadPoolExecutor(2) as threads:
-        threads.submit(train)
+        training = threads.submit(train)
         try:
             spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
             own["batches"] -= 1000 * (changes_it == "before")
+            joined_at = spare.step
             waiting, first = threads.submit(spare.wait), own["batches"]
             try:
                 wait_until(lambda: served() > first + 1000 * (changes_it == "before") + 20)
-                own["batches"] = first if changes_it == "during" else own["batches"]
+                if changes_it == "during":
+                    stop.set()
+                    training.result()
+                    wait_until(lambda: own["applied"] == founder.step - joined_at)
+                    own["batches"] = first = -7
             finally:
                 spare.promote()
                 waiting.result().close()
         finally:
             stop.set()
     assert own["batches"] == first if changes_it else own["batches"] > first + 20
+
+
+@pytest.mark.parametrize(
+    ("in_apply", "between", "kept"),
+    [((), (), False), ((), (2,), True), ((), (4,), True), ((2,), (), True), ((1, 3), (), False)],
+)
+def test_a_change_is_the_programs_unless_apply_makes_it_again_and_again(in_apply, between, kept):
+    tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
+    reseeder.joined(tree)
+    for step in range(4):
+        with reseeder.applying(tree):
+            own["n"] += step in in_apply
+        own["n"] += step + 1 in between
+    reseeder.fetched = b"a member's"
+    assert reseeder.should_load(tree) != kept
 
 
 def test_older_seeded_state_changes_nothing_of_the_replicated():

@@ -57,14 +57,17 @@ class Tree:
         if self._replicated.failure:
             raise self._replicated.failure
         self._replicated.in_use = True
+        return _Capture(self._replicated, self._capture_seeded())
+
+    def _capture_seeded(self) -> Any:
         if self._seeded is None:
-            return _Capture(self._replicated, None)
+            return None
         self._seeded.in_use = True
         flat = self._seeded.flatten()
         pairs = zip(flat.memory.tensors, flat.memory.buffers(), strict=True)
         contents = [(spec.name, spec.dtype, spec.shape, bytes(data)) for spec, data in pairs]
         said = self._seeded.placement(flat).encode()
-        return _Capture(self._replicated, (flat.values, contents, said))
+        return flat.values, contents, said
 
     def changing(self, whole: bool) -> None:
         """`apply` is about to run, on all the parts if `whole`."""
@@ -96,6 +99,9 @@ class Tree:
         for root in filter(None, (self._replicated, self._seeded)):
             with contextlib.suppress(UnsupportedValue):
                 root.release()
+
+    def copy_seeded(self) -> bytes:
+        return codec.encode(self._capture_seeded())
 
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         return codec.encode({**codec.decode(own), "seeded": _read(theirs)[1]})

@@ -139,6 +139,9 @@ class TorchState:
     def load(self, description: Description) -> Load:
         return self._load(description, None)
 
+    def copy_seeded(self) -> bytes:
+        return tensors.pack(self._copy_seeded())
+
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         with _well_formed():
             lying = tensors.unpack(own)["placement"]

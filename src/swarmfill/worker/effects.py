@@ -141,6 +141,11 @@ class Hash:
 
 
 @dataclass(frozen=True)
+class Glance:
+    """The root of the state as it is now. Empty if it is dear, and so hashed beside the loop."""
+
+
+@dataclass(frozen=True)
 class Cost:
     """The seconds that a `Hash` of everything takes, and those of them that any spot takes too."""
 
@@ -183,6 +188,7 @@ Effect = (
     | Reseed
     | Withdraw
     | Hash
+    | Glance
     | Cost
     | Witness
     | Clock

@@ -244,7 +244,7 @@ class Engine:
             case effects.Publish(step=step, spot=spot):
                 self._publish(step, spot)
                 self._show_differences()
-            case effects.Reseed() if self._reseeder.should_load:
+            case effects.Reseed() if self._reseeder.should_load(self._state):
                 self._withdraw()
                 cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
                 self._publish(self.life.step, events.NOTHING)
@@ -269,6 +269,8 @@ class Engine:
                 if fresh:
                     self._hasher.drop()
                 return self._hasher.root(self._state, spot)
+            case effects.Glance():
+                return self._hasher.glance(self._state)
             case effects.Cost():
                 return self._hasher.cost_s, self._hasher.setup_s
             case effects.Witness():
@@ -322,8 +324,7 @@ class Engine:
         partial = scope is not None and len(scope) < len(names)
         self._hasher.drop()
         self._saver.withdraw()
-        self._reseeder.before_apply(self._state)
-        with self._keeper.changing():
+        with self._keeper.changing(), self._reseeder.applying(self._state):
             torn, self._torn = self._torn, True
             self._apply(Update.of(stepped, names if scope is None else scope, partial, self.means))
             self._torn = torn

@@ -64,6 +64,9 @@ class Hasher:
         self.drop()
         return (running and running.result()) or self._hash(state.capture(), spot)
 
+    def glance(self, state: State) -> bytes:
+        return b"" if self._running else self._hash(state.capture(), EVERYTHING)
+
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
         while self._running:

@@ -10,7 +10,8 @@ from __future__ import annotations
 import contextlib
 import functools
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
 from typing import Any, Protocol, cast, runtime_checkable
 
 import msgspec
@@ -32,6 +33,9 @@ _PATIENCE_S = 60.0
 @runtime_checkable
 class Reseedable(Protocol):
     """A description's `seeded` may also say how the tensors lie, which holds for one step only."""
+
+    def copy_seeded(self) -> bytes:
+        """Any bytes that change when the seeded state does."""
 
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         """`own`, with what differs by worker taken from `theirs`. It may run on any thread."""
@@ -64,7 +68,11 @@ class Reseeder:
         self._open_puller = open_puller
         self._began = self._due_at = 0.0
         self._asking: tuple[Puller, Describing] | None = None
-        self._loaded, self._chosen = b"", False
+        self._last: bytes | None = None
+        """The standby's own seeded state, as it was last seen."""
+        self._chosen = False
+        self._applies = Counter[bool]()
+        """By whether it changed during them."""
         self.fetched = b""
         """A juror's, if that differs from the standby's own."""
 
@@ -74,6 +82,8 @@ class Reseeder:
             return capture
         now = time.monotonic()
         self._began = self._began or now
+        if self._last is None:  # A repair has loaded it anew.
+            self.joined(state)
         if self._asking:
             if (outline := self._asking[1].outline) and outline.step <= step:
                 self._take(state, capture, outline, now)
@@ -86,23 +96,35 @@ class Reseeder:
         return cast(Capture, _Reseeded(state, capture, self.fetched)) if self.fetched else capture
 
     def joined(self, state: State) -> None:
-        self._loaded = state.capture().describe().seeded if isinstance(state, Reseedable) else b""
+        self._last = state.copy_seeded() if isinstance(state, Reseedable) else None
 
-    def before_apply(self, state: State) -> None:
-        """Only the first looks: what `apply` does to seeded state is no choice of the program's."""
-        if self._loaded and isinstance(state, Reseedable):
-            own = state.capture().describe().seeded
-            self._chosen, self._loaded = state.merge_seeded(own, self._loaded) != own, b""
+    @contextlib.contextmanager
+    def applying(self, state: State) -> Iterator[None]:
+        """What `apply` does to seeded state is no choice of the program's."""
+        self._chosen = self._has_changed(state) or self._chosen
+        yield
+        if self._last is not None:
+            self._applies[self._has_changed(state)] += 1
 
-    @property
-    def should_load(self) -> bool:
-        """Not over values that the program has put in since the join, such as a seed of its own."""
-        return bool(self.fetched) and not self._chosen
+    def should_load(self, state: State) -> bool:
+        """Not over values that the program has put in since the join, such as a seed of its own.
+
+        A change during just one `apply` of several may have been another thread's.
+        """
+        lone = self._applies[True] == 1 and self._applies[False]
+        return bool(self.fetched) and not (self._chosen or lone or self._has_changed(state))
 
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""
         self._hang_up()
-        self.fetched, self._loaded, self._chosen, self._began = b"", b"", False, 0.0
+        self.fetched, self._last, self._chosen, self._began = b"", None, False, 0.0
+        self._applies.clear()
+
+    def _has_changed(self, state: State) -> bool:
+        """Since it was last looked at."""
+        if (last := self._last) is not None and isinstance(state, Reseedable):
+            self._last = state.copy_seeded()
+        return self._last != last
 
     def _take(self, state: Reseedable, capture: Capture, outline: Outline, now: float) -> None:
         with contextlib.suppress(ProtocolError):

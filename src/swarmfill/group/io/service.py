@@ -167,6 +167,9 @@ class GroupService:
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._node, asker)
 
+    def ask_seconds(self, step: int) -> None:
+        self._tell(lambda _: seconds.ask_for_operator(self._node.context, step))
+
     def outvoted_at(self) -> int | None:
         return self._node.context.conduct.outvoted.get(self._node.context.me.name)
 

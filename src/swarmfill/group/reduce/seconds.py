@@ -1,4 +1,4 @@
-"""A second juror's root, for a worker that could dial only the one that it copied.
+"""A second juror's root, for a worker or an operator that could dial only the one that it copied.
 
 The question goes through a member that it does reach. The answer is read between two steps, so
 nobody waits for a gradient. Any of it may be lost, and the copy then stays marked as one word.
@@ -13,6 +13,8 @@ from swarmfill.group.context import Context
 from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.messages import Attest, Examine, Inquire
 
+_SENIORS = 3
+
 
 def ask(context: Context, wish: events.AskSecond) -> None:
     members = (each for each in context.peers.table.values() if context.is_member(each))
@@ -21,8 +23,18 @@ def ask(context: Context, wish: events.AskSecond) -> None:
         context.send(peer, Inquire(wish.step, wish.donor, wish.turn))
 
 
+def ask_for_operator(context: Context, step: int) -> None:
+    """An operator is in no group, so the juror that it reaches asks in its own name."""
+    me = context.me
+    for name in context.view.jurors[:_SENIORS] if context.member else ():
+        if name != me.name:
+            context.send(context.peer(name), Inquire(step, me.name, 0, me.address))
+
+
 def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
-    if isinstance(body, Attest) and body.asker:
+    if isinstance(body, Attest) and body.asker == context.me.address:
+        context.seconds.append((peer.name, body.step, body.root))
+    elif isinstance(body, Attest) and body.asker:
         context.send(context.peers.at(body.asker), Attest(body.step, body.root))
     elif isinstance(body, Attest):
         context.outputs.append(events.Seconded(body.step, body.root))

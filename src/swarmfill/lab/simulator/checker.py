@@ -113,6 +113,8 @@ class Checker:
                 self.truth.concede(what, Doubt.UNHEARD)
                 worker.corrupt = True
                 self._misled.add(worker)
+            elif (step, worker.state) in self._wrong and run.view.first_root:
+                worker.corrupt, self._on_one_word[worker] = True, what
             elif (step, worker.state) in self._wrong and self._may_ask_second(run, worker):
                 if not self._world.troubled(worker.name):  # Else it could not dial the others.
                     self.truth.could_copy(run, worker, step, what)
@@ -130,6 +132,8 @@ class Checker:
         run, world = self.runs[worker.life.run or b""], self._world
         if disputes or run.knows(worker.step, worker.state):
             return
+        if run.view.first_root and not world.troubled(worker.name):
+            raise Violation(f"{what}, though the run remembers the root that it began from")
         donor = world.workers.get(worker.lineage.donor)
         way = donor and not donor.lane.dead and self.truth.is_juror(run.view, donor)
         seconds = [each.name for each in self.truth.right_jurors(run) if each.lineage.compared]

@@ -10,7 +10,9 @@ from swarmfill.group.messages import Examine
 from swarmfill.group.reduce import seconds
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.line import Line
+from swarmfill.lab.simulator.shards import cut_of
 from swarmfill.transfer import wire
+from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.desk import Desk
 from swarmfill.transfer.serve.membership import Membership
@@ -61,7 +63,18 @@ class Donor:
         return self._sidecar.node.addresses(own=False)
 
     def credit(self, asker: str) -> status.Credit:
-        return status.credit(self._sidecar.node, asker)
+        credit = status.credit(self._sidecar.node, asker)
+        began, others = credit[-2:]
+        began = began and (began[0], self._as_pulled(began[1]))
+        return *credit[:-2], began, tuple((*each[:2], self._as_pulled(each[2])) for each in others)
+
+    def _as_pulled(self, root: bytes) -> bytes:
+        """In the model, the group's root of a state is not the one that a pull computes."""
+        cut = cut_of(self._world.job, True)
+        return root and whole_root(cut.roots(model.state_of(root), (COMMON, WHOLE)))
+
+    def ask_seconds(self, step: int) -> None:
+        seconds.ask_for_operator(self._sidecar.node.context, step)
 
     def outvoted_at(self) -> int | None:
         return self._sidecar.node.context.conduct.outvoted.get(self._sidecar.host.name)

@@ -224,6 +224,8 @@ class Worker:
             case effects.Hash(fresh=fresh, spot=spot):
                 hashed, self._hashed = {} if fresh else self._hashed, {}
                 return model.root_of(hashed.get(spot, self.state), spot)
+            case effects.Glance():
+                return b"" if self._hashed else model.root_of(self.state)
             case effects.Cost():
                 return self._world.job.hash_s, self._world.job.setup_s
             case (

@@ -16,6 +16,8 @@ from swarmfill.transfer.fetch.roster import Member, Roster
 
 PANEL = 3
 _SLOWEST_HASH_RATE = 200e6
+_SECOND_S = 3.0
+"""The least wait for a juror that is asked through another."""
 
 
 def may_lead(roster: Roster, member: Member) -> bool:
@@ -81,6 +83,9 @@ class Vote:
         self.root: bytes | None = None
         self.roots: dict[int, bytes] = {}
         self.split = False
+        self.insists = True
+        """A step that the jurors who cannot be dialled have left is given up for a later one."""
+        self._seconds: list[str] = []
 
     @property
     def backers(self) -> list[str]:
@@ -89,7 +94,8 @@ class Vote:
     @property
     def witnesses(self) -> list[str]:
         """The `backers`, without those that only repeat another."""
-        return self._voices(self.backers)
+        donors = {each.credit.donor for each in self._votes.values() if not each.credit.compared}
+        return [*self._voices(self.backers), *(n for n in self._seconds if n not in donors)]
 
     @property
     def dissenters(self) -> set[str]:
@@ -115,6 +121,15 @@ class Vote:
             return ""
         roster, pending = self._roster, self._ask(now)
         votes = {name: each.root for name, each in self._votes.items() if each.counts}
+        if first := self._first_root:
+            right = [name for name, each in votes.items() if each == first]
+            if right:
+                self.root, self.roots = first, self._votes[right[0]].roots
+                return ""
+            if votes and not pending:
+                self.split = True
+                return f"step {self._step} has changed since the run was recovered from it"
+            votes = {}
         root, wins = self._count(votes)
         lead = [name for name, each in votes.items() if each == root]
         against, senior = len(votes) - len(lead), self._senior
@@ -134,6 +149,8 @@ class Vote:
             return f"other jurors must say whether {senior} alone differs at step {self._step}"
         juried = _is_free(roster) or self._least > 1 or any(name in roster.jurors for name in votes)
         if enough and juried and len(lead) >= self._least and wins:
+            if (trouble := self._hear_seconds(root, now)) is not None:
+                return trouble
             self.root, self.roots = root, self._votes[lead[0]].roots
         elif over and against:
             return f"members disagree about step {self._step}, {len(lead)} against {against}"
@@ -145,6 +162,35 @@ class Vote:
     @property
     def _senior(self) -> str:
         return next(iter(self._roster.seniors), "")
+
+    @property
+    def _first_root(self) -> bytes:
+        """What a checkpoint must hold, if the run was recovered from this very step."""
+        terms, credits = self._roster.terms, self._roster.credits.values()
+        roots = dict(each.began for each in credits if each.began)
+        return roots.get(self._step, b"") if terms.salvage and not terms.authority else b""
+
+    @property
+    def _hidden(self) -> set[str]:
+        """The longest-serving jurors that a checkpoint can ask only through its one witness."""
+        return self._roster.seniors.keys() - self._roster.credits if self._least == 1 else set()
+
+    def _hear_seconds(self, root: bytes, now: float) -> str | None:
+        """None once the root may stand. Otherwise why it cannot, or empty while they are due."""
+        hidden, credits = self._hidden - self._votes.keys(), self._roster.credits.values()
+        said = [each for c in credits for each in c.seconds if each[0] in hidden]
+        roots = {name: theirs for name, step, theirs in said if step == self._step and theirs}
+        self._seconds = [name for name, theirs in roots.items() if theirs == root]
+        if self._seconds:
+            return None
+        answered = {name for name, step, _ in said if step >= self._step}
+        if hidden - answered and not self._is_late(now, _SECOND_S):
+            return ""
+        if roots:
+            self.split = True
+            return f"members disagree about step {self._step}, 1 against {len(roots)}"
+        left = self.insists and any(step > self._step for _, step, _ in said)
+        return f"the other jurors had left step {self._step}" if left else None
 
     def _voices(self, names: list[str]) -> list[str]:
         """Of those who hold one root, one for each that cannot have another's flipped bit.
@@ -183,9 +229,10 @@ class Vote:
         senior = self._senior
         voters.sort(key=lambda member: member.name != senior)
         size = PANEL + (self.split or bool(self._votes and self._is_late(now, VOTE_WAIT_S)))
+        seconded = bool(self._hidden)
         for member in [m for m in roster.open if m.whole] if self._everybody else voters[:size]:
             self._asked.setdefault(member, member in voters)
-            member.ask(wire.Watch(self._shape.layout, (COMMON, WHOLE), self._step))
+            member.ask(wire.Watch(self._shape.layout, (COMMON, WHOLE), self._step, seconded))
         silent = (m for m in self._asked if m.name not in self._votes and m not in self._passed)
         return [each for each in silent if each in roster.members.values() and not each.failure]
 

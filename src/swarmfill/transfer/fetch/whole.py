@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 MAX_RETRIES = 6
 _MAX_MISSES = 40
 """Tries that end before any shard has come. Joiners that want the same room cause some."""
+_INSISTENCE = 3
+"""After so many tries, a checkpoint makes do with the one juror that it can dial."""
 _LAYOUTS = 2
 """After more, the layout is taken to change at every step."""
 _LONGEST_MARGIN_S = 2.5
@@ -120,6 +122,7 @@ class Whole(Join):
             return None
         everybody = choice.shared or self._thorough
         vote = self._vote = Vote(self.roster, shape, choice.step, everybody, self.now)
+        vote.insists = self._failures + self._misses < _INSISTENCE
         if compares := not (choice.holds or choice.stay):
             ledger.presume()
         else:

@@ -121,6 +121,8 @@ class Desk:
                 self._order(visit, visit.outlet, question, now)
             case wire.Describe() | wire.Watch():
                 self._inquiries.ask(visit, question, self.visits)
+                if isinstance(question, wire.Watch) and question.seconded:
+                    self._membership.ask_seconds(question.step or 0)
             case wire.Reserve(shards=shards):
                 visit.reserved = shards
             case wire.Stay(step=step) if visit.may_stay:

@@ -1,0 +1,23 @@
+# The only juror's bit flips between two steps, and stops every other worker
+
+Subject: States. Rank 2. Fixed.
+
+Found by a census of the simulator's excused runs, and once under load, both by a model. A bit flipped in a founder
+before step 2, or in a lone worker with one standby. The others were stopped with their right states. Under load the
+founder then died, so its flipped bit had ended the run. A staged story repeats that.
+
+**Cause.** One root against another cannot show which is right. The juror's own two roots can, but it hashed only after its gradient.
+
+**Fix.** A sole juror whose state is cheap to hash also hashes just after `apply`. If its root has changed by `commit`, the
+step waits for the workers with no rank. If one holds the earlier root, the juror votes with that and is repaired, as
+[any state with two roots](../first-root.md) is.
+
+| option | what is wrong with it |
+| --- | --- |
+| Stop whenever the two roots differ | A lone worker may change its state outside `apply`, which works today. So the earlier root counts only if another holds it, and never once the run has gone on from such a change. |
+| Ignore a dead juror's root | The others may be misbuilt, and the run would go on with a state that is known to differ. |
+| Hash a large state twice too | A join to a lone worker would cost it two more hashes of everything in each audited step. |
+
+**Cost.** One more hash in each step of a group with one juror, which is at most 2% of it. [What is left](only-jurors-flip-wins.md).
+
+Tests: `tests/simulator/test_one_word.py::test_the_only_jurors_flip_at_rest_does_not_beat_a_newcomers_right_state`, and the three after it.
