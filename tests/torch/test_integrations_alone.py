@@ -597,6 +597,11 @@ def clips_one_model(loop, batch):
     loop.step()
 
 
+def steps_by_fractions(loop, batch):
+    steps_no_scheduler(loop, batch)
+    loop.scheduler.step(epoch=(loop.index + 1) / 7)
+
+
 def breaks_off(loop, batch):
     loop.usual(batch)
     return "break"
@@ -606,6 +611,7 @@ def breaks_off(loop, batch):
     ("turn", "message", "step"),
     [
         (steps_no_scheduler, "each prepared scheduler once", 1),
+        (steps_by_fractions, r"cannot follow scheduler.step\(0.14", 1),
         (steps_one_optimizer, "did not step an optimizer", 1),
         (clips_one_model, "only some of the trained parameters", 0),
         (breaks_off, "broke off an epoch", 1),
@@ -660,6 +666,19 @@ def test_a_scheduler_may_be_stepped_after_each_epoch_if_it_changes_no_rate(group
     else:
         with pytest.raises(ConfigError, match="each prepared scheduler once"):
             run(group())
+
+
+def test_a_scheduler_may_be_given_the_number_of_its_step(group):
+    def run(own):
+        def turn(loop, batch):
+            steps_no_scheduler(loop, batch)
+            loop.scheduler.step(next(steps))
+            loop.models.zero_grad()
+
+        steps = itertools.count(1)
+        return Loop(own).run(turn)
+
+    assert_near(run(group()), run(None))
 
 
 def test_a_break_in_the_last_epoch_ends_the_run(group):
@@ -1038,6 +1057,24 @@ def test_early_stopping_passes_over_an_epoch_in_which_a_worker_had_no_batch(grou
     own.next_share = sit_out_the_epoch
     assert fit(own, callback=lambda: stopper).trainer.global_step == 18
     assert stopper.strict
+
+
+def test_early_stopping_does_not_count_an_old_metric_for_an_epoch_without_a_batch(group):
+    class Improving(Judged):
+        def validation_step(self, batch):
+            self.log("loss", -float(self.global_step))
+
+        def on_train_epoch_start(self):
+            if self.current_epoch == 1:
+                own.next_share = sit_out_the_epoch
+
+    def sit_out_the_epoch():
+        del own.next_share
+        while own.next_share():
+            own.commit(None)
+
+    own, stopper = group(), callbacks.EarlyStopping("loss", patience=1)
+    assert fit(own, Improving, callback=lambda: stopper).trainer.global_step == 18
 
 
 def test_an_average_over_epochs_ends_as_lightnings(group):

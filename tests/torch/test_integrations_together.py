@@ -179,6 +179,31 @@ def test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others(together):
     assert state["best_model_checkpoint"] == "out/checkpoint-2"
 
 
+@pytest.mark.parametrize("patience", [1, 2])
+def test_a_joiners_opening_evaluation_does_not_count_for_early_stopping(together, patience):
+    def work(group, index):
+        options = {"eval_strategy": "steps", "eval_steps": 4, "eval_on_start": True}
+        options |= {"metric_for_best_model": "passed", "save_strategy": "no"}
+        trainer, counts = trainer_of(group(), max_steps=24, **options), set()
+        trainer.compute_metrics = lambda _: {"passed": trainer.state.global_step // 4}
+        trainer.add_callback(stopper := transformers.EarlyStoppingCallback(patience))
+
+        def begin(step, _):
+            counts.add(stopper.early_stopping_patience_counter)
+            if index:
+                tell("joined")
+            elif step == 5:
+                tell("under way")
+                hear("joined")
+
+        trainer.add_callback(hooks(on_step_begin=begin, on_train_end=begin))
+        if index:
+            hear("under way")
+        return trainer.train().global_step, counts
+
+    assert together(work, size=1) == [(24, {0})] * 2
+
+
 @pytest.mark.parametrize("tool", ["transformers", "lightning"])
 def test_all_stop_early_with_one_model_though_their_evaluations_differ(together, tool):
     class Biased(Judged):

@@ -45,6 +45,8 @@ class Accelerator(accelerate.Accelerator):
         self._in_epoch = False
         self._ahead = Counter[int]()
         """Each scheduler's steps that the loop has left out. With any, no rate may change."""
+        self._places: dict[int, Any] = {}
+        """The last argument of each scheduler's `step`."""
         self._broken_off = self._overran = False
         """The loop has left an epoch unfinished, or has tried to train after the run's end."""
         self._outer: weakref.ref[Any] | None = None
@@ -345,13 +347,26 @@ class Accelerator(accelerate.Accelerator):
             self._commit()
         turn.stepped.add(id(optimizer))
 
-    def _on_scheduler_step(self, scheduler: Any) -> None:
+    def _on_scheduler_step(self, scheduler: Any, place: Any = None, *_: object) -> None:
+        if self._turn and self.sync_gradients and place is not None:
+            self._require_count(id(scheduler), place, self.group.step + (not self._turn.stepped))
         if self._turn:
             self._turn.scheduled[id(scheduler)] += 1
         elif self._ahead[id(scheduler)]:
             self._ahead[id(scheduler)] -= 1
         elif not self._overran:
             raise _unscheduled()
+
+    def _require_count(self, scheduler: int, place: Any, step: int) -> None:
+        """An argument must only count the steps. A joiner's own count may begin anywhere."""
+        before = self._places.get(scheduler, step - 1 if self.group.founds else place - 1)
+        if place not in (step, before + 1):
+            raise ConfigError(
+                f"The group moves a scheduler by one in each step, and cannot follow "
+                f"scheduler.step({place!r}) at step {step}. save_state() still works. Make the "
+                "schedule one of steps, and call step() with no argument."
+            )
+        self._places[scheduler] = place
 
     def _may_clear(self) -> bool:
         """Before a `backward`, it would throw away the step's earlier batches, which count."""

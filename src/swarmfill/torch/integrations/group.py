@@ -207,6 +207,11 @@ class Group:
             self._tally.write(codec.decode(content))
             self._tally_step, self._tallied = step, codec.encode(self._tally.read())
 
+    def reset_tally(self) -> None:
+        """Takes back what the tool has tallied since it was given the group's."""
+        if self._tally:
+            self._tally.write(codec.decode(self._tallied))
+
     def save(self) -> Saved:
         """What a tool's checkpoint lacks: the used samples, the average and `extra` objects."""
         return Saved.of(self.step, self.worker.core, self.replica, self._objects())
@@ -273,11 +278,11 @@ class Group:
 class Idle:
     """Stands in for an optimizer or a scheduler in a tool's loop, which must not step it."""
 
-    def __init__(self, target: Any, step: Callable[[], object] = lambda: None) -> None:
+    def __init__(self, target: Any, step: Callable[..., object] = lambda *_: None) -> None:
         self.target, self._step = target, step
 
-    def step(self, *_: object, **__: object) -> None:
-        self._step()
+    def step(self, *given: object, **named: object) -> None:
+        self._step(*given, *named.values())
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self.target, name)

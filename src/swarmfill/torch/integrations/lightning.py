@@ -33,7 +33,11 @@ __all__ = ["Group", "Strategy"]
 
 require_names(
     lightning,
-    {_FitLoop: "on_iteration_done", call: "_call_callback_hooks _call_lightning_module_hook"},
+    {
+        _FitLoop: "on_iteration_done",
+        call: "_call_callback_hooks _call_lightning_module_hook",
+        callbacks.EarlyStopping: "_should_skip_check",
+    },
 )
 
 _KEY, _OBJECTS = "swarmfill", "swarmfill_objects"
@@ -225,13 +229,12 @@ class Strategy(SingleDeviceStrategy):
         self._trainer.should_stop |= not group.replica.steps_left()
 
     def _excuse_stoppers(self, excused: bool) -> None:
-        """A worker that gets no batch in an epoch does not validate, so a joiner has no metric."""
+        """A worker that gets no batch in an epoch does not validate, so has no new metric."""
         for each in self._excused:
-            each.strict = True
-        stoppers = self._trainer.early_stopping_callbacks if excused else ()
-        self._excused = [each for each in stoppers if each.strict]
+            del each._should_skip_check
+        self._excused = self._trainer.early_stopping_callbacks if excused else []
         for each in self._excused:
-            each.strict = False
+            each._should_skip_check = lambda *_: True
 
     def _follow_epochs(self, started: bool) -> None:
         progress, epoch = self._trainer.fit_loop.epoch_progress, self.group.replica.sampler.epoch

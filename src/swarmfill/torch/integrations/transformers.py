@@ -140,6 +140,16 @@ class Trainer(Saving):
         kind = transformers.EarlyStoppingCallback
         return [each for each in self.callback_handler.callbacks if isinstance(each, kind)]
 
+    def _is_spent(self) -> bool:
+        return any(
+            c.early_stopping_patience_counter >= c.early_stopping_patience for c in self._stoppers
+        )
+
+    def forget_opening(self) -> None:
+        """What a joiner has evaluated before it trains, as for `eval_on_start`, does not count."""
+        self.control.should_training_stop &= not self._is_spent()
+        self.group.reset_tally()
+
     def _inner_training_loop(self, *args: Any, **kwargs: Any) -> Any:
         """`auto_find_batch_size` calls it again, with a smaller batch."""
         group = self.group
@@ -163,10 +173,7 @@ class Trainer(Saving):
 
     def _evaluate(self, *args: Any, **kwargs: Any) -> Any:
         metrics = super()._evaluate(*args, **kwargs)
-        spent = (
-            c.early_stopping_patience_counter >= c.early_stopping_patience for c in self._stoppers
-        )
-        if self.control.should_training_stop and any(spent):
+        if self.control.should_training_stop and self._is_spent() and not self._flow.opening:
             self.group.stop_early()
             self.state.global_step = self.group.step
         return metrics
@@ -217,13 +224,18 @@ class _Flow(transformers.TrainerCallback):
         """Whether this worker has had no batch in the epoch, and was asked to stop before one."""
         self.ran_out = self._broken_off = False
         """Whether the epoch had no more batches, and whether a callback ended it before that."""
+        self.opening = False
+        """True on a joiner until its first epoch begins."""
 
     def on_train_begin(self, args: Any, state: Any, control: Any, **given: Any) -> None:
         self._trainer.enter(given["train_dataloader"])
-        self._broken_off = False
+        self._broken_off, self.opening = False, not self._trainer.group.founds
         self._follow(state)
 
     def on_epoch_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        if self.opening:
+            self.opening = False
+            self._trainer.forget_opening()
         if self._broken_off:
             raise ConfigError(
                 f"A callback set should_epoch_stop at step {self._step}, and the group cannot skip "
