@@ -85,6 +85,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [A worker of several processes](ranks.md)
 - [A DiLoCo round that is not one step of the group](diloco-rounds.md)
 - [Streaming DiLoCo on a group that steps together](streaming-diloco.md)
+- [Guarding a DiLoCo group against one worker's wrong rate](wrong-rates.md)
 - [Does streaming DiLoCo still train?](streaming-curves.md)
 - [From a process's start to its first counted gradient](torch-start.md)
 - [Using each sample once](sampler.md)

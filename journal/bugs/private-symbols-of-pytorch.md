@@ -3,6 +3,9 @@
 Subject: Training. Rank 3. Open.
 
 Found by a reading of the project's own record, by a model. A PyTorch without them fails on import. Python has no other way to [hold a
-tensor's memory](../holding-memory.md), and going on without them would bring back a segfault. No fix was built.
+tensor's memory](../holding-memory.md), and going on without them would bring back a segfault.
+
+The import now raises an `ImportError` that names the cause and the releases that work, where it was a bare `AttributeError`. Running without the
+symbols is not offered: each other way in that page either misses `share_memory()` or refuses a `resize_` that works today.
 
 Test: `tests/known/test_training.py::test_the_adapter_imports_on_a_pytorch_without_its_private_symbols`, which is expected to fail.

@@ -10,4 +10,8 @@ nothing in the process tells a new draw from a new rotary base, and garbage afte
 giving the saved values would silently undo a new rotary base, which is documented and works. A warning names the buffer. A way out is to
 have the program name such buffers, with an upgrade step.
 
+**Why no fix is possible.** One program draws the buffer with no seed, and is restored unchanged. Another was edited to name those very numbers as its
+new table. At the restore both have the same file, the same values and the same versions. The manual promises the first the saved values, and the second
+its own.
+
 Test: `tests/known/test_training.py::test_an_unchanged_program_gets_its_random_buffer_back`, which is expected to fail.

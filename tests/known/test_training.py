@@ -57,13 +57,14 @@ def test_ranks_with_unequal_shares_of_a_batch_count_each_sample_alike(lab):  # n
     assert lab.run(2, counts_of_samples, lab.config("a"))[0] == pytest.approx([1] * 6)
 
 
-@known(
-    "An error in `apply` closes the worker, whose state is then half a step on.",
-    swarmfill.WorkerClosed,
-)
-def test_a_state_can_be_saved_after_after_step_has_raised(configs, tmp_path):  # noqa: F811
+@known("Without a copy, what a step has written cannot be taken back.", swarmfill.WorkerClosed)
+def test_a_state_can_be_saved_after_an_error_in_the_middle_of_a_step(configs, tmp_path):  # noqa: F811
+    def fail(step):
+        model.bias.detach().mul_(0.5)
+        raise ZeroDivisionError
+
     model = torch.nn.Linear(1, 1)
-    replica = Replica(model, torch.optim.SGD(model.parameters()), after_step=lambda step: 1 / 0)
+    replica = Replica(model, torch.optim.SGD(model.parameters()), after_step=fail)
     with replica.found(configs[0]) as worker:
         model.bias.sum().backward()
         with pytest.raises(ZeroDivisionError):
@@ -84,22 +85,6 @@ def test_a_worker_with_other_samples_under_the_same_indices_is_refused(configs):
     send(first.state, second.state)
     with second.found(configs[0]) as worker, pytest.raises(swarmfill.SwarmfillError):
         next(worker.batches(range(100, 108)))
-
-
-@known("The mean is dense, so a row whose gradient is zero looks as if nobody had looked it up.")
-def test_sparse_adam_decays_a_row_whose_gradient_is_zero(configs):  # noqa: F811
-    tables = [
-        torch.nn.Embedding.from_pretrained(torch.ones(2, 1), False, sparse=True) for _ in "ab"
-    ]
-    ours, alone = (torch.optim.SparseAdam(each.parameters()) for each in tables)
-    with Replica(tables[0], ours).found(configs[0]) as worker:
-        for factor in (1.0, 0.0):
-            for table in tables:
-                (table(torch.tensor([0])).sum() * factor).backward()
-            worker.commit()
-            alone.step()
-            alone.zero_grad()
-    assert torch.equal(tables[0].weight, tables[1].weight)
 
 
 @known("Checkpoints before 028297a do not say what rate their run began with.")
@@ -166,6 +151,11 @@ real = ctypes.PyDLL
 ctypes.PyDLL = lambda path, *rest: real("libm.so.6" if path == torch._C.__file__ else path, *rest)
 import swarmfill.torch
 """
+
+
+def test_a_pytorch_without_its_private_symbols_is_refused_by_name():
+    done = subprocess.run([sys.executable, "-c", WITHOUT_SYMBOLS], capture_output=True, timeout=120)
+    assert b"ImportError: swarmfill.torch cannot run on this build of PyTorch" in done.stderr
 
 
 @known("The adapter holds tensors' memory through two private symbols of PyTorch.")

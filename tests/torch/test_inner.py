@@ -189,6 +189,22 @@ def test_a_roll_back_goes_on_as_a_new_process_would(configs, tmp_path, scheme, o
     torch.testing.assert_close(old.weights(), new.weights())
 
 
+class Adapting(torch.optim.SGD):
+    def step(self):
+        self.param_groups[0]["lr"] *= 1.5
+        super().step()
+
+
+@both_dilocos
+def test_a_reset_takes_back_a_rate_that_the_optimizer_has_adapted(configs, tmp_path, scheme):
+    job = Job(scheme, Adapting)
+    with job.replica.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+        assert job.run(worker, 4).rate > 0.01
+    swarmfill.restore(job.replica.state, path)
+    assert job.rate == 0.01
+
+
 class Counting(lr_scheduler.LinearLR):
     steps = 0
 

@@ -52,6 +52,23 @@ def test_ranks_that_do_not_come_back_to_the_worker_get_the_notice_all_the_same(l
     assert lab.run(2, notice_outside_the_worker, lab.config("a")) == [True] * 2
 
 
+def notice_to_one_rank(config, chosen):
+    job, noticed, notice.HOLD_S = Job("replica", "ddp"), listen(), 0.2
+    with job.replica.found(config) as worker:
+        job.step(worker)
+        dist.barrier()
+        if dist.get_rank() == chosen:
+            signal.raise_signal(signal.SIGTERM)
+        heard = noticed.wait(30)
+        job.step(worker)
+        return heard
+
+
+@pytest.mark.parametrize("chosen", [0, 2])
+def test_a_notice_to_one_rank_in_a_long_step_reaches_them_all(lab, chosen):
+    assert lab.run(3, notice_to_one_rank, lab.config("a"), chosen) == [True] * 3
+
+
 def save_twice(config, path):
     job = Job("replica", "ddp")
     with job.replica.found(config) as worker:
@@ -125,8 +142,8 @@ def beside_a_repair(config, scheme, folder):
             time.sleep(0.02)
         saver._WAIT_S = 20.0
         path = worker.save(folder / "own")
-        for _ in range(8):
-            job.step(worker)
+        first, *_ = [job.step(worker) for _ in range(8)]
+        assert first.reloaded and not first.used
         tell(folder / "saved")
         return path
 

@@ -183,6 +183,32 @@ def test_sparse_gradients_move_only_their_rows(kind):
     assert not joined(member)[0][-1].state.unparted
 
 
+@pytest.mark.parametrize("compression", [lambda: None, Quantized], ids=["dense", "quantized"])
+def test_sparse_adam_steps_just_the_rows_that_were_looked_up(compression):
+    """Row 0 has gradients that cancel, and then none at all. Row 1 is never looked up."""
+
+    def table():
+        model = nn.Embedding.from_pretrained(torch.ones(3, 2), False, sparse=True)
+        return model, torch.optim.SparseAdam(model.parameters())
+
+    def look_up(member, step, rank):
+        factors = [(1.0, 1.0), (1.0, -1.0), (0.0, 0.0)][step]
+        (loss := member[0](torch.tensor([0])).sum() * factors[rank]).backward()
+        return loss
+
+    members = [(*pair, Replica(*pair, compression=compression())) for pair in (table(), table())]
+    train(members, range(3), look_up)
+    model, optimizer = table()
+    for step in range(3):
+        for rank in range(2):
+            look_up((model,), step, rank)
+        optimizer.step()
+        optimizer.zero_grad()
+    ours = members[0][0].weight
+    assert torch.equal(ours[1:], model.weight[1:])
+    torch.testing.assert_close(ours, model.weight, atol=1e-6 if not compression() else 3e-4, rtol=0)
+
+
 @pytest.mark.skipif(not hasattr(torch.Tensor, "grad_dtype"), reason="needs PyTorch 2.10")
 def test_gradients_keep_a_dtype_of_their_own():
     def build(seed, kind=optim.AdamW):

@@ -1,6 +1,7 @@
 """What a training loop may do on each rank of a worker, and what is refused at the start."""
 
 import copy
+import time
 
 import pytest
 import torch
@@ -189,6 +190,7 @@ def steady(config, scheme):
         while not told("counted"):
             job.step(worker)
             tell("stepped past it" if told("stands by") else "founded")
+            time.sleep(0.1)  # At full speed it would outrun the replay of a joiner on a busy core.
     return job.weights()["frozen.weight"]
 
 

@@ -1,5 +1,6 @@
 """A restore takes the checkpoint's state, and the program's settings where it has changed them."""
 
+import copy
 import dataclasses
 
 import pytest
@@ -9,7 +10,7 @@ from torch.optim import lr_scheduler
 
 import swarmfill
 from swarmfill.checkpoint import file_format
-from swarmfill.errors import ConfigError, LayoutMismatch, NotReproducible
+from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded, NotReproducible
 from swarmfill.state import restoring
 from swarmfill.torch import Quantized, Replica, TorchState, optim, probe
 from swarmfill.torch.restoring import values_of
@@ -226,6 +227,32 @@ def test_an_extra_objects_values_are_state_and_one_that_was_built_otherwise_is_n
     Run(by_hand, extra={"box": (box := Box(0.25))}).restore(Run(by_hand, extra={"box": Box()}))
     assert box.decay == 0.5
     assert "box.decay was built as 0.25" in caplog.text
+
+
+class Forgetful:
+    def __init__(self, seed, forgets=""):
+        self.state = {"count": seed, "seen": list(range(seed)), "sums": torch.full([3], seed)}
+        self._forgets = forgets
+
+    def state_dict(self):
+        return copy.deepcopy(self.state)
+
+    def load_state_dict(self, state):
+        self.state |= {key: state[key] for key in self.state.keys() - {self._forgets} & {*state}}
+
+
+@pytest.mark.parametrize("forgets", ["count", "seen", "sums"])
+def test_a_restore_that_does_not_reach_the_programs_state_raises(forgets):
+    saved = Run(by_hand, extra={"own": Forgetful(2)})
+    Run(by_hand, extra={"own": Forgetful(1)}).restore(saved)
+    with pytest.raises(Misloaded, match=forgets):
+        Run(by_hand, extra={"own": Forgetful(1, forgets)}).restore(saved)
+
+
+def test_a_later_version_of_an_object_may_convert_what_it_loads():
+    (later := Forgetful(1, "sums")).state["version"] = 2
+    Run(by_hand, extra={"own": later}).restore(Run(by_hand, extra={"own": Forgetful(2)}))
+    assert later.state["count"] == 2
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

@@ -78,8 +78,8 @@ class Quantized(Dense):
             self._vector = vector
             self._remainder, self._next = torch.zeros_like(blocks), torch.zeros_like(blocks)
         whole = np.zeros((_row_count(vector), self._quantizer.row_bytes), np.uint8)
-        flags, encoded = torch.from_numpy(whole).tensor_split([len(vector.flags)])
-        scales(flags)[:, 0] = torch.from_numpy(vector.flags) * _FLAG_SCALE
+        flags, encoded = torch.from_numpy(whole).tensor_split([len(vector.all_flags)])
+        scales(flags)[:, 0] = torch.from_numpy(vector.all_flags) * _FLAG_SCALE
         for rows in pieces(blocks.device, [range(len(blocks))]):
             wanted = torch.add(blocks[rows], self._remainder[rows], out=self._next[rows]).view(-1)
             encoded[rows] = piece = self._quantizer.encode(wanted)
@@ -99,8 +99,8 @@ class Quantized(Dense):
 
     def decode(self, update: Update, vector: Vector, only: Sequence[int] | None = None) -> bool:
         whole = self._quantizer.rows_of(update.payload, _row_count(vector))
-        flags, encoded = whole.tensor_split([len(vector.flags)])
-        vector.flags[:] = (scales(flags)[:, 0] > 0).numpy()
+        flags, encoded = whole.tensor_split([len(vector.all_flags)])
+        vector.all_flags[:] = (scales(flags)[:, 0] > 0).numpy()
         notes = [update.notes[rank] for rank in update.ranks if rank in update.notes]
         losses = [_LOSS.unpack(note[-_LOSS.size :]) for note in notes]
         total, weight = (math.fsum(each[at] for each in losses) for at in range(2))
@@ -129,4 +129,4 @@ class Quantized(Dense):
 
 def _row_count(vector: Vector) -> int:
     """Each flag has a row of its own, since a zero beside other values would not stay one."""
-    return len(vector.flags) + len(vector.values) // BLOCK_VALUES
+    return len(vector.all_flags) + len(vector.values) // BLOCK_VALUES

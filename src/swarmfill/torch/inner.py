@@ -56,7 +56,7 @@ class Inner:
                 "to_empty() on the model before making this optimizer."
             )
         self._watch = GradientWatch()
-        self._own = list(map(InnerOptimizer, self._optimizers))
+        self._own = [InnerOptimizer(each, bool(schedulers)) for each in self._optimizers]
         self._schedules = Schedules(schedulers, inner_steps)
         self.rates = OwnRates(self._optimizers)
         self._stepping = self._stepped = False

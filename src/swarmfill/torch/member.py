@@ -177,9 +177,8 @@ class Training(ABC):
         """Spans the life of a `Worker`."""
         yield
 
-    def saving(self) -> contextlib.AbstractContextManager[None]:
-        """Spans a `save`, which may have to wait for another thread's repair."""
-        return contextlib.nullcontext()
+    def save(self, core: api.Worker, path: Path | str) -> Path:
+        return core.save(path)
 
     @abstractmethod
     def update_bytes(self) -> int: ...
@@ -324,8 +323,7 @@ class Worker:
 
     def save(self, path: Path | str) -> Path:
         """Writes this worker's copy of the group's state as a checkpoint, and says where."""
-        with self._training.saving():
-            return self.core.save(path)
+        return self._training.save(self.core, path)
 
     def statistics(self) -> Statistics:
         return self.core.statistics()

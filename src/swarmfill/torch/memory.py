@@ -36,12 +36,18 @@ class _Storage(ctypes.Structure):
 # PyTorch exports these two from C++, and has nothing like the first in Python. It makes a second
 # storage that shares the ownership of the memory. The second hands that one over to Python.
 _library = ctypes.PyDLL(torch._C.__file__)
-_co_own = ctypes.PYFUNCTYPE(_Storage, ctypes.POINTER(ctypes.c_void_p))(
-    ("_ZN3c1035newStorageImplFromRefcountedDataPtrERKNS_7StorageE", _library)
-)
-_wrap = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.POINTER(_Storage))(
-    ("_Z15THPStorage_WrapN3c107StorageE", _library)
-)
+try:
+    _co_own = ctypes.PYFUNCTYPE(_Storage, ctypes.POINTER(ctypes.c_void_p))(
+        ("_ZN3c1035newStorageImplFromRefcountedDataPtrERKNS_7StorageE", _library)
+    )
+    _wrap = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.POINTER(_Storage))(
+        ("_Z15THPStorage_WrapN3c107StorageE", _library)
+    )
+except AttributeError as error:
+    raise ImportError(
+        f"swarmfill.torch cannot run on this build of PyTorch {torch.__version__}, which gives it "
+        f"no safe way to hold a tensor's memory ({error}). PyTorch 2.6 and 2.13 from PyPI do."
+    ) from None
 _MADV_WIPEONFORK, _MADV_KEEPONFORK = 18, 19
 _mappings: weakref.WeakValueDictionary[int, mmap.mmap] = weakref.WeakValueDictionary()
 

@@ -7,6 +7,7 @@ import dataclasses
 import logging
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -24,7 +25,7 @@ from swarmfill.torch.counts import Counts
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.gradients import GradientWatch
-from swarmfill.torch.marks import Marks
+from swarmfill.torch.marks import Marks, Undo
 from swarmfill.torch.max_norm import MaxNorms
 from swarmfill.torch.member import (
     NO_WEIGHT,
@@ -56,6 +57,7 @@ from swarmfill.worker.sampler import Sampler
 log = logging.getLogger(__name__)
 
 _NAME_AGAIN_STEPS = 100
+_OWED = "the step whose after_step has yet to run"
 
 
 class Replica(Training):
@@ -125,6 +127,7 @@ class Replica(Training):
             settings = {**settings, "summed_buffers": self._counts.sizes}
         self._after_step, self._after_load = after_step, after_load
         objects |= extra or {}
+        self._objects = objects
         self.state = TorchState(
             self._weights,
             objects,
@@ -140,7 +143,7 @@ class Replica(Training):
         self.sampler = sampler
         self.seeded = SeededGuard(self._weights, seeded, self.state.statistics)
         self._padding = padding_in(self._weights.source)
-        self._vector = Vector(self._trained(), self._counts.size, self._padding)
+        self._vector = self._new_vector(self._trained())
         self._watch = GradientWatch()
         self._idle = False
         self._named: tuple[int, tuple[str, ...]] | None = None
@@ -163,6 +166,11 @@ class Replica(Training):
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         self._modes.train()
+        if self._after_step and (owed := self.state.notes.get(_OWED)):
+            if self.team:
+                self.team.applied = True
+            self._run_after_step(owed)
+        self.state.notes.pop(_OWED, None)
         self._max_norms.enforce(self._max_norms.names)
         return super()._found(config, size, step)
 
@@ -259,11 +267,29 @@ class Replica(Training):
         if self.sampler:
             undo_backoffs(self._scaler, self.sampler.advance(update, applied=finite))
         self._step_schedulers(update)
-        if self._after_step:
-            self._after_step(update.step)
-            self._follow_freezing()
+        self._run_after_step(update.step)
         self._counts.clear()
         self._marks = self._mark()
+
+    def _run_after_step(self, step: int) -> None:
+        """If it raises and can be taken back, the state is whole, and `found` runs it again."""
+        if not self._after_step:
+            return
+        self.state.notes.pop(_OWED, None)
+        undo = Undo(self.state.tensors.values(), self._objects.values())
+        try:
+            self._after_step(step)
+        except Exception:
+            if undo.take_back() and not self._counts.sizes:
+                self.state.notes[_OWED], self._marks = step, self._mark()
+            raise
+        self._follow_freezing()
+
+    def save(self, core: api.Worker, path: Path | str) -> Path:
+        owed = self.state.notes.get(_OWED)
+        if owed == core.step + 1 and not self._mark().changed_since(self._marks):
+            return core._rescue(path, owed, self.state.capture())
+        return core.save(path)
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
@@ -357,7 +383,13 @@ class Replica(Training):
     def _follow_freezing(self) -> None:
         trained = self._trained()
         if list(map(id, trained.values())) != list(map(id, self._vector.params)):
-            self._vector = Vector(trained, self._counts.size, self._padding)
+            self._vector = self._new_vector(trained)
+
+    def _new_vector(self, trained: Mapping[str, torch.Tensor]) -> Vector:
+        optimizers = filter(stepping.is_sparse, self._optimizers.values())
+        held = {id(param) for each in optimizers for param in stepping.params_of(each)}
+        sparse = {name for name, param in trained.items() if id(param) in held}
+        return Vector(trained, self._counts.size, self._padding, sparse)
 
     def _mark(self) -> Marks:
         return Marks(self.state.tensors, self._optimizers, self._schedulers)

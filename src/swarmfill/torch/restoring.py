@@ -8,17 +8,18 @@ from typing import Any
 
 import torch
 from torch.utils import _pytree as pytree
+from xxhash import xxh3_128_digest
 
-from swarmfill.errors import LayoutMismatch
+from swarmfill.errors import LayoutMismatch, Misloaded
 from swarmfill.state import restoring
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.state.placement import Placement
 from swarmfill.state.restoring import Saved
 from swarmfill.torch import buffers, tensors
 from swarmfill.torch.components import Component, OptimizerComponent, specs_in
-from swarmfill.torch.memory import HostViews
+from swarmfill.torch.memory import HostViews, on_host
 from swarmfill.torch.optim import Portable
-from swarmfill.torch.settings import Settings
+from swarmfill.torch.settings import Settings, same
 
 log = logging.getLogger(__name__)
 
@@ -95,6 +96,27 @@ class Restore:
         specs = tuple(spec for spec, _ in stream.values())
         description = Description(specs, flat.values, self._seeded(stream.keys(), fresh.keys()))
         return Saved(description, [content for _, content in stream.values()], self._saved.step)
+
+    def require_loaded(self, saved: Saved, held: tensors.Flat) -> None:
+        """Compares what the program really holds with the `rewritten` checkpoint.
+
+        An object with other keys than it saved is of a later version, which may convert its state.
+        """
+        theirs = values_of(saved.description)
+        ours = values_of(Description(held.specs, held.values, b""))
+        plain = [name for name, each in self._components.items() if _is_the_programs(each.target)]
+        converted = [name for name in plain if _keys(theirs[name]) != _keys(ours[name])]
+        for name in (name for name in plain if name in self._kept and name not in converted):
+            before, now = _leaves(theirs[name]), _leaves(ours[name])
+            for path in before | now:
+                if not (path in before and path in now and same(before[path], now[path])):
+                    raise Misloaded(f"{name}{path} has another value after its load_state_dict")
+        skipped, specs = self._tensors_of(theirs, converted), set(held.specs)
+        for spec, content in zip(saved.description.tensors, saved.contents, strict=True):
+            if content.nbytes and spec in specs and spec.name not in skipped:
+                own = HostViews([on_host(held.tensors[spec.name])]).buffers[0]
+                if xxh3_128_digest(own) != xxh3_128_digest(content):
+                    raise Misloaded(f"{spec.name!r} has other bytes")
 
     def finish(self) -> None:
         """Once the rewritten checkpoint has been loaded."""
@@ -201,6 +223,22 @@ def require_settings(
         if ours.get(name) != theirs.get(name):
             absent = "not tied" if name.startswith("model.") else "missing"
             raise LayoutMismatch(name, ours.get(name, absent), theirs.get(name, absent))
+
+
+def _is_the_programs(target: object) -> bool:
+    """Optimizers, schedulers and Swarmfill's own objects add settings to what they load."""
+    tools = torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler, torch.amp.GradScaler
+    return not (isinstance(target, tools) or type(target).__module__.startswith("swarmfill."))
+
+
+def _keys(state: Any) -> set[Any]:
+    return set(state) if isinstance(state, dict) else set()
+
+
+def _leaves(state: Any) -> dict[str, Any]:
+    """A tensor's bytes are compared apart, and a load may change which two are one object."""
+    pairs, _ = pytree.tree_flatten_with_path(state)
+    return {pytree.keystr(p): each.shape if isinstance(each, Tensor) else each for p, each in pairs}
 
 
 def _phases(state: Any) -> list[Any]:

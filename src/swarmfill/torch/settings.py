@@ -74,7 +74,7 @@ class Settings:
             changes.values[name] = {
                 path: (known[path], value)
                 for path, value in ours[name].items()
-                if path in known and not _same(known[path], value)
+                if path in known and not same(known[path], value)
             }
             changes.unknown[name] = {p: v for p, v in ours[name].items() if p not in known}
         pairs = zip(self._params, trained, were_trained, strict=False)
@@ -179,9 +179,9 @@ class Settings:
             f"{number}.{key}": now
             for path, (before, now) in values.items()
             if not _is_rate(path)
-            and _same(self._defaults[name].get(key := path.partition(".")[2]), now)
+            and same(self._defaults[name].get(key := path.partition(".")[2]), now)
             for number, group in added
-            if _same(group.get(key), before)
+            if same(group.get(key), before)
         }
 
     def _rewind(self, name: str, changes: Changes, step: int) -> None:
@@ -289,7 +289,7 @@ def _flattened(state: Mapping[str, Any], prefix: str) -> Iterator[tuple[str, Any
             yield f"{prefix}{key}", value
 
 
-def _same(one: Any, other: Any) -> bool:
+def same(one: Any, other: Any) -> bool:
     """By their bytes, so that tensors and NaN compare too."""
     numbers = {type(one), type(other)} <= {int, float}
     return (numbers and one == other) or tensors.pack(one) == tensors.pack(other)
@@ -320,7 +320,7 @@ def _set_groups(name: str, optimizer: Optimizer, new: Choices, unknown: Choices)
         group, key = _slot(optimizer, path)
         if path in new or key not in group:
             _set(group, key, value)
-        elif not _same(group[key], value):
+        elif not same(group[key], value):
             log.warning(
                 "%s stays at the saved %r, and not this program's %r: the checkpoint does not say "
                 "what the run began with. To change it, do so between restore and found.",

@@ -166,6 +166,7 @@ class TorchState:
             rewritten = plan.rewritten()
 
         def resume() -> None:
+            plan.require_loaded(rewritten, self.survey()[0])
             self._record = self._probe.record if self._probe else None
             self._began, self._origin = self._chosen.packed, self._own_origin
             plan.finish()

@@ -17,9 +17,9 @@ from swarmfill.torch.wrappers import layers
 
 def step(optimizer: Optimizer, seed: int) -> None:
     """A third party's may draw random numbers, for a mask or for rounding. They follow `seed`."""
-    if any(isinstance(each, torch.optim.SparseAdam) for each in layers(optimizer)):
+    if is_sparse(optimizer):
         for param in params_of(optimizer):
-            if param.grad is not None:  # It moves only the rows that some worker looked up.
+            if param.grad is not None and not param.grad.is_sparse:  # As in a trial.
                 param.grad = param.grad.to_sparse(1)
     if is_ours(optimizer):
         optimizer.step()
@@ -88,6 +88,11 @@ def refuse_own_step() -> NoReturn:
 
 def params_of(optimizer: Optimizer) -> list[torch.Tensor]:
     return [param for group in optimizer.param_groups for param in group["params"]]
+
+
+def is_sparse(optimizer: Optimizer) -> bool:
+    """Whether it moves only the rows that were looked up."""
+    return any(isinstance(each, torch.optim.SparseAdam) for each in layers(optimizer))
 
 
 def is_ours(optimizer: Optimizer) -> bool:

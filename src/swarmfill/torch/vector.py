@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 import torch
@@ -29,6 +29,7 @@ class Vector:
     that is missing or not finite is sent as 0, with its flag at 0. Each parameter has a flag too.
     Its mean is above 0 if any worker had a gradient for that parameter. One that nobody had
     keeps `grad=None`, so that the optimizer leaves it alone, as it would without Swarmfill.
+    The parameters that are `sparse` also have a flag for each row, and get only those rows.
     The header ends with so many `counts`, which are summed and never clipped.
     """
 
@@ -37,6 +38,7 @@ class Vector:
         params: Mapping[str, torch.Tensor],
         counts: int = 0,
         rows: Mapping[str, slice] | None = None,
+        sparse: Collection[str] = (),
     ) -> None:
         if not params:
             raise ConfigError("the optimizer has no parameter that requires a gradient")
@@ -48,7 +50,9 @@ class Vector:
         """Of the embeddings among them."""
         device = self.params[0].device
         sizes = [param.numel() for param in self.params]
-        header = _LOSS_VALUES + len(sizes) + counts
+        lengths = {at: len(p) for at, (name, p) in enumerate(params.items()) if name in sparse}
+        flag_edges = list(itertools.accumulate(lengths.values(), initial=len(sizes)))
+        header = _LOSS_VALUES + flag_edges[-1] + counts
         start, count = (-(-n // BLOCK_VALUES) * BLOCK_VALUES for n in (header, sum(sizes)))
         whole = (
             torch.zeros(start + count, dtype=torch.float32, device="cpu", pin_memory=True)
@@ -57,7 +61,9 @@ class Vector:
         )
         self._whole, self._host = whole.numpy(), whole[start:]
         self.header = self._whole[:header]
-        self.flags, self.counts = np.split(self.header[_LOSS_VALUES:], [len(sizes)])
+        self.all_flags, self.counts = np.split(self.header[_LOSS_VALUES:], flag_edges[-1:])
+        self.flags, *of_rows, _ = np.split(self.all_flags, flag_edges)
+        self._row_flags = dict(zip(lengths, of_rows, strict=True))
         self.values = self._host.to(device)
         *pieces, self.padding = torch.split(self.values, [*sizes, count - sum(sizes)])
         self.views = [piece.view(p.shape) for piece, p in zip(pieces, self.params, strict=True)]
@@ -82,6 +88,11 @@ class Vector:
     def fill(self, sources: Sequence[torch.Tensor | None], loss: float | None) -> None:
         self.set_loss(loss)
         self.flags[:] = [source is not None for source in sources]
+        for at, flags in self._row_flags.items():
+            flags[:] = 0
+            if (source := sources[at]) is not None:
+                rows = (source if source.is_sparse else source.to_sparse(1))._indices()[0]
+                flags[rows.cpu().numpy()] = 1
         views, present = [], []
         for view, source in zip(self.views, sources, strict=True):
             if source is None:
@@ -147,13 +158,24 @@ class Vector:
             if due.pop(at, False):
                 param, view = self.params[at], self.views[at]
                 dtype = gradient_dtype(param)
-                direct = self._direct[at] and dtype is torch.float32
-                param.grad = view if direct else torch.empty_like(param, dtype=dtype).copy_(view)
+                if at in self._row_flags:
+                    param.grad = _rows_of(view, self._row_flags[at]).to(param.device, dtype)
+                elif self._direct[at] and dtype is torch.float32:
+                    param.grad = view
+                else:
+                    param.grad = torch.empty_like(param, dtype=dtype).copy_(view)
         return [self.params[at] for at in due]
 
     def clear(self) -> None:
         for param in self.params:
             param.grad = None
+
+
+def _rows_of(values: torch.Tensor, flags: np.ndarray) -> torch.Tensor:
+    rows = torch.from_numpy(np.flatnonzero(flags > 0)).to(values.device)
+    return torch.sparse_coo_tensor(
+        rows[None], values[rows], values.shape, check_invariants=False, is_coalesced=True
+    )
 
 
 def _extremes(values: torch.Tensor) -> torch.Tensor:

@@ -32,6 +32,8 @@ class Notice:
     def __init__(self) -> None:
         self.came_at = self._held_at = math.inf
         self.holds = self.held = False
+        self.tell_others: Callable[[], object] = bool
+        """Runs when it can be held no longer, so that every other rank `hears` of it."""
         self._timer: threading.Timer | None = None
         self.listen()
 
@@ -56,6 +58,12 @@ class Notice:
         if self.listen() and isinstance(handler := signal.getsignal(signal.SIGTERM), _Handler):
             handler.own(signal.SIGTERM, None)
 
+    def hears(self) -> None:
+        """From any thread. Another rank's handler is about to run, and so must this one's."""
+        if self.came_at == math.inf and isinstance(signal.getsignal(signal.SIGTERM), _Handler):
+            self.came_at, self._held_at, self.held = time.monotonic(), -math.inf, True
+            os.kill(os.getpid(), signal.SIGTERM)
+
     def close(self) -> None:
         try:
             if self.held:
@@ -71,11 +79,15 @@ class Notice:
         """False once it has been held for too long, which the timer's signal finds."""
         if not self.held:
             self.held, self._held_at = True, time.monotonic()
-            self._timer = threading.Timer(HOLD_S, os.kill, (os.getpid(), signal.SIGTERM))
+            self._timer = threading.Timer(HOLD_S, self._let_go)
             self._timer.daemon = True
             self._timer.start()
         self.held = time.monotonic() < self._held_at + HOLD_S
         return self.held
+
+    def _let_go(self) -> None:
+        self.tell_others()
+        os.kill(os.getpid(), signal.SIGTERM)
 
 
 class _Handler:

@@ -37,7 +37,9 @@ class _Layer(NamedTuple):
 
 
 class InnerOptimizer:
-    def __init__(self, optimizer: Optimizer) -> None:
+    def __init__(self, optimizer: Optimizer, scheduled: bool) -> None:
+        self._left_out = SCHEDULED if scheduled else ()
+        """A scheduler works these out from their last values, so a reset leaves them to it."""
         self.optimizer, self._keys = optimizer, keys_of_copies(optimizer)
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
@@ -46,12 +48,12 @@ class InnerOptimizer:
 
     def step(self) -> None:
         groups = [] if self._is_ours else self.optimizer.param_groups
-        before = [_numbers_in(group) for group in groups]
+        before = [self._numbers_in(group) for group in groups]
         firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
         marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
         self.optimizer.step()
         for at, group in enumerate(groups):
-            for key, value in _numbers_in(group).items():
+            for key, value in self._numbers_in(group).items():
                 if marks[at].get(key) != _mark_of(value):
                     self._counters.setdefault((at, key), firsts[at].get(key))
 
@@ -78,6 +80,11 @@ class InnerOptimizer:
             for each in self.copies(param):
                 each.copy_(local(param))
 
+    def _numbers_in(self, group: dict[str, Any]) -> dict[str, Any]:
+        """A third party's optimizer may count or estimate in its groups, as Prodigy does."""
+        numbers = (k for k, v in group.items() if type(v) in (int, float) or torch.is_tensor(v))
+        return {key: group[key] for key in numbers if key not in self._left_out}
+
     def _first_states(self, layer: Any) -> dict[Any, Any]:
         """Most make their state in their first step. Adagrad and Lookahead have it at once."""
         states = (each for each in layer.state.values() if isinstance(each, dict))
@@ -98,12 +105,6 @@ class InnerOptimizer:
 
 def _again(leaf: Any) -> Any:
     return leaf.again() if isinstance(leaf, _First) else copy.copy(leaf)
-
-
-def _numbers_in(group: dict[str, Any]) -> dict[str, Any]:
-    """A third party's optimizer may count or estimate in its groups, as Prodigy does."""
-    numbers = (k for k, v in group.items() if type(v) in (int, float) or torch.is_tensor(v))
-    return {key: group[key] for key in numbers if key not in SCHEDULED}
 
 
 def _mark_of(value: Any) -> object:

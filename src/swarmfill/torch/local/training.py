@@ -8,6 +8,7 @@ import math
 import time
 from abc import abstractmethod
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 import torch
@@ -116,8 +117,10 @@ class LocalTraining(Training, Generic[D]):
             self._delegate = self.state.before_load = None
             self._borrower.close()
 
-    def saving(self) -> contextlib.AbstractContextManager[None]:
-        return self._delegate.resting() if self._delegate else super().saving()
+    def save(self, core: api.Worker, path: Path | str) -> Path:
+        """It may have to wait for a repair by the other thread."""
+        with self._delegate.resting() if self._delegate else contextlib.nullcontext():
+            return core.save(path)
 
     def step_of(self, core: api.Worker) -> int:
         return self._step

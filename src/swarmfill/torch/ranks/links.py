@@ -58,6 +58,7 @@ class Links:
         }
         self._inboxes = {rank: queue.SimpleQueue[Message | None]() for rank in sockets}
         self._lock = threading.RLock()
+        self._sending = threading.RLock()
         self._gone: dict[int, int] = {}
         """For each rank, the last life that it has left in good order."""
         self._timer: threading.Timer | None = None
@@ -65,6 +66,8 @@ class Links:
         self._interrupt: Callable[[], object] = bool
         self.promote: Callable[[], object] = bool
         """Runs when another rank of a standby is promoted."""
+        self.notice: Callable[[], object] = bool
+        """Runs when another rank gives its program a notice of preemption between two calls."""
         self.cause = ""
         """Why the links have ended, if they have."""
         for each in sockets.values():  # Not when they end, since another thread may be sending.
@@ -75,7 +78,7 @@ class Links:
         """To every link. If one has ended, the next `receive` says so."""
         encoded = msgspec.msgpack.encode(message)
         for link in self._links.values():
-            with contextlib.suppress(OSError):
+            with self._sending, contextlib.suppress(OSError):
                 link.send_bytes(encoded)
 
     def receive(self, life: int, call: str = "") -> list[Message]:
@@ -86,7 +89,7 @@ class Links:
         """While a life is watched, a rank's death ends it."""
         with self._lock:
             self._watched, self._interrupt = life, bool
-            self.promote = bool
+            self.promote = self.notice = bool
             if self._timer:
                 self._timer.cancel()
 
@@ -153,6 +156,10 @@ class Links:
     def _take(self, rank: int, message: Message) -> None:
         if message.kind == "promote":
             self.promote()
+        elif message.kind == "notice":
+            if rank:  # Only rank 0 has a link to every other.
+                self.send(message)
+            self.notice()
         elif message.kind == "failed":
             self.fail(message.body)
         else:

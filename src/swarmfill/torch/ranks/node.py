@@ -85,6 +85,10 @@ class Node:
         """From any thread of a rank that follows."""
         self._send("promote")
 
+    def tell_notice(self) -> None:
+        """From any thread."""
+        self._send("notice")
+
     def begin_life(self) -> None:
         self.links.watch(self._life)
         atexit.register(self._end_at_exit)

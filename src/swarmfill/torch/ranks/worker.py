@@ -93,6 +93,8 @@ class RankWorker(Worker):
         self._notice = life.stack.enter_context(contextlib.closing(Notice()))
         with life.beginning():
             self._address, self._report = self._call(name, lead, tuple[str, JoinReport | None])
+        node = life.team.node
+        self._notice.tell_others, node.links.notice = node.tell_notice, self._notice.hears
         self._notice.holds = True
 
     def commit(
@@ -170,6 +172,8 @@ class RankWorker(Worker):
         return report
 
     def save(self, path: Path | str) -> Path:
+        if self._life.closed and self._team.node.leads:  # After an error in `after_step`.
+            return self._real.save(path)
         return Path(self._call("save", lambda _: str(self._real.save(path)), str))
 
     def statistics(self) -> Statistics:

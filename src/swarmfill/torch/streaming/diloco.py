@@ -271,7 +271,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._resume(syncer)
         last = after.last or before.last
         contributors = last.contributors if last else ()
-        return Commit(self._step, used and not after.reloaded, contributors, after.reloaded)
+        reloaded = before.reloaded or after.reloaded  # One can also end inside `save`.
+        return Commit(self._step, used and not reloaded, contributors, reloaded)
 
     def _mend(self, syncer: Syncer, finite: bool) -> None:
         if self._inner.reset_if_spoiled():
