@@ -1,6 +1,6 @@
 # `recover` passes over a survivor between two runs that holds the same step
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by.** An independent test of the repairs to `recover`, by a model.
 
@@ -10,7 +10,9 @@ that survivor missing, and started from another's flipped copy of the same step,
 **Cause.** A survivor that is in no run is waited for only if its step is newer than the rest, and its root is otherwise
 dropped.
 
-**Tried.** Waiting for every such copy refused rightly here, but an old copy whose trainer hangs then blocked every
-recovery, so 8c98626 narrowed it. Next to try: also wait for a copy of the newest step whose root differs.
+**Fix.** It is also waited for if it holds the newest step, and that step's copies are not all the same. Waiting for
+every such copy lost: an old one whose trainer hangs then [blocked every recovery](hung-leftover-blocks-recover.md).
+
+**Cost.** Such a `recover` waits up to a minute, and then asks for `--from`.
 
 **Test.** `tests/cli/test_recover.py::test_a_copy_between_two_runs_that_differs_at_the_newest_step_is_not_passed_over`

@@ -99,10 +99,14 @@ def test_an_old_copy_that_is_in_no_run_holds_up_no_recovery(site, monkeypatch):
     assert "starts from c" in site.run("recover", "c", "--yes").stdout
 
 
-@pytest.mark.xfail(reason="Only a newer one is waited for.", raises=AssertionError, strict=True)
 def test_a_copy_between_two_runs_that_differs_at_the_newest_step_is_not_passed_over():
     def holder(name, run, root):
         return SimpleNamespace(name=name, held=(7, root), group=SimpleNamespace(run=run))
 
     found = {"c:1": holder("c", b"run", b"flipped"), "e:1": holder("e", b"", b"right")}
+    assert survey._astray(found, None) == ["e:1"]
+    assert survey._astray(found, "c") == []
+    found["c:1"] = holder("c", b"run", b"right")
+    assert survey._astray(found, None) == []
+    found["d:1"] = holder("d", b"run", b"flipped")  # It would break their tie.
     assert survey._astray(found, None) == ["e:1"]

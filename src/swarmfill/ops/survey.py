@@ -67,13 +67,18 @@ async def choose_origin(
 
 
 def _astray(found: Mapping[str, Status], wanted: str | None) -> list[str]:
-    """Those that are in no run, and hold the state that is wanted, or one newer than the rest."""
-    steps = {at: each.held[0] for at, each in found.items() if each.held}
-    newest = max((step for at, step in steps.items() if found[at].group.run), default=-1)
+    """Those that are in no run, and hold the state that is wanted, or one that bears on the choice.
+
+    That is one newer than the rest, or one of the newest step if that step's copies differ.
+    """
+    held = {at: each.held for at, each in found.items() if each.held}
+    newest = max((step for at, (step, _) in held.items() if found[at].group.run), default=-1)
+    disputed = len({root for step, root in held.values() if step == newest}) > 1
+    least = newest if disputed else newest + 1
     return [
         at
-        for at, step in steps.items()
-        if not found[at].group.run and (found[at].name == wanted if wanted else step > newest)
+        for at, (step, _) in held.items()
+        if not found[at].group.run and (found[at].name == wanted if wanted else step >= least)
     ]
 
 
