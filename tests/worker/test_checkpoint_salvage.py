@@ -27,6 +27,10 @@ from tests.worker.test_checkpoint import donor, noise  # noqa: F401
         ("A5x b5y c5y d5y e5z f5z", ["bcd?", "ef?", "A?"]),
         ("A7x B6y C6y d5z e5z f5z", ["BC", "A?"]),
         ("A7x B6y C6y D6z E6z", ["BC?", "DE?", "A?"]),
+        ("a6x b6x C5y D5y", ["CD", "ab?"]),
+        ("A6x b6x c6x D5y E5y", ["DE", "Abc?"]),
+        ("A7x b6y c6y D5z E5z", ["DE", "A?", "bc?"]),
+        ("A6x b6x C5y d5y", ["Ab"]),
         ("", []),
     ],
 )
