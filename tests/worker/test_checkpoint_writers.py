@@ -122,6 +122,33 @@ def test_a_save_does_not_touch_its_file_once_that_has_the_name(site, monkeypatch
     assert site.save(2).stat().st_mtime == 1
 
 
+@pytest.mark.parametrize("old", ["confirmed", "unconfirmed", "another run's"])
+def test_a_save_takes_the_name_before_it_reads_the_old_file_through(site, monkeypatch, old):
+    """The kill that follows a notice may come at any moment."""
+    if old == "confirmed":
+        shutil.copy(Path(__file__).parent / "data/version-1.safetensors", site.path)
+    else:
+        site.save(1, b"x" if old == "unconfirmed" else b"y")
+    intact, named = form.intact, []
+
+    def noting(file):
+        named.append(form.read(form.Stored(site.path)).step)
+        return intact(file)
+
+    monkeypatch.setattr(form, "intact", noting)
+    site.save(50)
+    assert named == [50]
+
+
+def test_a_damaged_file_does_not_replace_its_whole_copy_beside_it(site):
+    site.save(1, b"x")
+    site.save(1, b"y")
+    (whole,) = site.folder.glob("*7878*")
+    site.path.write_bytes(whole.read_bytes()[:-1] + b"!")
+    site.save(2, b"z")
+    assert swarmfill.restore(noise(1), whole) == 1
+
+
 def test_a_dead_writers_draft_goes_first_unless_it_is_whole(site, monkeypatch):
     for step in (1, 2):
         site.save(step)
