@@ -1,5 +1,8 @@
 """Groups on real sockets."""
 
+import asyncio
+import time
+
 import numpy as np
 import pytest
 import uvloop
@@ -189,4 +192,20 @@ def test_of_two_workers_with_one_name_one_is_told_however_slowly_they_take_turns
             await group.until(lambda: not going.standing.member)  # noqa: B023
         assert twins[0].got(events.Twinned) and not twins[1].got(events.Twinned)
 
+    play(story)
+
+
+def test_a_worker_that_lags_does_not_find_a_reachable_member_hidden(play, monkeypatch):
+    async def lag():
+        while True:
+            time.sleep(2 * dialing.KNOCK_S)
+            await asyncio.sleep(0)
+
+    async def story(group):
+        one, other = group.add(), group.add()
+        lagging = asyncio.create_task(lag())
+        assert await dialing.knock("w2", other.address, one.credentials) is not False
+        lagging.cancel()
+
+    monkeypatch.setattr(dialing, "KNOCK_S", 0.01)
     play(story)

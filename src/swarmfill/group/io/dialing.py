@@ -17,6 +17,8 @@ NEAR_SOURCES = 3
 """A joiner has links to so many, and its admission takes the shortest way through any of them."""
 KNOCK_S = 1.2
 """Time for six SYNs or more."""
+_KNOCK_TURNS = 12
+"""That time is taken in so many pieces, or this worker's own lag would pass for a closed port."""
 _SYN_S = 3.9
 """The kernel backs off between tries, so a host that is back is found sooner by a new dial."""
 _GREETING_S, _GREETING_TRIPS = 0.7, 4
@@ -58,15 +60,23 @@ async def knock(name: str, address: str, credentials: Credentials) -> bool | Non
         def on_tcp(_: object, rtt_s: float) -> None:
             nonlocal answered
             answered = True
-            limit.reschedule(None)
+            timer.cancel()
+
+        async def expire() -> None:
+            for _ in range(_KNOCK_TURNS):
+                await asyncio.sleep(KNOCK_S / _KNOCK_TURNS)
+            limit.reschedule(0)
 
         await names.resolve(*addresses.parse(way))  # A slow name server is not its fault.
+        timer = asyncio.create_task(expire())
         try:
-            async with asyncio.timeout(KNOCK_S) as limit:
+            async with asyncio.timeout(None) as limit:
                 return await connect(way, Service.GROUP, credentials, on_tcp)
         except TimeoutError:
             slow |= answered
             raise
+        finally:
+            timer.cancel()
 
     try:
         (await detours.reach(address, [name], try_at)).close()
