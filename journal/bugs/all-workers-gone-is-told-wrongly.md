@@ -10,7 +10,7 @@ update ever named the dead one.
 there, and the commit had neither an outcome nor a reload.
 
 **Fix.** The view carries the names that lost their slots so, and the next update has them in
-`departed`, unless they have a rank again. `used` is false if neither a step nor a reload has
+`departed`. `used` is false if neither a step nor a reload has
 passed.
 
 **Cost.** Views have one more field.

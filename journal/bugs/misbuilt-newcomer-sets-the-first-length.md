@@ -2,14 +2,23 @@
 
 Subject: Group. Rank 2. Open.
 
-Found by an independent test of [the fix that caused it](founder-without-gradient-silences-all.md), by a
+**Found by** an independent test of [the fix that caused it](founder-without-gradient-silences-all.md), by a
 model. The founder gave `None` for its first 30 steps. The only other member gave a wrong length, which became
-the run's, and the founder's `apply` raised.
+the run's, and the founder's `apply` raised. No gradient has been used by then, so nothing trained in this run is lost.
 
-The group cannot tell that from a founder that only coordinates one sound worker, whose gradients were thrown
-away for ever before the fix. Asking for two that agree would bring that back for a pair. A founder could
-declare the length, which is a new option, and was not built. No gradient has been used by then, so nothing
-trained in this run is lost.
+**No rule can tell.** Take a state of eight values, a founder that gives `None`, and newcomers that give six. In one run the
+founder only coordinates, and `apply` trains six of the values. In the other, `apply` needs eight, and the founder will give
+them later. Every message and every root is the same in both until an update with values is applied. The first run must use
+the six at some step, and in the second the founder may be silent for longer than that. 028297a chose the other side, and threw
+every gradient of the first run away for ever.
 
-Test:
+| option | why it lost |
+| --- | --- |
+| Ask for two that agree | A pair never trains, and two copies of one misbuilt program agree. |
+| Accept only a length that some of the state's arrays add up to | It refuses compressed gradients, and passes the likeliest mistake, which is a missing array. |
+| Let the founder declare the length | It is a new option. A founder can do so already, with a first gradient of zeros. |
+
+The PyTorch adapter takes its length from the replicated state, so this needs a program that calls the core itself.
+
+**Test.**
 `tests/known/test_witness.py::test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient`.

@@ -1,16 +1,23 @@
-# A lone worker that is restarted under its name is never in `departed`
+# A lone worker that was restarted under its name was never in `departed`
 
-Subject: Group. Rank 2. Open.
+Subject: Group. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes to the group, by a model. Beside stable standbys, the
-only worker dies and comes back before any step is taken. No update says that it has gone.
+only worker died and came back before any step was taken. No update said that it had gone.
 
-**Cause.** [The names that lose their slots between steps](all-workers-gone-is-told-wrongly.md) are
-carried into the next update, but not those that have a rank in it again.
+**Cause.** [The names that lose their slots between steps](all-workers-gone-is-told-wrongly.md) were
+carried into the next update, but not those that had a rank in it again.
 
-**Tried.** Not built. That name would be both departed and a live contributor of one update, and the
-`Sampler` takes a departed worker's lease and lends it nothing. Those readers must first tell the
-old life from the new.
+**Fix.** That exception is gone. The name is then both departed and a contributor, which readers already
+meet when a member gives a gradient and is replaced under its name in that step.
 
-**Test.**
-`tests/known/test_group.py::test_a_lone_worker_that_is_restarted_under_its_name_has_departed`
+**A wrong guess.** We had feared for the `Sampler`, which takes a departed worker's lease. That lease is the
+old life's, and the new one gets its own with the next update. With real processes under each of the three
+schemes, a lone worker that was killed or paused beside three stable standbys finished its epoch with every sample.
+
+**What lost.** A step with no gradient before the new rank would keep the two lives in separate updates, but
+costs a plain loop one step of training.
+
+**Cost.** Under DiLoCo, a lone worker that the standbys have dropped begins its round again, as any other does.
+
+**Test.** `tests/simulator/test_vacancies.py::test_a_lone_worker_that_is_restarted_under_its_name_has_departed`

@@ -6,8 +6,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
 from swarmfill.worker import effects
-from tests.simulator.staging import group, take_steps, view
-from tests.simulator.test_seats import stable_standbys
+from tests.simulator.staging import group, view
 from tests.worker.test_life import RUN, member, standing, stepped
 
 
@@ -58,20 +57,3 @@ def test_the_founder_may_die_before_two_other_founders_are_found_hidden():
     step = view(world).step
     world.timeline.run(10)
     assert view(world).step > step + 3
-
-
-@known("a name that has a rank again is left out of `departed`")
-def test_a_lone_worker_that_is_restarted_under_its_name_has_departed():
-    def note(worker, stepped, scope):
-        departed.extend(stepped.departed)
-        applied(worker, stepped, scope)
-
-    world = group("a")
-    stable_standbys(world, "stu")
-    departed, applied = [], world.checker.applied
-    world.checker.applied = note
-    world.kill("w0")
-    world.timeline.run(3)
-    world.join(Host("w0"), ["s"])
-    take_steps(world, 4)
-    assert "w0" in departed

@@ -42,5 +42,21 @@ def test_when_every_worker_has_gone_the_next_update_and_commit_say_so(monkeypatc
     world.checker.applied = note
     world.heal()
     take_steps(world, 4)
-    assert departed == ["w1"]
+    assert departed == ["w0", "w1"]
     assert all(each.used is not None for each in commits)
+
+
+def test_a_lone_worker_that_is_restarted_under_its_name_has_departed():
+    def note(worker, stepped, scope):
+        departed.extend(stepped.departed if worker.name == "s" else ())
+        applied(worker, stepped, scope)
+
+    world = group("a")
+    stable_standbys(world, "stu")
+    departed, applied = [], world.checker.applied
+    world.checker.applied = note
+    world.kill("w0")
+    world.timeline.run(3)
+    world.join(Host("w0"), ["s"])
+    take_steps(world, 4)
+    assert departed == ["w0"]
