@@ -165,3 +165,24 @@ def test_most_voters_may_leave_while_the_heirs_gradient_takes_long_to_cross():
         world.leave(name)
     world.timeline.run(60)
     assert view(world).step > step + 3
+
+
+@pytest.mark.parametrize("back_s", [0.0, 0.3, 1.0])
+@pytest.mark.parametrize(("slow", "away"), [("w3", "w4"), ("w4", "w3")])
+def test_a_voter_that_has_skipped_the_last_update_does_not_stand_in_for_its_holders(
+    slow, away, back_s
+):
+    world = group("aaaaa", update_bytes=4_000_000, log_steps=1, step_s=0.0)
+    take_steps(world, 5)
+    world.cut([away], world.workers)
+    take_steps(world, 3)
+    run_briskly_until(world, lambda: world.workers[slow].sidecar.node.replica.round.entered)
+    slow_down(world, [slow], 0.01)
+    step = view(world).step + 1
+    run_briskly_until(world, lambda: all(world.workers[f"w{n}"].step == step for n in range(3)))
+    world.heal()
+    world.timeline.run(back_s)
+    for name in ("w0", "w1", "w2"):
+        world.leave(name)
+    world.timeline.run(30)
+    assert world.workers[slow].step >= step

@@ -111,7 +111,8 @@ class Petitioner:
 
     def _may_go(self) -> bool:
         """A leaver stays until most of the next voters hold every update that it voted for, and
-        so do the learners that follow it, whose copies may soon be the last."""
+        so do those that follow it, whose copies may soon be the last. One with a rank can ask
+        those voters instead, unless they have skipped what it lacks."""
         context = self._context
         waited_s = context.clock.now - (self._leaving_since or 0.0)
         if self.admitting and waited_s < _ADMISSION_S:
@@ -123,7 +124,11 @@ class Petitioner:
             context.peer(name).stance.index >= removed_at or context.peers.gone(view.members[name])
             for name in view.voters
         )
-        followers = (peer for peer in self._lacking() if peer.name not in view.ranked)
+        level = (p for p in map(context.peer, view.voters) if p.stance.index >= removed_at)
+        kept = min((peer.gossip.kept for peer in level), default=0)
+        followers = (
+            p for p in self._lacking() if p.name not in view.ranked or p.stance.index < kept
+        )
         waiting = any(peer.stance.watching for peer in followers)
         return (holders >= view.majority or not view.voters) and not waiting
 

@@ -149,6 +149,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     tally: Tally | None = None
     taking: bool = False
     """A payload of the receiver's is on its way here, and has moved lately."""
+    kept: Count = 0
+    """The sender can feed the records after this one."""
     calling: bool = False
     """The leader waits for an overdue answer to its roll call, so a voter should not go yet."""
 

@@ -122,7 +122,8 @@ class Follower:
             return
         willing = [peer.address for peer in ahead if peer.address not in self._refusals]
         if not willing or len(self._refusals) >= _MAX_REFUSALS:
-            self._too_old(view.step)
+            if not self._may_be_arriving(view):
+                self._too_old(view.step)
         elif self.source not in willing:
             waited_s = context.clock.now - self._progress_at
             self.source = upstream if upstream in willing else None
@@ -167,6 +168,12 @@ class Follower:
         peers = self._context.peers
         source = peers.table.get(self.source) if self.source else None
         return source is not None and not source.beat_at and peers.hears(source)
+
+    def _may_be_arriving(self, view: View) -> bool:
+        """A member is sending a payload, and a beat behind that may say that it is ahead."""
+        context = self._context
+        level = (peer for peer in context.peers.table.values() if peer.stance.index == view.index)
+        return any(context.is_member(peer) and context.peers.is_sending(peer) for peer in level)
 
     def _failing(self, source: Peer, view: View | None, ahead: list[Peer]) -> bool:
         """It is dead, or it knows no more than this worker while somebody else does."""

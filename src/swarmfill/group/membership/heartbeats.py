@@ -116,6 +116,7 @@ class Beats:
             wanted_size=_ANY_SIZE if self.entering else context.me.wanted_size,
             tally=replica.round.attempts.tally(),
             taking=context.peers.is_sending(peer),
+            kept=context.log.base.index,
             calling=bool(replica.office and replica.office.roll.overdue()),
         )
 
