@@ -13,6 +13,7 @@ import xxhash
 from torch import nn
 
 from swarmfill.torch import DiLoCo, Replica
+from swarmfill.torch.sentinel import Sentinel
 from swarmfill.worker.hasher import Hasher
 from tests.torch import optimizers
 from tests.torch.optimizers import SEPARABLE
@@ -216,17 +217,13 @@ def test_an_optimizers_state_may_appear_during_the_join(group):
     assert report.parts > 1 and not report.fallback
 
 
-def test_a_donor_serves_nothing_while_other_weights_are_swapped_in(configs):
-    founder, trainer = Trainer(0), Trainer(1)
+def test_a_donor_serves_nothing_while_other_weights_are_swapped_in(configs, monkeypatch):
+    founder, trainer, swapped, looks = Trainer(0), Trainer(1), Sentinel.swapped, []
+    monkeypatch.setattr(Sentinel, "swapped", lambda self: looks.append(now := swapped(self)) or now)
     params = list(founder.model.parameters())
     with founder.training.found(configs[0]) as first, ThreadPoolExecutor(1) as pool:
         founder.step(first)
-        kept, capture, looks = (
-            [p.detach().clone() for p in params],
-            founder.training.state._last,
-            [],
-        )
-        swapped, capture.swapped = capture.swapped, lambda: looks.append(swapped()) or looks[-1]
+        kept = [p.detach().clone() for p in params]
         for param in params:
             param.data.add_(1)
         joining = pool.submit(trainer.training.join, configs[1])
