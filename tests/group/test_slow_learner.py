@@ -3,11 +3,13 @@
 import random
 import re
 from collections import deque
+from types import SimpleNamespace
 
 import pytest
 
 from swarmfill.group import events
 from swarmfill.group.log.records import Member
+from swarmfill.group.log.store import CAP_BYTES, Entry, Log
 from swarmfill.group.messages import Send
 from swarmfill.group.node import Node
 
@@ -17,10 +19,15 @@ BEAT_BYTES = 100
 
 
 class Pair:
-    """A founder that steps every 400 ms, and a learner. Only the link towards it is slow."""
+    """A founder that steps every 400 ms, and a learner. Only the link towards it is slow.
 
-    def __init__(self, update_bytes, bytes_per_s):
-        self.founder, self.learner = (Node(Member(name, 1, name, "")) for name in ("w0", "j0"))
+    One step in `round_steps` has a gradient, and the rest are like DiLoCo's roll calls.
+    """
+
+    def __init__(self, update_bytes, bytes_per_s, round_steps=1, log_bytes=CAP_BYTES):
+        members = (Member(name, 1, name, "") for name in ("w0", "j0"))
+        self.founder, self.learner = (Node(each, log_bytes=log_bytes) for each in members)
+        self.round_steps = round_steps
         self.gradient, self.bytes_per_s = bytes(update_bytes), bytes_per_s
         self.ticks, self.queue, self.credit_bytes, self.notices = 0, deque(), 0.0, []
         self.founder.command(events.Found(0, "mean", 1, 1000), self.now)
@@ -60,7 +67,8 @@ class Pair:
     def _train(self):
         if self.ticks % STEP_TICKS == 0:
             step = self.founder.view.step
-            self.founder.command(events.Contribute(step, 1.0, self.gradient), self.now)
+            given = (b"", events.Flaw.DECLARED) if step % self.round_steps else (self.gradient,)
+            self.founder.command(events.Contribute(step, 1.0, *given), self.now)
         for output in self.founder.poll(self.now):
             if isinstance(output, Send):
                 self.queue.append(output)
@@ -115,3 +123,35 @@ def test_a_link_with_room_to_spare_clears_any_backlog(seed):
     pair.follow(backlog_steps, pulled=True)
     pair.run(2 + 1.5 * 0.4 * backlog_steps / (spare - 1), lambda: pair.lag == 0)
     assert (pair.lag, pair.behind()) == (0, [])
+
+
+@pytest.mark.parametrize("log_bytes", [1, CAP_BYTES])
+@pytest.mark.parametrize("share", [0.3, 0.6, 0.9])
+@pytest.mark.parametrize("update_bytes", [200_000, 4_000_000])
+def test_a_link_need_only_carry_each_rounds_update_within_a_round(update_bytes, share, log_bytes):
+    pair = Pair(update_bytes, update_bytes / (share * 20), 50, log_bytes)
+    pair.follow(1, pulled=True)
+    pair.run(110, pair.behind)
+    pair.run(20, lambda: pair.lag == 0)
+    assert (pair.lag, pair.behind()) == (0, [])
+
+
+@pytest.mark.parametrize("log_bytes", [1, CAP_BYTES])
+def test_a_link_that_needs_two_rounds_for_a_rounds_update_is_refused(log_bytes):
+    pair = Pair(4_000_000, 100_000, 50, log_bytes)
+    pair.follow(1, pulled=True)
+    pair.run(250, pair.behind)
+    (behind,) = pair.behind()
+    needed, carried = map(float, re.findall(r"\d+\.\d", behind.reason))
+    assert behind.hopeless and carried < needed == pytest.approx(1.6, rel=0.5)
+
+
+def test_a_rounds_update_is_kept_for_a_learner_through_the_roll_calls_that_follow():
+    def view(index):
+        return SimpleNamespace(index=index, step=index, state_bytes=0)
+
+    log = Log(view(0), cap_bytes=1)
+    for index, payload in enumerate([bytes(100), *[b""] * 8], 1):
+        log.append(Entry(None, payload, view(index), 0.0, True, True))
+        log.trim(0.0, needed_index=0, fetching=True)
+    assert log.after(0)

@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 import threading
-from types import SimpleNamespace
 
 import pytest
 
@@ -14,7 +13,6 @@ import torch
 
 import swarmfill
 from swarmfill import Sampler, Update
-from swarmfill.group.log.store import Entry, Log
 from swarmfill.torch import Replica, StreamingDiLoCo
 from tests.torch import programs
 from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # noqa: F401
@@ -105,18 +103,6 @@ def test_two_preemptions_in_a_group_of_three_cost_no_sample():
         terms = {"ranks": ranks, "size": size, "absent": gone, "departed": tuple(gone)}
         sampler.advance(Update(step, tuple(names), 1, b"", **terms))
     assert not sampler.skipped
-
-
-@known("The log counts DiLoCo's roll calls as updates, and so drops a round's after a few.")
-def test_a_rounds_update_is_kept_for_a_learner_through_the_roll_calls_that_follow():
-    def view(index):
-        return SimpleNamespace(index=index, step=index, state_bytes=0)
-
-    log = Log(view(0), cap_bytes=1)
-    for index, payload in enumerate([bytes(100), *[b""] * 8], 1):
-        log.append(Entry(None, payload, view(index), 0.0, True, True))
-        log.trim(0.0, needed_index=0, fetching=True)
-    assert log.after(0)
 
 
 def copies_aside(config):

@@ -77,6 +77,7 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     """The sender's last decided record. Without one, it wants to start from `step`."""
     head: Digest = b""
     step: Count = 0
+    made_bytes: Count = 0
     round: int = -1
     ballot: Ballot = NO_BALLOT
     watching: bool = False

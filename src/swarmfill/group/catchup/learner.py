@@ -81,7 +81,7 @@ class Follower:
         self._refusals.clear()
         self._misses, self.refusal = 0, None
         if update_bytes is not None:
-            self._update_bytes = update_bytes
+            self._update_bytes = update_bytes or self._update_bytes
             self._step_s, self._stepped_at = now - self._stepped_at, now
 
     def finish_pull(self) -> None:
@@ -256,7 +256,7 @@ class Follower:
 
     def _keep_pace(self, view: View, heard: list[Peer]) -> None:
         fed_bytes = self._pushed_bytes + self.fetcher.received_bytes
-        shortfall = self.pace.measure(view.step, heard, self._update_bytes, fed_bytes)
+        shortfall = self.pace.measure(view, heard, self._update_bytes, fed_bytes)
         if shortfall and not self._refusals:  # Or it is not the links that hold it back.
             self._give_up(shortfall)
 
@@ -269,7 +269,7 @@ class Follower:
         )
 
     def _too_old(self, step: int) -> None:
-        if shortfall := self.pace.overtaken(self._update_bytes):
+        if shortfall := self.pace.overtaken():
             self._give_up(shortfall)
         else:
             self.failure = Failure(f"the updates after step {step} are no longer kept")

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from swarmfill.group.context import Context
 from swarmfill.group.events import Crowded
+from swarmfill.group.log.records import View
 from swarmfill.group.membership.failure_detector import Peer
 
 CLOSE_STEPS = 2
@@ -36,6 +37,8 @@ class _Count(NamedTuple):
     at: float
     fed_bytes: int
     pulled_bytes: int
+    made_bytes: int
+    """By the group, as far as it has heard."""
 
     def since(self, earlier: _Count) -> tuple[int, int]:
         return self.fed_bytes - earlier.fed_bytes, max(0, self.pulled_bytes - earlier.pulled_bytes)
@@ -45,17 +48,17 @@ class _Count(NamedTuple):
 class _Trial:
     start: _Count
     failed: _Count | None = None
-    steps: dict[tuple[str, int], list[tuple[float, int]]] = field(default_factory=dict)
-    """The first, second and last step that each member announced, timed by its own clock, since
-    beats arrive in bursts. The first may be old news."""
-    steps_per_s: float = 0.0
+    steps: dict[tuple[str, int], list[tuple[float, int, int]]] = field(default_factory=dict)
+    """The first, second and last step that each member announced, with the bytes made by then.
+    They are timed by its own clock, since beats arrive in bursts. The first may be old news."""
+    bytes_per_s: float = 0.0
 
     def note(self, peer: Peer) -> None:
         seen = self.steps.setdefault((peer.name, peer.incarnation), [])
         if not seen or peer.stance.step > seen[-1][1]:
-            seen[2:] = [(peer.beat_at, peer.stance.step)]
-            if len(seen) == 3 and (made := seen[2][1] - seen[1][1]) >= _TRIAL_STEPS:
-                self.steps_per_s = made / max(seen[2][0] - seen[1][0], 1e-6)
+            seen[2:] = [(peer.beat_at, peer.stance.step, peer.stance.made_bytes)]
+            if len(seen) == 3 and seen[2][1] - seen[1][1] >= _TRIAL_STEPS:
+                self.bytes_per_s = (seen[2][2] - seen[1][2]) / max(seen[2][0] - seen[1][0], 1e-6)
 
 
 class Pace:
@@ -86,13 +89,14 @@ class Pace:
             self._crowd(True)
 
     def measure(
-        self, step: int, members: list[Peer], update_bytes: int, fed_bytes: int
+        self, view: View, members: list[Peer], update_bytes: int, fed_bytes: int
     ) -> Shortfall | None:
         """Holds the pull while it crowds out the updates. Something only if that is no help."""
         now, foremost = self._context.clock.now, max(members, key=lambda peer: peer.stance.step)
-        lag = foremost.stance.step - step
-        count, trial = _Count(now, fed_bytes, sum(self.pulled_bytes.values())), self._trial
-        self._note_delay(step, foremost, count)
+        lag, made_bytes = foremost.stance.step - view.step, foremost.stance.made_bytes
+        count = _Count(now, fed_bytes, sum(self.pulled_bytes.values()), made_bytes)
+        trial, lacking_bytes = self._trial, made_bytes - view.made_bytes
+        self._note_delay(view.step, foremost, count)
         if lag <= CLOSE_STEPS:
             self._trial = self._lagging_since = None
             self._crowd(now - self._beat_seen_at > _DROWNED_S)  # Then it only seems to be close.
@@ -100,7 +104,7 @@ class Pace:
         self._lagging_since = self._lagging_since or now
         if trial and trial.failed:
             self._crowd(False)  # A pull that is held cannot say what it has received.
-        elif self.behind_s > _CROWDED_S or lag * update_bytes > self._context.log.cap_bytes // 2:
+        elif self.behind_s > _CROWDED_S or lacking_bytes > self._context.log.cap_bytes // 2:
             self._crowd(True)  # Or the sources would drop updates that have yet to be sent.
         else:
             self.unheard(now - self._beat_seen_at)
@@ -111,14 +115,14 @@ class Pace:
             trial.note(peer)
         return self._judge(trial, count, update_bytes, lag)
 
-    def overtaken(self, update_bytes: int) -> Shortfall | None:
+    def overtaken(self) -> Shortfall | None:
         """Whether the links are why its updates were dropped. Large ones are, before any trial."""
         if not self._announced:
             return None
         (first_step, first), (last_step, last) = self._announced[0], self._announced[-1]
         if last_step - first_step < CLOSE_STEPS or (took_s := last.at - first.at) < _WARM_UP_S:
             return None
-        needed = (last_step - first_step) * update_bytes / took_s
+        needed = (last.made_bytes - first.made_bytes) / took_s
         carried = sum(last.since(first)) / took_s
         lag = last_step - first_step + 1
         return Shortfall(needed, carried, lag) if _PULL_MARGIN * carried < needed else None
@@ -136,11 +140,14 @@ class Pace:
     def _judge(self, trial: _Trial, count: _Count, update_bytes: int, lag: int) -> Shortfall | None:
         """A trial goes on until it is a whole update short, however narrow the miss. Then it goes
         on a little more, since links that were only down for a moment soon make up for it."""
-        took_s, needed = count.at - trial.start.at, trial.steps_per_s * update_bytes
+        took_s, needed = count.at - trial.start.at, trial.bytes_per_s
         if took_s < _TRIAL_S or not needed:
             return None
         fed_bytes, pulled_bytes = count.since(trial.start)
-        missed_bytes = needed * took_s - fed_bytes - _PULL_MARGIN * pulled_bytes
+        due_bytes: float = count.made_bytes - trial.start.made_bytes
+        if due_bytes >= _TRIAL_STEPS * update_bytes:  # Fewer updates than that give no true rate.
+            due_bytes = needed * took_s
+        missed_bytes = due_bytes - fed_bytes - _PULL_MARGIN * pulled_bytes
         if missed_bytes <= 0:
             self._trial = _Trial(count)
         elif trial.failed is None:

@@ -30,11 +30,14 @@ class Log:
         self.base = self.view = base
         self.held_bytes = 0
         self._entries: deque[Entry] = deque()
+        self._updates = 0
+        """How many entries have a payload. DiLoCo takes many steps with none between two."""
         self.cap_bytes = max(cap_bytes, base.state_bytes // 16)
 
     def append(self, entry: Entry) -> None:
         self._entries.append(entry)
         self.held_bytes += len(entry.payload)
+        self._updates += bool(entry.payload)
         self.view = entry.view
 
     def trim(self, now: float, needed_index: int, fetching: bool = False) -> None:
@@ -42,16 +45,19 @@ class Log:
 
         A learner that is `fetching` gets two more, which would otherwise wait on its link.
         """
-        spare_steps = 3 if fetching else 1
-        entries = self._entries
-        while len(entries) > _CAP_ENTRIES or (
-            entries
-            and entries[0].view.step
-            < self.view.step - spare_steps * (entries[0].view.index > needed_index)
-            and (self.held_bytes > self.cap_bytes or now - entries[0].at > _KEEP_S)
-        ):
+        spare, entries = 3 if fetching else 1, self._entries
+
+        def may_go(entry: Entry) -> bool:
+            if entry.view.index > needed_index:
+                passed = self._updates - bool(entry.payload) > spare
+            else:
+                passed = entry.view.step < self.view.step
+            return passed and (self.held_bytes > self.cap_bytes or now - entry.at > _KEEP_S)
+
+        while len(entries) > _CAP_ENTRIES or (entries and may_go(entries[0])):
             dropped = entries.popleft()
             self.held_bytes -= len(dropped.payload)
+            self._updates -= bool(dropped.payload)
             self.base = dropped.view
 
     def after(self, index: int) -> Entry | None:

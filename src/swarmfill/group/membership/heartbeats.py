@@ -67,6 +67,7 @@ class Beats:
                 index=view.index,
                 head=view.head,
                 step=view.step,
+                made_bytes=view.made_bytes,
                 round=view.round,
                 ballot=replica.agreement.ballot,
                 watching=peer.watched_since is not None,
