@@ -267,3 +267,19 @@ def test_the_dead_do_not_become_a_majority_when_the_hidden_lose_their_seats():
         assert 2 * len({*chosen} - {"b", "c"}) > len(chosen)
 
     assert_needs_its_rule(story, voters, "_sound", lambda pool, suspects: pool)
+
+
+def test_an_evicted_worker_is_called_again_after_its_firewall_has_refused():
+    world = group([*hosts("aaa"), Host("h", "h", nat="h", rejects=True)])
+    world.timeline.run(5)
+    world.cut(["h"], founders := [each.name for each in hosts("aaa")])
+    world.timeline.run(6)
+    world.join(Host("new"), ["w0"])
+    take_steps(world, 8)
+    for name in founders:
+        world.leave(name)
+    world.timeline.run(8)
+    assert [*view(world).members] == ["new"]
+    world.network.hosts["h"] = replace(world.network.hosts["h"], nat="")
+    world.timeline.run(40)
+    assert "h" in view(world).ranked

@@ -23,6 +23,8 @@ _MOST_HEALING_S = 8.0
 _MEDIATE_S = 2.5
 _CALL_S = 600.0
 _CALL_TURN_S = 1.0
+_CALL_AGAIN_S = 20.0
+"""After a refusal, which may be a firewall's."""
 
 
 class Inquiry:
@@ -38,7 +40,8 @@ class Inquiry:
         self._deposed = context.view.proposer if context.view.proposer != context.me.name else None
         """Most voters have found it silent, so it needs no second try."""
         self._spared: dict[str, float] = {}
-        self._calling: dict[Member, float] = {}
+        self._calling: dict[Member, tuple[float, float]] = {}
+        """From when and until when."""
 
     @property
     def suspects(self) -> tuple[str, ...]:
@@ -90,13 +93,15 @@ class Inquiry:
     def outcast(self) -> str | None:
         """The address of an evicted worker to call now, so that it can find the group again."""
         context, now = self._context, self._context.clock.now
-        self._calling = {m: self._calling.get(m, now + _CALL_S) for m in context.view.outcasts}
-        due = [member for member, until in self._calling.items() if until > now]
+        whole = now, now + _CALL_S
+        self._calling = {m: self._calling.get(m, whole) for m in context.view.outcasts}
+        due = [member for member, (since, until) in self._calling.items() if since <= now < until]
         if not due:
             return None
         member = due[int(now / _CALL_TURN_S) % len(due)]
         if context.peers.gone(member):
-            self._calling[member] = now
+            until = self._calling[member][1] if context.peers.at(member.address).refused else now
+            self._calling[member] = now + _CALL_AGAIN_S, until
         return member.address
 
     def evictable(self) -> list[str]:
