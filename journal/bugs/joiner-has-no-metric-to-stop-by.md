@@ -5,8 +5,8 @@ Subject: Connectors. Rank 3. Fixed.
 **Found by.** An independent test of the fixes, by a model.
 
 **How it showed.** 3 of 44 replacements died at their first epoch's end with "Early stopping conditioned on metric v which is
-not available". A lone worker that is made to sit out an epoch gives the same error. That this was their cause is likely, and
-was not shown.
+not available". A lone worker that is made to sit out an epoch gives the same error. Theirs had
+[another cause](replacement-skips-an-epochs-validation.md) too.
 
 **Cause.** Lightning validates after a batch, so it does not in an epoch with none, and `EarlyStopping` insists on its
 metric.

@@ -602,6 +602,11 @@ def steps_by_fractions(loop, batch):
     loop.scheduler.step(epoch=(loop.index + 1) / 7)
 
 
+def accumulates_more(loop, batch):
+    loop.accelerator.gradient_accumulation_steps = 1 + loop.index // 2
+    loop.usual(batch)
+
+
 def breaks_off(loop, batch):
     loop.usual(batch)
     return "break"
@@ -612,6 +617,7 @@ def breaks_off(loop, batch):
     [
         (steps_no_scheduler, "each prepared scheduler once", 1),
         (steps_by_fractions, r"cannot follow scheduler.step\(0.14", 1),
+        (accumulates_more, "change of gradient_accumulation_steps", 2),
         (steps_one_optimizer, "did not step an optimizer", 1),
         (clips_one_model, "only some of the trained parameters", 0),
         (breaks_off, "broke off an epoch", 1),
@@ -1075,6 +1081,37 @@ def test_early_stopping_does_not_count_an_old_metric_for_an_epoch_without_a_batc
 
     own, stopper = group(), callbacks.EarlyStopping("loss", patience=1)
     assert fit(own, Improving, callback=lambda: stopper).trainer.global_step == 18
+
+
+def test_a_worker_that_begins_while_an_epoch_waits_for_a_batch_validates_its_end(group):
+    """So it is for the replacement of the worker that died with that batch."""
+
+    def found(*arguments):
+        own.replica.sampler.state.update(next=32, returned=[blame.new_case(4, 8)])
+        Group._found(own, *arguments)
+
+    own = group()
+    own._found = found
+    seen = fit(own, callback=lambda: callbacks.EarlyStopping("loss", patience=9)).seen
+    assert ("validate", 0, 1) in seen
+
+
+class RejectsAGradient(Judged):
+    def optimizer_step(self, epoch, index, optimizer, closure):
+        closure()
+        if (epoch, index) != (1, 3):
+            optimizer.step()
+
+
+@pytest.mark.parametrize("frequency", [2, 3, 4, None])
+def test_a_lightning_modules_own_choices_are_followed(group, frequency):
+    class Seldom(Judged):
+        def configure_optimizers(self):
+            optimizers, (each_epoch, each_step) = super().configure_optimizers()
+            return optimizers, [each_epoch, each_step | {"frequency": frequency}]
+
+    module = Seldom if frequency else RejectsAGradient
+    assert_near(fit(group(), module), fit(None, module))
 
 
 def test_an_average_over_epochs_ends_as_lightnings(group):

@@ -3,10 +3,12 @@
 import json
 import multiprocessing
 import os
+import random
 import signal
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 import torch
 
@@ -242,17 +244,23 @@ def test_a_second_stage_does_not_join_the_end_of_the_first(together):
     torch.testing.assert_close(*together(work), rtol=0, atol=0)
 
 
-def test_workers_with_one_seed_draw_their_own_noise(together):
-    def work(group, index):
-        loop = Loop(group())
-        for _ in loop.accelerator.epochs(1):
-            noise = torch.rand(4).tolist()
-            for batch in loop.loader:
-                loop.usual(batch)
-        return noise
+def test_workers_with_one_seed_draw_their_own_noise_and_agree_between_epochs(together):
+    def draw():
+        return [random.random(), float(np.random.rand()), torch.rand(1).item()]
 
-    first, second = together(work)
-    assert first != second
+    def work(group, index):
+        loop, noise, between = Loop(group()), [], []
+        for _ in loop.accelerator.epochs(2):
+            between += draw()
+            for batch in loop.loader:
+                noise += draw()
+                loop.usual(batch)
+        return noise, between[:3], draw(), len(between)
+
+    (first, *ours), (second, *theirs) = together(work)
+    assert first and second and len({*first, *second}) == len(first + second)
+    assert ours[0] == theirs[0]
+    assert ours == theirs or ours[-1] != theirs[-1]  # A late worker may pass a whole epoch.
 
 
 @pytest.mark.parametrize("automatic", [False, True])

@@ -89,9 +89,6 @@ def test_a_source_that_trains_on_heals_another(transports, size):
     assert got["frozen"].equal(state["frozen"])
 
 
-@pytest.mark.xfail(
-    reason="A write through .data goes unseen.", raises=(TimeoutError, JoinRefused), strict=False
-)
 def test_a_source_whose_large_buffer_changes_through_data_heals_another(transports):
     state, healed = {"codebook": torch.zeros(8_000_000)}, threading.Event()
 
@@ -99,13 +96,25 @@ def test_a_source_whose_large_buffer_changes_through_data_heals_another(transpor
         while not healed.is_set():
             state["codebook"].data.add_(1)
 
-    transports[0].send_checkpoint([1], 1, state, timeout := timedelta(seconds=3))
+    transports[0].send_checkpoint([1], 1, state, timeout := TIMEOUT)
     with ThreadPoolExecutor(1) as pool:
         pool.submit(train)
         try:
             transports[1].recv_checkpoint(0, transports[0].metadata(), 1, timeout)
         finally:
             healed.set()
+
+
+def test_a_heal_outlasts_one_write_through_data_in_its_middle(transports):
+    source, healer = transports[:2]
+    state, healer.peers = {"codebook": torch.rand(2_000_001)}, ()
+    source.send_checkpoint([1], 1, state, TIMEOUT)
+    slow = Proxy(source.metadata(), rate=10e6)
+    with contextlib.closing(slow), ThreadPoolExecutor(1) as pool:
+        healed = pool.submit(healer.recv_checkpoint, 0, slow.address, 1, TIMEOUT)
+        wait_until(lambda: source._server.statistics().sent_bytes)
+        state["codebook"].data[-1] += 1
+        assert healed.result()["codebook"][:-1].equal(state["codebook"][:-1])
 
 
 def test_the_state_is_not_read_while_nobody_heals(transports):

@@ -33,6 +33,8 @@ from swarmfill.transfer import Progress, Pulled, Server, pull
 log = logging.getLogger(__name__)
 
 _SMALL_BYTES = 1 << 20
+_SUMMING_SHARE = 0.2
+"""Of the time for which a source serves."""
 _PLACEMENTS: dict[str, Any] = {kind.__name__: kind for kind in (Shard, Replicate, Partial)}
 
 
@@ -87,8 +89,7 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
         one has been seen to change.
         """
         live = _flat(state_dict)  # An unsupported value is raised here, where torchft sees it.
-        large = [each for each in live.tensors.values() if not _is_small(each)]
-        versions = _versions(large)
+        large = _Watched([each for each in live.tensors.values() if not _is_small(each)])
         offered = _Offered(functools.partial(_copied, live, _is_small))
         offered.capture().describe()
         with self._lock:
@@ -97,7 +98,7 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
 
         def watch() -> None:
             while self._sending_until == until > time.monotonic():
-                if _versions(large) != versions:
+                if large.have_changed():
                     whole = _Offered(functools.partial(_copied, live, torch.is_tensor))
                     whole.capture().describe()
                     with self._lock:
@@ -183,8 +184,29 @@ def _is_small(tensor: torch.Tensor) -> bool:
     return tensor.untyped_storage().nbytes() <= _SMALL_BYTES
 
 
-def _versions(live: Sequence[torch.Tensor]) -> list[int]:
-    return [each._version for each in live if not each.is_inference()]
+class _Watched:
+    """A write through `.data` moves no version, so the bytes are summed too, but more seldom."""
+
+    def __init__(self, live: Sequence[torch.Tensor]) -> None:
+        self._live, self._sum_at = live, 0.0
+        self._versions, self._sums = self._read_versions(), self._read_sums()
+
+    def have_changed(self) -> bool:
+        return self._read_versions() != self._versions or (
+            time.monotonic() > self._sum_at and self._read_sums() != self._sums
+        )
+
+    def _read_versions(self) -> list[int]:
+        return [each._version for each in self._live if not each.is_inference()]
+
+    def _read_sums(self) -> list[int]:
+        began, sums = time.monotonic(), []
+        for storage in {each.untyped_storage(): None for each in self._live}:
+            content = torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage)
+            words = len(content) // 8 * 8
+            sums += [int(content[:words].view(torch.int64).sum()), int(content[words:].sum())]
+        self._sum_at = began + (time.monotonic() - began) / _SUMMING_SHARE
+        return sums
 
 
 def _copied(live: tensors.Flat, chosen: Callable[[torch.Tensor], bool]) -> tensors.Flat:

@@ -63,6 +63,7 @@ class Accelerator(accelerate.Accelerator):
             )
         group, models, accumulate = self.group, self._models, self.gradient_accumulation_steps
         saved, self._progress.saved = self._progress.saved, None
+        self._accumulate = accumulate
         group.start(
             models[0] if len(models) == 1 else torch.nn.ModuleList(models),
             self._optimizers,
@@ -139,6 +140,12 @@ class Accelerator(accelerate.Accelerator):
                 "batch before the first optimizer.step()."
             )
         turn = self._require_turn("backward()")
+        if self.gradient_accumulation_steps not in (self._accumulate, len(self.group.share or ())):
+            raise ConfigError(
+                f"The run is planned for {self._accumulate} batches in a step, and cannot follow a "
+                "change of gradient_accumulation_steps. Nothing was committed, and save_state() "
+                "still works. Resume from that with the new number."
+            )
         loss = loss * self.group.fraction(turn.at)
         self._loss, turn.backward = loss.detach() + (0 if self._loss is None else self._loss), True
         super().backward(loss * self.gradient_accumulation_steps, **kwargs)

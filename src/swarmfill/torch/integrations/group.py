@@ -2,15 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
-import random
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 import xxhash
 from torch.optim.lr_scheduler import ReduceLROnPlateau
@@ -25,6 +24,7 @@ from swarmfill.torch.integrations.hooked import Hooked, Kept
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
+from swarmfill.torch.reading import seeded
 from swarmfill.torch.wrappers import bare
 from swarmfill.worker.sampler import Sampler
 
@@ -74,6 +74,7 @@ class Group:
         """Both are there once the training has begun."""
         self.began = self.running = False
         self._tallied = b""
+        self._own_draws = contextlib.ExitStack()
         self.share: list[Micro] | None = None
         """This worker's batches for the coming step, from `next_share` until `commit`."""
 
@@ -154,7 +155,7 @@ class Group:
         else:
             stages.wait_out(self.config)
             self.worker = self.replica.join(self.config)
-            _draw_apart(f"{self.worker.core.name} {self.step}")
+        self._devices = {each.device for each in model.parameters()}
         self.running = self.began = True
         self._tally, self._tally_step, self._looked_at = tally, -1, self.step
         self.follow_tally()
@@ -165,18 +166,23 @@ class Group:
     def begin_epoch(self) -> None:
         """`next_share` then gives what is left of the group's epoch."""
         self.replica.begin_epoch()
+        self._own_draws.close()
         self.share = None
         self._shares: Iterator[list[Micro]] = self.worker.batches(self._dataset, **self._loading)
 
     def next_share(self) -> list[Micro] | None:
         """Sits out the steps for which this worker has no batch. None at the end of an epoch."""
         self._tell_tally()
+        if not self.share:
+            self._draw_apart()
         while not self.share and (share := next(self._shares, None)) is not None:
             self.share = share
             if not share:
                 self._commit(None, 0)
             elif self._subclassed is not None:
                 passing.require_passed(self._subclassed, [m.batch for m in share], "committed")
+        if not self.share:
+            self._own_draws.close()
         self._hooked.catch_up(self.replica.hooked)
         return self.share
 
@@ -189,6 +195,7 @@ class Group:
         replica.telling_hooked = self._hooked.before_commit(self.worker.rank, replica.hooked)
         self._commit(loss, weight)
         replica.telling_hooked = None
+        self._own_draws.close()
         self._hooked.after_commit(self.step, replica.hooked)
 
     def fraction(self, at: int) -> float:
@@ -232,6 +239,7 @@ class Group:
     def close(self) -> None:
         if self.running:
             self.running, self.share, self._shares = False, None, iter(())
+            self._own_draws.close()
             self.worker.close()
 
     @property
@@ -251,6 +259,16 @@ class Group:
         self._tell_tally()
         self.worker.commit(loss, weight if weight and loss is not None else NO_WEIGHT)
         self.share = None
+
+    def _draw_apart(self) -> None:
+        """Each worker is its tool's process 0, so all would draw the same noise and dropout masks.
+
+        It lasts until the commit, since what a program draws between steps may have to agree.
+        """
+        if self.size > 1 or not self.founds:
+            own = f"{torch.initial_seed()} {self.worker.core.name} {self.step}"
+            seed = xxhash.xxh64_intdigest(own.encode())
+            self._own_draws.enter_context(seeded(seed, self._devices))
 
     def _found(self, saved: Saved | None, new_stage: bool, tally: Tally | None) -> None:
         notes = self.replica.state.notes
@@ -302,14 +320,6 @@ def require_values(model: torch.nn.Module) -> None:
             "The tool moves the model to its device, so it cannot take one that was built on the "
             "meta device. Nothing was started. Build it on a real device, with any weights."
         )
-
-
-def _draw_apart(joiner: str) -> None:
-    """Each worker is its tool's process 0, so all would draw the same noise and dropout masks."""
-    seed = xxhash.xxh32_intdigest(f"{torch.initial_seed()} {joiner}".encode())
-    random.seed(seed)
-    np.random.seed(seed)
-    torch.manual_seed(seed)
 
 
 class _Split(NamedTuple):

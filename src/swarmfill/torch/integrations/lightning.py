@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import os
 import sys
 from collections.abc import Callable, Iterator
@@ -57,7 +58,7 @@ class Strategy(SingleDeviceStrategy):
         self._saved: Saved | None = None
         self._averaging: Averaging | None = None
         self._excused: list[Any] = []
-        self._at = 0
+        self._at = self._backward_at = 0
         self._loss: Any = None
 
     @property
@@ -97,10 +98,12 @@ class Strategy(SingleDeviceStrategy):
         trainer, configs, group = self._trainer, self.lr_scheduler_configs, self.group
         if not isinstance(trainer.train_dataloader, _Loader):
             raise ConfigError("The group hands out the samples of one loader. Nothing was started.")
-        by_step, by_epoch = (
-            {each.scheduler: each.frequency for each in configs if each.interval == interval}
-            for interval in ("step", "epoch")
-        )
+        by_epoch = {each.scheduler: each.frequency for each in configs if each.interval == "epoch"}
+        by_step = {  # Lightning counts this frequency in batches, and looks only at each step.
+            each.scheduler: each.frequency // math.gcd(each.frequency, self._accumulate)
+            for each in configs
+            if each.interval == "step"
+        }
         saved, self._saved = self._saved, None
         if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
             saved = group.save().with_new_schedules()
@@ -140,6 +143,7 @@ class Strategy(SingleDeviceStrategy):
         """Each batch counts by its samples, also where a step has fewer than usual."""
         loss = closure_loss * (self._accumulate * self.group.fraction(self._at))
         self._loss = loss.detach() + (0 if self._loss is None else self._loss)
+        self._backward_at = self._at
         return super().backward(loss, *args, **kwargs)
 
     def optimizer_step(self, optimizer: Any, closure: Callable[[], Any], **_: Any) -> Any:
@@ -224,6 +228,8 @@ class Strategy(SingleDeviceStrategy):
                 self._validation.before_batch(missing + self._at, self._at == len(share) - 1)
                 yield micro.batch
             if group.share is share:  # A hook has made None of the last batch, or took no step.
+                if self._backward_at == self._at:  # It has seen the gradient, and rejected it.
+                    self._loss = None
                 self._commit()
         self._follow_steps(group.step)
         self._trainer.should_stop |= not group.replica.steps_left()

@@ -23,7 +23,7 @@ class Validation:
         self._by_data = isinstance(getattr(trainer, "val_check_interval", None), float)
         self._across_epochs = not self._by_data and trainer.check_val_every_n_epoch is None
         self._epoch = group.replica.sampler.epoch
-        self._reached = self._place()
+        self._reached = self._within(self._place())
 
     @property
     def last_due_step(self) -> int:
