@@ -11,7 +11,8 @@ import xxhash
 import swarmfill
 
 PERIOD = 5  # A gradient is a fixed ramp plus this many values of its own, repeated.
-STRIDE = 4099  # An update changes one byte in about this many.
+STRIDE = 4099  # An update changes one byte in this many.
+NAN_BYTES = 8  # Each array begins with a lasting NaN, since `pull` takes a first one for a ruin.
 SAMPLES, BATCH = 997, 4
 POISON = 13  # A batch with this sample gives a gradient that is not finite.
 PARTS = {
@@ -44,12 +45,11 @@ class Model:
         generator = np.random.default_rng(seed)
 
         def array(part: str | None, share: float, dtype: str, columns: int = 1) -> np.ndarray:
-            size = (int(state_bytes * share) // (8 * columns) + 1) * 8 * columns
+            size = (int(state_bytes * share) // (8 * columns) + 2) * 8 * columns
             raw = np.full(size, 0xA5, np.uint8)
             if seed is not None:
                 raw[:] = generator.integers(0, 256, size, np.uint8)
-                if dtype[0] == "f":  # Without the exponent's top bit, a value is finite.
-                    raw.reshape(-1, int(dtype[1:]))[:, -1] &= 0xBF
+                raw[:NAN_BYTES] = 0xFF
             self._owners.append(part)
             self.arrays.append(raw.view(dtype).reshape(-1, columns))
             return self.arrays[-1]
@@ -100,10 +100,8 @@ class Model:
         for part, array in zip(self._owners, self.arrays, strict=True):
             if part is not None and part not in scope:
                 continue
-            # Of a float only the lowest byte changes, since `pull` takes a new NaN for a ruin.
-            width = array.itemsize if array.dtype.kind == "f" else 1
-            raw, stride = array.reshape(-1).view(np.uint8)[::width], STRIDE // width
-            touched = raw[number % min(stride, raw.size) :: stride]
+            raw = array.reshape(-1).view(np.uint8)[NAN_BYTES:]
+            touched = raw[number % min(STRIDE, raw.size) :: STRIDE]
             touched *= 5
             touched += np.uint8(number % 251 + (part in skew))
 

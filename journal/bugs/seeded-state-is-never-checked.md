@@ -1,10 +1,13 @@
-# One donor's damaged seeded state reaches joiners and files
+# One donor's ruined seeded state reached joiners
 
 Subject: States. Rank 2. Open.
 
 Found by a review of the project's own record, by a model. Seeded state differs by worker, so no two copies
-can be compared, and a flipped bit looks like a forward pass. Only a value that is not finite could be
-noticed. The PyTorch adapter and `pull` do that, and a join of a tree does not. Asking a second donor in that
-case was not built.
+can be compared. The PyTorch adapter and `pull` noticed values that are not finite, and a join of a tree did not.
 
-Test: `tests/known/test_witness.py::test_one_donors_ruined_seeded_state_does_not_reach_a_joiner`.
+**Mended.** If an array of a tree's seeded state has a NaN, the joiner asks a second member, and takes that one's if it has none. If it has one too, or is over a second in coming,
+the first stands, since the NaN may be the program's. Infinity is left alone, as a best loss so far begins with it. It costs a tree with seeded state one more decoding of its description.
+
+**No fix is possible for finite damage.** A donor whose mean is 3.0 by a flipped bit, and one whose forward pass gave 3.0, send the same bytes, and every other worker holds others anyway.
+
+Tests: `tests/transfer/test_seeded.py`.

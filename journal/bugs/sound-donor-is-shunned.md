@@ -1,11 +1,13 @@
-# A sound donor is shunned if the third juror is late
+# A sound donor stayed shunned if the third juror was late
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 Found by a review of the project's own record, by a model. In a rolling check, of two that disagree the donor
-is blamed, after a second's wait for a third. It then serves no more in that pull. By reading, no wrong part
-gets through, since neither of the two then vouches alone, and the report names only the corrupt one. It costs
-the pull a donor. Taking it back once it is cleared was considered, and by then the pull has ended. Nothing
-was changed.
+is blamed, after a second's wait for a third. It then served no more in that pull, even once the third had shown its accuser to be wrong.
 
-Test: `tests/known/test_witness.py::test_a_sound_donor_is_not_shunned_while_the_third_juror_is_late`.
+**Fix.** A donor serves again as soon as two jurors have contradicted all who accused it.
+
+Until the third answers, no rule can do better: a wrong donor and a wrong witness give the same two roots. The first test asked for that,
+and contradicted the one for a wrong donor. Blaming neither would fetch the same bytes from the same donor until the pull gave up its parts.
+
+Test: `tests/transfer/test_rolling_check.py::test_a_donor_that_was_blamed_while_the_third_juror_was_late_is_cleared_by_it`.

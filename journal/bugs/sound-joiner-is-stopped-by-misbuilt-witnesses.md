@@ -1,14 +1,14 @@
-# A sound joiner is stopped when its witnesses run another program
+# A sound joiner was stopped when its witnesses ran another program
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
-Found by the simulator (seed 940005139, as it then was). Four jurors' `apply` had begun to differ, and no
+Found by the simulator (seed 940005139). Four jurors' `apply` had begun to differ, and no
 audit had found them yet. A sound joiner copied them three times. Its replay differed from theirs each time,
 and it raised `NotReproducible`, which blames its own `apply`. The run itself kept the right state.
 
-A joiner with one witness now disputes in that case and waits for an audit. One with several does not. Asking
-the longest-serving juror before the last strike was not tried. The test names the seed, and has yet to be
-made a staged story.
+**Fix.** When a third replay differs, the joiner asks for an audit before it gives up. A verdict against any witness of its copy
+takes back all but one of its failures, so it pulls again. Asking the longest-serving juror alone would not do, since the copy is wrong by then and differs from that one too.
 
-Test:
-`tests/known/test_witness.py::test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program`.
+**Cost.** A misbuilt joiner costs a group of several jurors one audit, and stops a step later.
+
+Test: `tests/simulator/test_one_word.py::test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program`, and that seed.

@@ -15,11 +15,11 @@ test as strict beside it. The simulator's judge is a bug of its own.
 | The test of sizing a slot was deleted. | Sizing reads none of the state. The trainer does wait for the walk of the state, which the old test forbade. |
 | Three rules of the planner had no test. | Two have. The third only saves processor time. |
 | Bounds were raised. | 0.15 s and 4% hold again on the model's two cores. The pacer's 5 ms is an expected failure. The sharded demo keeps 120 steps, since its kill is at step 30. |
-| The drill `older_restore` failed when random bytes became a NaN. | The client's floats start finite, and only their lowest bytes change. |
+| The drill `older_restore` failed when random bytes became a NaN. | Each of the client's arrays begins with a lasting NaN, and all other bytes are random again. |
 | The lab excused any failure while a run ended. | It no longer excuses a worker that differs with no bit flipped. |
 
 **Left as it was.** The lab still exits 0 for what it leaves unjudged, and a busy machine still
-excuses promise 5: a time that the machine set says nothing. The independent check still excuses a
+excuses promise 5: a time that the machine set says nothing, and the scenario format fixes the exit status at 0 unless a promise is broken. The report's `unjudged` lists them. The independent check still excuses a
 reload within 90 s of a fault, and plays no more kinds of request than it did.
 
 **A wrong guess.** The planner's two old bounds were first marked as expected failures. Both passed.

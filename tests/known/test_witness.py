@@ -2,16 +2,9 @@
 
 import dataclasses
 
-import numpy as np
 import pytest
 
-from swarmfill.lab.simulator import story
 from swarmfill.lab.simulator.model import Host, Job
-from swarmfill.lab.simulator.violation import Violation
-from swarmfill.net.authority import throwaway_run
-from swarmfill.state.tree import Tree
-from swarmfill.transfer import Server, pull
-from swarmfill.transfer.fetch.check import Check
 from tests.group.test_jury import ruled, with_length
 from tests.simulator.staging import (
     contributors,
@@ -27,7 +20,6 @@ from tests.simulator.staging import (
 )
 from tests.simulator.test_one_word import between_audits, keeps_its_first_state
 from tests.simulator.test_striped_sums import GAP_S, slow_down, striped
-from tests.transfer.test_rolling_check import landed, verdict
 
 
 def known(reason):
@@ -88,23 +80,6 @@ def test_one_slow_uplink_does_not_set_the_pace():
     assert gaps_s(world, -2)[0] < 1.0 / 0.7
 
 
-@known("Of two that disagree, the donor is blamed.")
-def test_a_sound_donor_is_not_shunned_while_the_third_juror_is_late():
-    theirs = {"a": [b"right", b"wrong"], "b": [b"right"] * 2}
-    assert "b" not in verdict(Check(landed("b", "b")), theirs["b"], theirs, [*"ab"]).corrupt
-
-
-@known("Seeded state differs by worker, so it is in no root.")
-def test_one_donors_ruined_seeded_state_does_not_reach_a_joiner(tmp_path):
-    keys = throwaway_run(tmp_path, ["a", "b", "new"])
-    with Server(keys["a"], "127.0.0.1:0") as a, Server(keys["b"], "127.0.0.1:0") as b:
-        for server, value in (a, np.nan), (b, 1.0):
-            server.publish(1, Tree({"w": np.ones(4)}, {"mean": np.full(4, value)}))
-        ours = Tree({"w": np.ones(4)}, found := {"mean": np.zeros(4)})
-        pull(ours, keys["new"], [a.address, b.address], authority=a.address)
-    assert np.isfinite(found["mean"]).all()
-
-
 @known("Nobody has shown the right length yet.")
 def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
     assert not ruled("Db", with_length, audited=True).used
@@ -118,12 +93,3 @@ def test_a_join_that_fits_no_pools_holds_nobody_up():
     world.join(Host("j0"))
     world.timeline.run(5)
     assert max(gaps_s(world, since)) < 0.5
-
-
-@pytest.mark.xfail(
-    reason="Each replay that differs counts against its `apply`.",
-    raises=Violation,
-    strict=False,
-)
-def test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program():
-    story.play(940005139)

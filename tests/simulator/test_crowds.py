@@ -46,14 +46,7 @@ def test_a_join_that_fits_no_pools_holds_up_one_step_for_no_longer_than_its_pull
     assert max(others) < 0.5 < longest < 2
 
 
-TRICKLE = pytest.mark.xfail(
-    reason="A stay ends if no block lands for 5 s, so the checkpoint never does.",
-    raises=Violation,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("transfer_s", [20.0, pytest.param(60.0, marks=TRICKLE)])
+@pytest.mark.parametrize("transfer_s", [20.0, 60.0])
 def test_a_worker_joins_while_training_waits_for_a_checkpoint(transfer_s):
     world = group("aab", part_bytes=PARTS, usual_shards=2, transfer_s=transfer_s)
     take_steps(world, 3)

@@ -66,9 +66,12 @@ def test_the_walk_is_kept_again_after_one_replacement_but_not_after_two(replacin
     assert (walks[-1] is walks[-2]) == kept
 
 
-@pytest.mark.xfail(reason="The walk is kept by then.", raises=AssertionError, strict=True)
-def test_an_apply_that_begins_to_replace_after_some_steps_keeps_nothing():
-    tree = Tree(state := {"w": np.zeros(1000)})
+SMALL = pytest.mark.xfail(reason="Their walk is kept by then.", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("size", [1 << 20, pytest.param(1000, marks=SMALL)])
+def test_an_apply_that_begins_to_replace_after_some_steps_keeps_nothing(size):
+    tree = Tree(state := {"w": np.zeros(size)})
     for _ in range(10):
         tree.capture().describe()
         tree.changing(whole=True)

@@ -188,6 +188,17 @@ def test_a_donor_that_only_the_corrupt_disagreed_with_is_not_reported(donors):
     assert (faults.wrong, check.corrupt, check.outvoted) == (set(), {"a", "b"}, {"a"})
 
 
+@pytest.mark.parametrize("wrong", "ab")
+def test_a_donor_that_was_blamed_while_the_third_juror_was_late_is_cleared_by_it(wrong):
+    theirs = {name: [b"right", b"wrong" if name == wrong else b"right"] for name in "abc"}
+    check, pair = Check(ledger := landed("c", "b")), {name: theirs[name] for name in "ab"}
+    assert verdict(check, theirs["b"], pair, [*"ab"]).corrupt == {"b"} and not check.cleared
+    ledger.discard(1)
+    land(ledger, 1, "a")
+    verdict(check, theirs["a"], theirs, [*"cab"])
+    assert check.cleared == {"b"} - {wrong}
+
+
 @pytest.mark.parametrize("own", [False, True], ids=["another joiner's", "the joiner's own"])
 def test_bytes_that_cannot_be_traced_to_a_member_need_two_jurors(own):
     """The one juror may be where they came from."""

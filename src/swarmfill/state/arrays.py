@@ -62,6 +62,11 @@ def fill(array: Array, content: bytes | memoryview) -> None:
     array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
 
 
+def has_nan(dtype: str, content: bytes) -> bool:
+    inexact = dtype.startswith(("float", "complex"))
+    return inexact and bool(np.isnan(np.frombuffer(content, dtype)).any())
+
+
 def reduce_scalar(value: Any, _path: str) -> Any:
     """A numpy scalar as its type's name and its bytes."""
     if isinstance(value, np.generic) and not value.dtype.hasobject:

@@ -6,7 +6,7 @@ import contextlib
 import dataclasses
 import logging
 import threading
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -102,6 +102,13 @@ class Tree:
 
     def copy_seeded(self) -> bytes:
         return codec.encode(self._capture_seeded())
+
+    def has_seeded_nan(self, read: Callable[[], bytes]) -> bool:
+        """In an array of the seeded state that `read` gives. Malformed bytes are left to `load`."""
+        with contextlib.suppress(ProtocolError, TypeError, ValueError):
+            contents = _read(read())[1][1] if self._seeded else ()
+            return any(arrays.has_nan(dtype, data) for _, dtype, _, data in contents)
+        return False
 
     def merge_seeded(self, own: bytes, theirs: bytes) -> bytes:
         return codec.encode({**codec.decode(own), "seeded": _read(theirs)[1]})

@@ -77,6 +77,8 @@ class Checker:
         """Promise 1: only a worker with the whole, right state asks to be admitted."""
         if isinstance(command, events.Testimony) and worker in self._on_one_word:
             self._check_second(worker, self._on_one_word.pop(worker), command.disputes)
+        if isinstance(command, events.Contribute | events.Testimony) and command.root:
+            self.truth.pedigrees.gave(worker, command.step, command.root)
         if isinstance(command, events.Admit):
             self._check_state(worker, worker.life.run, worker.life.step, "1: asked for admission")
             self._verified.add(worker.name)
@@ -107,6 +109,7 @@ class Checker:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         run = self.runs[run_id]
         self._on_one_word.pop(worker, None)
+        self.truth.pedigrees.loaded(worker, step)
         if not (worker.corrupt or run.knows(step, worker.state)):
             what = f"promise 3: {worker.name} copied a wrong step {step}"
             if self._is_from_another_program(run, step, worker):

@@ -8,12 +8,11 @@ from __future__ import annotations
 
 import enum
 from collections.abc import Collection
-from typing import TYPE_CHECKING
 
 from swarmfill.group.log.records import View
+from swarmfill.lab.simulator.pedigree import Pedigree
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
+Side = Collection[Pedigree]
 
 
 class Doubt(enum.Enum):
@@ -24,37 +23,31 @@ class Doubt(enum.Enum):
     UNHEARD = "the second right copy could not be heard in time"
 
 
-def doubt(
-    view: View, right: Collection[Worker], heard: Collection[Worker], wrong: Collection[Worker]
-) -> Doubt | None:
-    """None if the `heard`, of the `right`, were enough to show that the `wrong` are."""
+def doubt(view: View, right: Side, heard: Side, wrong: Side, program: bool) -> Doubt | None:
+    """None if the `heard`, of the `right`, were enough to show that the `wrong` are.
+
+    `program`: two workers have each come to one wrong state by themselves.
+    """
     if not right:
         return Doubt.GONE
-    return _against(view, right, wrong) or (Doubt.UNHEARD if _against(view, heard, wrong) else None)
+    unheard = Doubt.UNHEARD if _against(view, heard, wrong, program) else None
+    return _against(view, right, wrong, program) or unheard
 
 
-def _against(view: View, right: Collection[Worker], wrong: Collection[Worker]) -> Doubt | None:
+def _against(view: View, right: Side, wrong: Side, program: bool) -> Doubt | None:
     if _voices(right, wrong) < 2:
         return Doubt.ALONE
     jurors = [] if view.acting else view.jurors
-    if not any(
-        each.proven or each.name in jurors or each.lineage.matched == view.step for each in right
-    ):
+    if not any(each.proven or each.name in jurors or each.matched == view.step for each in right):
         return Doubt.UNPROVEN
     sides = {each.name: each in right for each in (*right, *wrong)}
     senior_is_right = next((sides[name] for name in jurors if name in sides), False)
-    return Doubt.PROGRAM if _voices(wrong, right) > 1 and not senior_is_right else None
+    return Doubt.PROGRAM if program and _voices(wrong, right) > 1 and not senior_is_right else None
 
 
-def _voices(side: Collection[Worker], other: Collection[Worker]) -> int:
+def _voices(side: Side, other: Side) -> int:
     """A copy that one juror gave after the sides were last compared only repeats that juror."""
-    compared = max((each.lineage.matched for each in other), default=0)
+    compared = max((each.matched for each in other), default=0)
     others = {each.name for each in other}
-    return len(
-        {
-            each.lineage.donor
-            if each.lineage.since > compared and each.lineage.donor not in others
-            else each.name
-            for each in side
-        }
-    )
+    repeats = {each for each in side if each.copied >= compared and each.donor not in others}
+    return len({each.donor if each in repeats else each.name for each in side})

@@ -96,6 +96,8 @@ class Line:
     # The donor's end.
 
     def answer(self, answer: wire.Answer, payload: bytes = b"") -> None:
+        if isinstance(answer, wire.Roots):
+            self._world.checker.truth.pedigrees.vouched(self.address, self.joiner)
         self._answers.append((self._world.timeline.now + self._delay_s, answer, payload))
         self._lane.later(self._delay_s, self._on_news)
 

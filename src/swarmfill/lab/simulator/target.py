@@ -122,6 +122,9 @@ class Target:
         self.hashed = tuple(state[at] if at in of else each for at, each in earlier)
         return self._cut.roots(state, of)
 
+    def is_ruined(self, outline: Outline) -> bool:
+        return False
+
     def arrangement(self) -> bytes:
         return b""
 

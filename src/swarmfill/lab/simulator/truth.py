@@ -15,6 +15,7 @@ from swarmfill.group.events import Verdict
 from swarmfill.group.log.records import View
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt, doubt
+from swarmfill.lab.simulator.pedigree import Pedigrees
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.report import Pulled
 
@@ -97,6 +98,7 @@ class Truth:
     def __init__(self, world: World) -> None:
         self._world = world
         self.excuses: list[Excuse] = []
+        self.pedigrees = Pedigrees()
         self.flips: list[tuple[int, tuple[int, model.Blocks]]] = []
         """Each process whose own memory or `apply` went wrong, with the step and state after it."""
         self._winners: list[tuple[int, model.Blocks]] = []
@@ -131,7 +133,7 @@ class Truth:
             run.tied = True
             return
         state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
-        if not (self._wronged or run.knows(step, state)):
+        if not self._wronged and not run.is_right(step, state):
             jurors = (each for each in copies if each in named and self.is_juror(view, each))
             self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
         extinct, self._extinct = self._extinct, None
@@ -151,6 +153,7 @@ class Truth:
         if not self._is_right(run, step, state) and not self._has_won(run, step, state):
             self._winners.append((step, state))
         self.adopt(run, step, state)
+        self.pedigrees.ruled(view.run, step, verdict.root)
 
     def confirmed(self, run: Run, pulled: Pulled, state: model.Blocks) -> None:
         """Several have vouched for a checkpoint, which must then not be one worker's flipped bit.
@@ -181,9 +184,11 @@ class Truth:
 
         That is taken from the faults that were played, and not from what the workers believe.
         """
-        authors = {serial for serial, state in self.flips if run.meet(state, wrong)}
-        if right and len(authors) < 2:
+        if right and len(self._authors(run, wrong)) < 2:
             raise Violation(f"{what} on one worker's word, against {right[0].name}'s right state")
+
+    def _authors(self, run: Run, wrong: tuple[int, model.Blocks]) -> set[int]:
+        return {serial for serial, state in self.flips if run.meet(state, wrong)}
 
     def copied(self, run: Run, worker: Worker, step: int, what: str) -> None:
         state = worker.state
@@ -283,7 +288,12 @@ class Truth:
             and (run.meet((each.step, each.state), wrong) if wrong else each.corrupt)
         ]
         speakers = [each for each in right if heard(view, each)]
-        if why := doubt(view, right, speakers, rivals):
+        states = [wrong] if wrong else [(each.step, each.state) for each in rivals]
+        program = bool(self._wronged) or any(len(self._authors(run, s)) > 1 for s in states)
+        right_side, heard_side, wrong_side = (
+            [*map(self.pedigrees.of, side)] for side in (right, speakers, rivals)
+        )
+        if why := doubt(view, right_side, heard_side, wrong_side, program):
             return why
         names = " and ".join(each.name for each in speakers)
         raise Violation(f"{what}, though {names} could have shown which state is right")

@@ -21,7 +21,7 @@ from swarmfill.transfer.division import Shape
 from swarmfill.transfer.fetch.account import Account
 from swarmfill.transfer.fetch.ledger import Ledger, Sink
 from swarmfill.transfer.fetch.planner import Planner
-from swarmfill.transfer.fetch.roster import Line, Member, Roster, Terms
+from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Line, Member, Roster, Terms
 from swarmfill.transfer.fetch.supplier import Offer
 from swarmfill.transfer.report import Progress
 
@@ -90,6 +90,9 @@ class Target(Protocol):
     def arrangement(self) -> bytes:
         """A hash of the real arrays' strides and overlaps. Asked only if a witness gave its own."""
 
+    def is_ruined(self, outline: Outline) -> bool:
+        """Its seeded state has a NaN, which is the only damage that one copy can show."""
+
     def finish(self, outline: Outline) -> None: ...
 
 
@@ -113,7 +116,7 @@ class Join:
     ) -> None:
         self.roster, self._target, self._calls = Roster(terms, dial, now), target, calls
         self.account = Account(now)
-        self.now = self._moved_at = now
+        self.now = self._moved_at = self._came_at = self._queued_at = now
         self.patience_s = PATIENCE_S
         self.changed = False
         """The state has been written to."""
@@ -202,7 +205,28 @@ class Join:
             yield from self._wait()
             if self.now - began > FIRST_ANSWER_S:
                 raise self._refusal(f"no member had a step to give within {FIRST_ANSWER_S:.0f} s")
-        return self._outline
+        return (yield from self._sounder(self._outline))
+
+    def _sounder(self, outline: Outline) -> Task[Outline]:
+        """Another member's if this one is ruined, unless that is too, or is slow to come."""
+        if not (yield from outside(lambda: self._target.is_ruined(outline))):
+            return outline
+        asked = self._describers.items()
+        self._describers = {m: at for m, at in asked if m.name == outline.describer}
+        self._outline, began = None, self.now
+
+        def is_expected(member: Member) -> bool:
+            left = self._describers.get(member) == -math.inf or member.name == outline.describer
+            return member.promising and not left and self._may_describe(member)
+
+        while not (other := self._outline) and self.now - began < NEIGHBOR_WAIT_S:
+            if not any(map(is_expected, self.roster.members.values())):
+                break
+            yield from self._wait()
+        if not other or (yield from outside(lambda: self._target.is_ruined(other))):
+            other = outline
+        self._outline = other
+        return other
 
     def _want_outline(self, describe: wire.Describe) -> None:
         if describe != self._describe:
@@ -261,7 +285,7 @@ class Join:
         crowded = any(each.position and each.position.kept for each in roster.donors)
         blocked = self._copied and not self._ledger.used
         patience_s = PATIENCE_S if blocked else ROOM_S if crowded else FIRST_ANSWER_S
-        if self._sink and now - self._moved_at > patience_s:
+        if self._sink and now - max(self._moved_at, self._queued_at) > patience_s:
             cause = _BLACK_HOLE if self._copied else ""
             raise self._refusal(f"no block has come for {patience_s:.0f} s{cause}")
 
@@ -340,7 +364,11 @@ class Join:
                 ledger.lose(name)
         self._suppliers = members
         held = self._held
-        if self.account.observe(now, members.values()) or held or not self._sink:
+        if came := self.account.observe(now, members.values()):
+            self._came_at = now
+        if any(each.opened and each.opened.staying for each in members.values()):
+            self._queued_at = now
+        if came or held or not self._sink:
             self._moved_at = now
         for member in members.values():
             if self._sink:

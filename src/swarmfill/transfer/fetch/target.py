@@ -146,6 +146,10 @@ class StateTarget:
     def arrangement(self) -> bytes:
         return arrangement_of(self._state.capture())
 
+    def is_ruined(self, outline: Outline) -> bool:
+        has_nan = getattr(self._state, "has_seeded_nan", None)
+        return bool(has_nan and has_nan(lambda: _read(outline).seeded))
+
     def finish(self, outline: Outline) -> None:
         self._flush()
         if stored := getattr(self.loading.load, "stored", None):  # The forerunner of `store`.

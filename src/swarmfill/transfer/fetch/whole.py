@@ -312,7 +312,8 @@ class Whole(Join):
         (then, before), left = self._stayed, sum(self._ledger.left)
         donors = [each for each in self.roster.donors if self._may_supply(each)]
         early = left and all(each.position and each.position.step < step for each in donors)
-        if (left != before or early) and (self.now - then > wire.PING_S or not left):
+        trickles = left and self._sink and self._came_at > then
+        if (left != before or early or trickles) and (self.now - then > wire.PING_S or not left):
             stepping = any(m.position and m.position.is_stepping(self.now) for m in donors)
             if before < 0 < left and stepping:
                 log.warning(

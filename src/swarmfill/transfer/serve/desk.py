@@ -290,6 +290,7 @@ class Desk:
             visit.tuned,
             tuple(fellows),
             self._extra(pool, visit),
+            bool(self._stay) and visit.stay is None,
         )
 
 

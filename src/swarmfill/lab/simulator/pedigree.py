@@ -1,0 +1,61 @@
+"""Who has copied whom, and whose state has been compared, as the simulator saw it happen.
+
+A worker's own account counts only where it makes that worker's word weigh more. So a product that
+forgets what it could know gains no excuse by that.
+"""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from swarmfill.lab.simulator.worker import Worker
+
+
+class Pedigree(NamedTuple):
+    name: str
+    proven: bool
+    """Its own `apply` has given bytes that another's gave."""
+    matched: int
+    """The last step at which its state was found to be the group's."""
+    copied: int
+    """The step that it took on `donor`'s word alone, or -1."""
+    donor: str
+
+
+@dataclass
+class _Seen:
+    loaded: int = -1
+    matched: int = 0
+    proven: bool = False
+    roots: dict[tuple[bytes | None, int], bytes] = field(default_factory=dict)
+    """The last that it gave the group, by run and step."""
+
+
+class Pedigrees:
+    def __init__(self) -> None:
+        self._seen: defaultdict[Worker, _Seen] = defaultdict(_Seen)
+        self._vouchers: defaultdict[str, set[str]] = defaultdict(set)
+
+    def vouched(self, donor: str, puller: str) -> None:
+        self._vouchers[puller].add(donor)
+
+    def loaded(self, worker: Worker, step: int) -> None:
+        self._seen[worker] = _Seen(step)
+
+    def gave(self, worker: Worker, step: int, root: bytes) -> None:
+        self._seen[worker].roots = {(worker.life.run, step): root}
+
+    def ruled(self, run: bytes, step: int, root: bytes) -> None:
+        for seen in self._seen.values():
+            if seen.roots.get((run, step)) == root:
+                seen.matched, seen.proven = step, seen.proven or seen.loaded < step
+
+    def of(self, worker: Worker) -> Pedigree:
+        seen, said = self._seen[worker], worker.lineage
+        one_word = said.donor in self._vouchers[worker.name] or not said.donor
+        copied = min(said.since - 1, seen.loaded) if one_word else -1
+        matched = max(seen.matched, said.matched)
+        return Pedigree(worker.name, seen.proven or worker.proven, matched, copied, said.donor)
