@@ -2,8 +2,11 @@
 
 Subject: Training. Rank 3. Open.
 
-Found by a review of the GPU code, by a model, on the tests' stand-in for a GPU. It has not run on a real one. With `outer_device` or
-buffers on the GPU, a rank that is stuck in a collective gets its worker dropped.
+Found by a review of the GPU code, by a model, on the tests' stand-in for a GPU. It has not run on a real one. With `outer_device`, and by
+reading also with frozen weights on the GPU, a rank that is stuck in a collective gets its worker dropped.
+
+Buffers did the same, and no longer do. The trainer now copies them to the host on its own stream, which costs one copy of up to 16 MiB in each step. The
+test of that is `tests/torch/test_diloco.py::test_the_thread_that_syncs_reads_no_buffer_from_a_gpu`.
 
 The thread needs its own stream, with events wherever it and the trainer hand over a tensor. The stand-in cannot show that such an order is
 right, and a wrong one would corrupt weights, so it was not changed without a GPU.

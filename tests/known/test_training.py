@@ -1,6 +1,5 @@
 """Open bugs of training. Each test asserts what should happen."""
 
-import os
 import subprocess
 import sys
 import threading
@@ -148,16 +147,3 @@ def test_a_pytorch_without_its_private_symbols_is_refused_by_name():
 def test_the_adapter_imports_on_a_pytorch_without_its_private_symbols():
     done = subprocess.run([sys.executable, "-c", WITHOUT_SYMBOLS], capture_output=True, timeout=120)
     assert not done.returncode, done.stderr[-300:]
-
-
-@known("The outer optimizer's state is PyTorch's memory, which a forked child keeps.")
-def test_a_loaders_process_keeps_no_copy_of_the_outer_momentum(configs):  # noqa: F811
-    model = torch.nn.Linear(1024, 1024, bias=False)
-    replica = swarmfill.torch.DiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=1)
-    with replica.found(configs[0]) as worker:
-        model.weight.sum().backward()
-        worker.commit()
-        (state,) = replica._outer.state.values()
-        if not (pid := os.fork()):
-            os._exit(int(bool(state["momentum_buffer"][512, :64].any())))
-        assert not os.waitpid(pid, 0)[1]

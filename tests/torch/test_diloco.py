@@ -1,5 +1,6 @@
 """Plain DiLoCo on real groups: whose work is in a round, and whom the round waits for."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -184,3 +185,37 @@ def test_no_offer_is_on_hand_while_the_next_is_written_over_it(configs, monkeypa
             model.bias.sum().backward()
             worker.commit()
     assert [each is None for each in on_hand] == [True] * 3
+
+
+def test_a_loaders_process_keeps_no_copy_of_the_outer_momentum(configs):
+    def child_has_it():
+        if not (pid := os.fork()):
+            os._exit(int(bool(state["momentum_buffer"][512, :64].any())))
+        return bool(os.waitpid(pid, 0)[1])
+
+    model = torch.nn.Linear(1024, 1024, bias=False)
+    replica = DiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=1)
+    with replica.found(configs[0]) as worker:
+        model.weight.sum().backward()
+        worker.commit()
+        (state,) = replica._outer.state.values()
+        assert not child_has_it() and state["momentum_buffer"].all()
+    assert child_has_it()
+
+
+def buffers_that_the_thread_reads(config):
+    from tests.device.stand_in import PLACE
+
+    model = torch.nn.Linear(8, 8)
+    model.register_buffer("counts", torch.ones(8, device=PLACE))
+    replica = DiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=2)
+    with replica.found(config) as worker:
+        model.counts += 1
+        model.bias.sum().backward()
+        worker.commit()
+        kept = replica.state._copy_seeded()["buffers"]["model.counts"]
+        return kept.is_cpu, kept.tolist()
+
+
+def test_the_thread_that_syncs_reads_no_buffer_from_a_gpu(lab):
+    assert lab.run(1, buffers_that_the_thread_reads, lab.config("a")) == [(True, [2.0] * 8)]

@@ -85,7 +85,7 @@ class DiLoCo(LocalTraining[Caller]):
         )
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
-        self._vector, self._masters = Vector(masters), masters.values()
+        self._vector = Vector(masters)
         self._outer, self._names_outer = (outer or NESTEROV)(self._vector.params), bool(outer)
         objects: dict[str, Stateful] = {"outer": self._outer, **samplers}
         self.state = LocalState(
@@ -314,6 +314,11 @@ class DiLoCo(LocalTraining[Caller]):
             self._wind(self._step)
             if caller.begin():
                 return reloaded
+
+    def _own_tensors(self) -> list[torch.Tensor]:
+        states = (each for each in self._outer.state.values() if isinstance(each, dict))
+        values = (value for state in states for value in state.values())
+        return [*self._vector.params, *filter(torch.is_tensor, values)]
 
     def _group_steps(self) -> int:
         return self._tally.steps

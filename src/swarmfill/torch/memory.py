@@ -12,8 +12,8 @@ import itertools
 import math
 import mmap
 import operator
-import weakref
-from collections.abc import Iterable, Iterator, Sequence
+import os
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import ClassVar
 
 import numpy as np
@@ -48,8 +48,10 @@ except AttributeError as error:
         f"swarmfill.torch cannot run on this build of PyTorch {torch.__version__}, which gives it "
         f"no safe way to hold a tensor's memory ({error}). PyTorch 2.6 and 2.13 from PyPI do."
     ) from None
-_MADV_WIPEONFORK, _MADV_KEEPONFORK = 18, 19
-_mappings: weakref.WeakValueDictionary[int, mmap.mmap] = weakref.WeakValueDictionary()
+_madvise = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int)(
+    ("madvise", ctypes.PyDLL(None))
+)
+_unwanted: list[Callable[[], Iterable[torch.Tensor]]] = []
 
 
 def zeros(
@@ -63,27 +65,33 @@ def zeros(
     with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
         pages.madvise(mmap.MADV_HUGEPAGE)
     storage = torch.frombuffer(pages, dtype=torch.uint8).untyped_storage()
-    _mappings[storage.data_ptr()] = pages
     return view_of(storage, dtype, 0, shape, c_strides(tuple(shape)))
 
 
 @contextlib.contextmanager
-def kept_from_children(tensors: Iterable[torch.Tensor]) -> Iterator[None]:
-    """Meanwhile a forked child finds zeros in those that `zeros` has mapped.
+def kept_from_children(tensors: Callable[[], Iterable[torch.Tensor]]) -> Iterator[None]:
+    """Meanwhile a forked child lets go of the large ones' pages, and finds zeros there.
 
     A loader's process would otherwise keep the old pages of all that its parent then rewrites.
     """
-    storages = (each.untyped_storage() for each in tensors if each.is_cpu)
-    mapped = [pages for each in storages if (pages := _mappings.get(each.data_ptr()))]
-    for pages in mapped:
-        with contextlib.suppress(OSError):
-            pages.madvise(_MADV_WIPEONFORK)
+    _unwanted.append(tensors)
     try:
         yield
     finally:
-        for pages in mapped:
-            with contextlib.suppress(OSError):
-                pages.madvise(_MADV_KEEPONFORK)
+        with contextlib.suppress(ValueError):  # A child's list is empty.
+            _unwanted.remove(tensors)
+
+
+def _drop_unwanted() -> None:
+    while _unwanted:
+        for each in _unwanted.pop()():
+            if each.is_cpu and each.is_contiguous() and each.nbytes >= _LAZY_BYTES:
+                start = each.data_ptr() + -each.data_ptr() % mmap.PAGESIZE
+                size = (each.data_ptr() + each.nbytes - start) // mmap.PAGESIZE * mmap.PAGESIZE
+                _madvise(start, size, mmap.MADV_DONTNEED)
+
+
+os.register_at_fork(after_in_child=_drop_unwanted)
 
 
 def held(tensor: torch.Tensor) -> torch.Tensor:

@@ -7,11 +7,12 @@ import contextlib
 import math
 import time
 from abc import abstractmethod
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
 import torch
+from torch.utils import _pytree as pytree
 
 from swarmfill.config import Config
 from swarmfill.state.layout import Description, Load
@@ -50,8 +51,8 @@ class LocalState(TorchState):
         return super().load(description)
 
     def keep_seeded(self) -> None:
-        """Called between two forward passes."""
-        self._kept = self._read_seeded()
+        """Called between two forward passes. A later copy from a GPU would queue behind one."""
+        self._kept = pytree.tree_map_only(torch.Tensor, torch.Tensor.cpu, self._read_seeded())
 
     def _copy_seeded(self) -> dict[str, Any]:
         return self._kept if self.before_load else self._read_seeded()
@@ -67,8 +68,6 @@ class LocalState(TorchState):
 class LocalTraining(Training, Generic[D]):
     state: LocalState
     _inner: Inner
-    _masters: Collection[torch.Tensor]
-    """The group's weights, in the adapter's own memory."""
 
     def __init__(self, sampler: Sampler | None, after_load: Callable[[], object] | None) -> None:
         self.sampler, self._after_load = sampler, after_load
@@ -108,7 +107,7 @@ class LocalTraining(Training, Generic[D]):
         delegate.start()
         atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
-            with self._inner.guarded(), kept_from_children(self._masters):
+            with self._inner.guarded(), kept_from_children(self._own_tensors):
                 self._begin(delegate)
                 yield
         finally:
@@ -217,6 +216,10 @@ class LocalTraining(Training, Generic[D]):
     @abstractmethod
     def _begin(self, delegate: D) -> None:
         """Gets the trainer ready for its first step."""
+
+    @abstractmethod
+    def _own_tensors(self) -> Iterable[torch.Tensor]:
+        """The group's weights and momentum, which the program never sees."""
 
     @abstractmethod
     def _group_steps(self) -> int:

@@ -100,7 +100,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._live = SpreadLive(team, *cut) if team else Live(*cut)
         place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
         self._synced = Synced(self._live.lengths, precision, rule, place)
-        self._synced.outer, self._masters = dict(self._named), self._synced.tensors.values()
+        self._synced.outer = dict(self._named)
         rows = padding.laid_out(padding.padding_in(weights.source), params)
         self._synced.padding = [padding.within(rows, *each) for each in self._live.ranges]
         lender = self._lender
@@ -349,6 +349,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _take_live(self) -> None:
         for part in range(self._schedule.parts):
             self._live.read_changed(part, self._synced.weights(part))
+
+    def _own_tensors(self) -> list[torch.Tensor]:
+        return list(self._synced.tensors.values())
 
     def _group_steps(self) -> int:
         return self._schedule.step_after(self._synced.syncs)
