@@ -13,7 +13,7 @@ Setting the copy to the weights would be right for a master, but would wipe the 
 Looking for copies in the real state would take a momentum for one whenever the gradient is near the weights. A hook for the program to call
 would leave the default wrong.
 
-Costs: three short trials as the adapter is built. An optimizer that cannot run on tiny parameters, or that holds the model itself, cannot
-be judged and is accepted as before. No fused GPU optimizer has been tried.
+Costs: three short trials as the adapter is built. An optimizer that cannot run on tiny parameters, or that holds the model itself, is
+[judged by its real state](untried-optimizer-undoes-syncs.md). No fused GPU optimizer has been tried.
 
 Test: `tests/torch/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync`, and the three after it.

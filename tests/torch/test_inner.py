@@ -113,8 +113,20 @@ def sampler_for(scheme, *arguments, **options):
     return swarmfill.Sampler(*arguments, inner_steps=4 if scheme == "diloco" else 1, **options)
 
 
-def with_and_without_a_master(config, scheme, kind):
-    jobs = [Job(scheme, optimizer, kind=kind) for optimizer in (Master, torch.optim.SGD)]
+class Listing(Master):
+    def __init__(self, params, lr):
+        super().__init__(params, lr)
+        self.params = list(self.param_groups[0]["params"])
+
+
+class Choosy(Master):
+    def master(self, param):
+        assert len(param) == 3  # No trial's parameter has that shape.
+        return super().master(param)
+
+
+def with_and_without_a_master(config, scheme, kind, master=Master):
+    jobs = [Job(scheme, optimizer, kind=kind) for optimizer in (master, torch.optim.SGD)]
     for job in jobs:
         with job.replica.found(config) as worker:
             job.run(worker, 24)
@@ -122,14 +134,16 @@ def with_and_without_a_master(config, scheme, kind):
 
 
 @both_dilocos
-def test_an_optimizers_own_copy_of_the_weights_follows_each_sync(configs, scheme):
-    with_and_without_a_master(configs[0], scheme, "plain")
+@pytest.mark.parametrize("master", [Master, Listing, Choosy])
+def test_an_optimizers_own_copy_of_the_weights_follows_each_sync(configs, scheme, master):
+    with_and_without_a_master(configs[0], scheme, "plain", master)
 
 
 @both_dilocos
 @pytest.mark.parametrize("kind", ["fsdp", "ddp"])
-def test_so_it_does_on_each_rank(lab, scheme, kind):
-    lab.run(2, with_and_without_a_master, lab.config("a"), scheme, kind)
+@pytest.mark.parametrize("master", [Master, Listing])
+def test_so_it_does_on_each_rank(lab, scheme, kind, master):
+    lab.run(2, with_and_without_a_master, lab.config("a"), scheme, kind, master)
 
 
 @both_dilocos

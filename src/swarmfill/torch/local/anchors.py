@@ -6,6 +6,7 @@ It would pull the model back to them after every sync, so they move with the mod
 from __future__ import annotations
 
 import logging
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -26,16 +27,20 @@ Key = tuple[int, Any]
 
 _KNOWN = ("torch.", "swarmfill.")
 _STEPS = 12
+_CLOSE = 0.1
 _REMEDY = "Nothing was started. Use one that keeps them in its state, or train in float32."
 
 
-def keys_of_copies(optimizer: Optimizer) -> frozenset[Key]:
-    """Tries a third party's on tiny parameters. Raises if it would undo a sync all the same."""
+def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
+    """Tries a third party's on tiny parameters, or gives None if that cannot be done.
+
+    Raises if it would undo a sync all the same.
+    """
     if all(type(each).__module__.startswith(_KNOWN) for each in layers(optimizer)):
         return frozenset()
     _require_no_copies_aside(optimizer)
     if _holds_the_model(optimizer):  # A copy of it would take as much memory again.
-        return frozenset()
+        return None
     try:
         with torch.enable_grad():
             still = _Trial(optimizer, 0)
@@ -45,7 +50,7 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key]:
             ends = [each.end() for each in (still, there, moved)]
     except Exception:  # It may need real shapes, a process group or a closure.
         log.debug("The inner optimizer cannot be tried on tiny parameters.", exc_info=True)
-        return frozenset()
+        return None
     undone, followed = (float((ends[2] - each).norm()) for each in ends[:2])
     if 2 * undone < 3 * followed and undone < float((ends[1] - ends[0]).norm()) * 0.75:
         reason = (
@@ -53,6 +58,19 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key]:
         )
         raise UnsupportedValue(type(optimizer).__name__, reason)
     return keys
+
+
+def keys_seen(optimizer: Optimizer) -> frozenset[Key]:
+    """Those under which its real state is close to the weights, taking all parameters together."""
+    norms: dict[Key, tuple[float, float]] = {}
+    for at, layer in enumerate(layers(optimizer)):
+        for param in stepping.params_of(optimizer):
+            state = layer.state.get(param)
+            for key, value in state.items() if isinstance(state, dict) else ():
+                if pair := _distance_and_size(value, param):
+                    distance, size = norms.get((at, key), (0.0, 0.0))
+                    norms[at, key] = math.hypot(distance, pair[0]), math.hypot(size, pair[1])
+    return frozenset(key for key, (distance, size) in norms.items() if distance < size * _CLOSE)
 
 
 def copies_in(
@@ -112,13 +130,19 @@ class _Trial:
 
 
 def _resembles(value: object, param: torch.Tensor) -> bool:
-    if not (torch.is_tensor(value) and value.is_floating_point()):
-        return False
+    pair = _distance_and_size(value, param)
+    return pair is not None and pair[0] <= pair[1] * _CLOSE
+
+
+def _distance_and_size(value: object, param: torch.Tensor) -> tuple[float, float] | None:
+    """None unless the value could be a copy of the parameter."""
+    if not (torch.is_tensor(value) and value.is_floating_point()) or value.is_sparse:
+        return None
     ours, theirs = local(param), local(value)
     if ours.numel() != theirs.numel() or ours.data_ptr() == theirs.data_ptr():
-        return False
+        return None
     ours, theirs = (each.flatten().float().cpu() for each in (ours, theirs))
-    return bool((ours - theirs).norm() <= ours.norm() / 10)
+    return float((ours - theirs).norm()), float(ours.norm())
 
 
 def _aside(optimizer: Optimizer) -> Iterator[tuple[str, Any]]:

@@ -10,7 +10,7 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
-from swarmfill.torch.local.anchors import copies_in, keys_of_copies
+from swarmfill.torch.local.anchors import copies_in, keys_of_copies, keys_seen
 from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import within
@@ -40,7 +40,10 @@ class InnerOptimizer:
     def __init__(self, optimizer: Optimizer, scheduled: bool) -> None:
         self._left_out = SCHEDULED if scheduled else ()
         """A scheduler works these out from their last values, so a reset leaves them to it."""
-        self.optimizer, self._keys = optimizer, keys_of_copies(optimizer)
+        self.optimizer, tried = optimizer, keys_of_copies(optimizer)
+        self._keys = keys_seen(optimizer) if tried is None else tried
+        self._untried = tried is None
+        """Its first real step has to show which copies it makes."""
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
         self._counters: dict[tuple[int, str], Any] = {}
@@ -52,6 +55,8 @@ class InnerOptimizer:
         firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
         marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
         self.optimizer.step()
+        if self._untried and any(layer.state for layer, _ in self._layers):
+            self._keys, self._untried = self._keys | keys_seen(self.optimizer), False
         for at, group in enumerate(groups):
             for key, value in self._numbers_in(group).items():
                 if marks[at].get(key) != _mark_of(value):
