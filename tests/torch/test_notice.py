@@ -125,6 +125,40 @@ def test_a_survivor_with_no_majority_saves_on_its_notice(lab, scheme, length):
     assert checkpoint.read(*lab.results(second), "read")[0].step
 
 
+def lone_member(config, scheme, folder):
+    job = Job(scheme, "plain")
+    with job.replica.found(config) as worker:
+        while not (folder / "standing").exists():
+            job.step(worker)
+            if worker.step > 8:
+                tell(folder / "trained")
+        worker.core._engine.sidecar._process.result().kill()
+        die()
+
+
+def last_standby(config, scheme, layout, folder):
+    job, noticed, notice.WAIT_S = Job(scheme, layout), listen(), 0.1
+    hear(folder / "trained")
+    with job.replica.standby(config) as spare:
+        tell(folder / "standing")
+        hear(folder / "dead")
+        if layout == "plain" or not dist.get_rank():
+            threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGTERM)).start()
+        worker = spare.wait()
+        assert noticed.is_set()
+        return worker.save(folder / "saved")
+
+
+@pytest.mark.parametrize(("scheme", "ranks"), [*((each, 1) for each in SCHEMES), ("replica", 2)])
+def test_a_standby_with_the_last_copy_saves_on_its_notice(lab, scheme, ranks):
+    first = lab.start(1, lone_member, lab.config("a"), scheme, lab.folder)
+    layout = "ddp" if ranks > 1 else "plain"
+    second = lab.start(ranks, last_standby, lab.config("b", "a"), scheme, layout, lab.folder)
+    lab.ends(first)
+    tell(lab.folder / "dead")
+    assert checkpoint.read(lab.results(second)[0], "read")[0].step
+
+
 def beside_a_repair(config, scheme, folder):
     job, name = Job(scheme, "plain"), config.credentials.name
     with (

@@ -58,6 +58,23 @@ def test_a_lock_on_the_folder_holds_nobody_up(site):
         assert site.save(2) == site.path
 
 
+@pytest.mark.parametrize("code", [errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP])
+def test_a_file_system_with_no_locks_takes_checkpoints(site, monkeypatch, code):
+    def unsupported(*_):
+        raise OSError(code, os.strerror(code))
+
+    monkeypatch.setattr(fcntl, "flock", unsupported)
+    (dead := Path(f"{site.path}.partial.{'a' * 12}")).write_bytes(b"a killed writer's")
+    os.utime(dead, (1, 1))
+    with contextlib.closing(Draft(site.path, resume=False)) as other:
+        other.load(Tree(noise(1)).capture().describe())
+        site.pull(1, noise(1), resume=True)
+        site.save(2)
+        assert other._path.exists()
+    site.pull(3, noise(1), resume=True)
+    assert steps_in(site.folder) == [1, 2, 3]
+
+
 def test_a_writer_that_hangs_in_its_turn_costs_only_the_name(site, monkeypatch):
     with writers.turn(site.path):
         monkeypatch.setattr(writers, "TURN_S", 0.1)
@@ -424,10 +441,12 @@ def test_a_damaged_file_does_not_become_an_earlier_one(site):
 def test_a_former_runs_later_step_does_not_take_the_name(site):
     leftover = Saver(Credentials.load(site.config.credentials), "step", lambda: b"x" * 16)
     leftover.publish(900, Tree(noise(1)).capture())
-    leftover.entered_at_s = leftover._stepped_at_s = time.time() - 60
+    leftover.entered_at_s = time.time() - 60
     site.save(20, b"y")
     assert leftover.save(site.path) != site.path
     leftover.publish(901, Tree(noise(1)).capture())  # As one that has thawed does.
+    assert leftover.save(site.path) != site.path
+    leftover.contributed_at_s = time.time()
     assert leftover.save(site.path, stalled=True) != site.path
     assert swarmfill.restore(noise(1), site.path) == 20
 

@@ -3,16 +3,32 @@
 import os
 import signal
 import threading
+import time
 
 import numpy as np
 import pytest
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.group import events
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from swarmfill.worker import notice
 from tests.worker.test_rolling import Trainer, group  # noqa: F401
+
+
+@pytest.fixture
+def noticed(monkeypatch):
+    monkeypatch.setattr(notice, "WAIT_S", 0.0)
+    noticed = threading.Event()
+    former = signal.signal(signal.SIGTERM, lambda *_: noticed.set())
+    yield noticed
+    signal.signal(signal.SIGTERM, former)
+
+
+def commit_until_used(worker):
+    while not worker.commit(np.ones(4)).used:
+        pass
 
 
 def assert_holds(path, step, trainer):
@@ -75,6 +91,58 @@ def test_a_notice_ends_a_commit_that_waits_and_the_worker_can_go_on(group, tmp_p
         signal.signal(signal.SIGTERM, former)
         for each in others:
             each.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("parted", [False, True])
+@pytest.mark.parametrize("moment", ["_open_puller", "_progressed"])
+def test_a_notice_ends_a_repair_once(group, tmp_path, noticed, parted, moment):  # noqa: F811
+    group.budget_bytes = group.budget_bytes if parted else None
+    group.start("ab")
+    trainer = Trainer(seed=9)
+    with group.enter("x", trainer, parts=trainer.parts if parted else None) as worker:
+        commit_until_used(worker)
+        engine, before = worker._engine, (worker.step, trainer.digest())
+        receive, usual = engine.sidecar.receive, getattr(engine, moment)
+        behind = [[events.Behind("it was paused", engine.life.run, ())]]
+        engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
+        setattr(engine, moment, lambda *a: (signal.raise_signal(signal.SIGTERM), usual(*a))[1])
+        assert worker.commit(np.ones(4)).used is None
+        assert noticed.is_set() and (worker.step, trainer.digest()) == before
+        assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+        engine.notice.is_overdue = lambda _: engine._repairing
+        commit_until_used(worker)  # A program that goes on is repaired all the same.
+        group.pass_steps(2)
+        assert trainer.digest() == group.trainers["a"].digests[worker.step]
+
+
+@pytest.mark.timeout(60)
+def test_a_notice_ends_a_standbys_wait_and_it_can_go_on(group, tmp_path, monkeypatch, noticed):  # noqa: F811
+    group.start("ab")
+    with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:
+        signal.raise_signal(signal.SIGTERM)
+        worker = spare.wait()
+        assert noticed.is_set() and not worker._engine.life.member
+        assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+        monkeypatch.setattr(notice, "WAIT_S", 60.0)
+        group.assert_trains_alike(worker, trainer)
+
+
+@pytest.mark.parametrize("stands_by", [False, True])
+def test_a_step_that_was_only_applied_does_not_date_its_run(group, tmp_path, stands_by):  # noqa: F811
+    """A worker that wakes applies what has waited for it, although its run may be long dead."""
+    group.start("a")
+    with group.enter("x", Trainer(seed=9), swarmfill.standby if stands_by else None) as worker:
+        entered_ms, engine = int(time.time() * 1000), worker._engine
+        group.pass_steps(2)
+        if not stands_by:
+            commit_until_used(worker)
+        paused_ms, step = int(time.time() * 1000), worker.step
+        group.pass_steps(2)
+        while worker.step == step:
+            engine.run(engine.life._drain())
+        dated_ms = checkpoint.read(worker.save(tmp_path / "own"), "read")[0].time_ms
+        assert dated_ms <= paused_ms and (stands_by or dated_ms > entered_ms)
 
 
 def test_the_programs_handler_is_put_back(group, monkeypatch):  # noqa: F811

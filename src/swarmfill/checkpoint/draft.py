@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import errno
-import fcntl
 import itertools
 import logging
 import mmap
@@ -46,7 +45,7 @@ class Draft:
         self._map: mmap.mmap
         self._path: Path | None = None
         self._file: IO[Any]
-        self._worthless = False
+        self._worthless = self._resumable = False
         self._saving: form.Contents | None = None
         self._placed: Placed | None = None
         self._beating = contextlib.ExitStack()
@@ -171,9 +170,9 @@ class Draft:
             self._release()
 
     def _begin(self, description: Description) -> None:
-        self.description, self._worthless = description, self._own
         if not self._path:
             self._make_room("Cannot create a file", 1, self._claim)
+        self.description, self._worthless = description, not self._resumable
 
     def _noted(self, contents: form.Contents, keep: int | None) -> form.Contents:
         keep = retention.told_to_keep(self._target) if keep is None else keep
@@ -185,7 +184,7 @@ class Draft:
 
     def _claim(self) -> None:
         try:
-            self._path, self._file = writers.claim(self._target, shared=not self._own)
+            self._path, self._file, self._resumable = writers.claim(self._target, not self._own)
         except BlockingIOError:
             raise ConfigError(f"Another pull is writing {self._target}.") from None
 
@@ -210,8 +209,7 @@ class Draft:
     def _release(self) -> None:
         self._beating.close()
         if self._path and not self._file.closed:
-            fcntl.flock(self._file, fcntl.LOCK_UN)  # A mapping would keep the lock alive.
-            self._file.close()
+            writers.release(self._file)
 
     def _size(self) -> int:
         return os.fstat(self._file.fileno()).st_size

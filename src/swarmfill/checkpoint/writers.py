@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import fcntl
 import glob
 import logging
@@ -23,15 +24,34 @@ TURN_S = 10.0
 LOOK_EVERY_S = 0.02
 _ABANDONED_S = 3600.0
 """A file system may hide other machines' locks, so a draft that has none may still be in use."""
+_NO_LOCKS = (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP)
+"""As from Lustre that is mounted without `flock`, or from NFS with no lock daemon."""
 
 
-def claim(target: Path, shared: bool) -> tuple[Path, IO[Any]]:
-    """Opens and locks a draft. Raises `BlockingIOError` if another pull has the `shared` one."""
-    path = target.with_name(f"{target.name}.partial")
-    while not shared:
-        own = path.with_name(f"{path.name}.{os.urandom(6).hex()}")
+def claim(target: Path, shared: bool) -> tuple[Path, IO[Any], bool]:
+    """Opens and locks a draft. Raises `BlockingIOError` if another pull has the `shared` one.
+
+    It also says whether the draft is the shared one, which it never is where nothing can be locked.
+    """
+    try:
+        if shared:
+            return *_claim_shared(target), True
+    except OSError as error:
+        if error.errno not in _NO_LOCKS:
+            raise
+    while True:
+        own = target.with_name(f"{target.name}.partial.{os.urandom(6).hex()}")
         with contextlib.suppress(BlockingIOError):
-            return own, _lock(own, os.O_RDWR | os.O_CREAT)
+            return own, _lock(own, os.O_RDWR | os.O_CREAT, if_possible=True), False
+
+
+def release(draft: IO[Any]) -> None:
+    with draft, contextlib.suppress(OSError):
+        fcntl.flock(draft, fcntl.LOCK_UN)  # A fork would keep the lock alive.
+
+
+def _claim_shared(target: Path) -> tuple[Path, IO[Any]]:
+    path = target.with_name(f"{target.name}.partial")
     try:
         return path, _lock(path, os.O_RDWR | os.O_CREAT)
     except PermissionError:  # Another user's pull has left it.
@@ -107,8 +127,9 @@ def tidy(target: Path, short_of_room: bool = False) -> None:
     """Deletes the drafts of writers that have died. One that was finished gets a name."""
     for path in _drafts(target):
         with contextlib.suppress(OSError):
-            if short_of_room or time.time() - path.stat().st_mtime > _ABANDONED_S:
-                with _lock(path, os.O_RDONLY):
+            abandoned = time.time() - path.stat().st_mtime > _ABANDONED_S
+            if short_of_room or abandoned:
+                with _lock(path, os.O_RDONLY, if_possible=abandoned):
                     if _is_worth_a_name(path, target, short_of_room):
                         kept = retention.set_beside(path, target)
                         log.warning("A save that was cut short had finished %s.", kept)
@@ -143,12 +164,20 @@ def _last_beat_ns(path: Path) -> int:
     return 0
 
 
-def _lock(path: Path, flags: int) -> IO[Any]:
+def _lock(path: Path, flags: int, if_possible: bool = False) -> IO[Any]:
     writing = flags & os.O_RDWR  # NFS gives an exclusive lock only to a writer.
     with contextlib.ExitStack() as stack:
         descriptor = os.open(path, flags, 0o666)
         file = stack.enter_context(open(descriptor, "r+b" if writing else "rb"))
-        fcntl.flock(file, (fcntl.LOCK_EX if writing else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+        try:
+            fcntl.flock(file, (fcntl.LOCK_EX if writing else fcntl.LOCK_SH) | fcntl.LOCK_NB)
+        except OSError as error:
+            if error.errno not in _NO_LOCKS:
+                raise
+            if not if_possible:
+                if flags & os.O_CREAT and not os.fstat(descriptor).st_size:
+                    path.unlink(missing_ok=True)  # It was made only to be locked.
+                raise
         # The lock's last holder may have just renamed this very file.
         if not path.exists() or not os.path.samestat(os.fstat(descriptor), path.stat()):
             raise BlockingIOError

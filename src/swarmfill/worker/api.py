@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import numbers
+import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -134,7 +135,7 @@ class Worker(_Peer):
         contribution = gradients.contribution(
             gradient, weight, life.step, reduction, note, peak, take
         )
-        self._polled = ()
+        self._polled, began_s = (), time.time()
         with self._engine.means.after(contribution if reduction == "mean" else None):
             try:
                 result = self._engine.run(life.commit(contribution), pauses=True)
@@ -142,6 +143,8 @@ class Worker(_Peer):
                 return Commit(life.step, None, (), life.pulls > pulls)
         if isinstance(result, events.Rejected):
             raise ValueError(f"The group cannot use this gradient: {result.reason}.")
+        if result.used:
+            self._engine.note_used(began_s)
         return result
 
     def poll(self) -> Commit | None:
@@ -215,12 +218,19 @@ class Standby(_Peer):
         self._engine.sidecar.post(effects.Promoted())
 
     def wait(self) -> Worker:
-        """Applies the group's updates until `promote`, SIGUSR1 or a shortfall makes it a member."""
+        """Applies the group's updates until `promote`, SIGUSR1 or a shortfall makes it a member.
+
+        It also returns 5 s after a SIGTERM that the program handles, so that the program can save.
+        That worker asks to be a member only if the program goes on to `commit` or `poll`.
+        """
         try:
-            self._engine.run(self._engine.life.stand_by())
+            self._engine.run(self._engine.life.stand_by(), pauses=True)
+        except Paused:
+            self.promote()
+        else:
+            self._engine.finish_join()
         finally:
             self._signal.release()
-        self._engine.finish_join()
         return Worker(self._engine, self._state)
 
     def close(self) -> None:

@@ -45,6 +45,9 @@ class Keep:
     through any number of pulls and updates, until `Revert` or `Discard`.
     """
 
+    offered: bool = False
+    """It is verified, and is published again if the repair is refused."""
+
 
 @dataclass(frozen=True)
 class Revert:

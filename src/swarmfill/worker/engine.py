@@ -93,12 +93,15 @@ class Engine:
         self._backup, self._cadence = Backup(), Cadence()
         self.means = Means()
         self._published_step = self._kept_step = 0
-        self._kept_outvoted = False
+        self._kept_outvoted = self._kept_offered = False
         self._repairing = False
         """From the start of a pull until its state is verified, and so published."""
         self.on_revert: Callable[[], None] | None = None
         """Told when a repair has failed, and the state is whole again, as it was before."""
         self.paused: tuple[Flow[Any], effects.Effect] | None = None
+        self._waiting_since: float | None = None
+        """When the present call began, if a notice of preemption may end it."""
+        self._abandoning = self._has_abandoned = False
         with contextlib.ExitStack() as stack:
             self.credentials = Credentials.read(config.credentials)
             self.sidecar, self._dialer = preparation.take(config, self.credentials)
@@ -140,6 +143,7 @@ class Engine:
     ) -> T:
         self._require_open()
         self.paused, since = None, since if self.notice.listen() else None
+        self._waiting_since = since
         try:
             effect = effect or next(flow)
             while True:
@@ -202,6 +206,10 @@ class Engine:
         self._require_open()
         return self._saver.save(path, bool(self.life.stalled))
 
+    def note_used(self, given_at_s: float) -> None:
+        """The run was alive when that gradient was given, which an update alone does not show."""
+        self._saver.contributed_at_s = given_at_s
+
     def statistics(self) -> Statistics:
         return Statistics(self._keeper.max_pause_s, self.life.pulls - self._pulls_at_join)
 
@@ -252,15 +260,19 @@ class Engine:
                 self._withdraw()
             case effects.Pull():
                 return self._pull(effect)
-            case effects.Keep():
+            case effects.Keep(offered=offered):
                 self._backup.keep()
+                self._kept_offered = offered
                 self._kept_step, self._repairing = self._published_step, True
                 self._kept_outvoted = self.life.credence.strikes > 0
             case effects.Revert():
+                self._has_abandoned |= self._abandoning
                 if (whole := self._revert()) and self.on_revert:
                     self.on_revert()
+                self._kept_offered &= not whole
                 return whole
             case effects.Discard():
+                self._kept_offered = False
                 self._backup.discard()
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
@@ -283,13 +295,27 @@ class Engine:
         """It pauses only where the state can be saved. With no `since`, it does so at once."""
         end = math.inf if timeout_s is None else time.monotonic() + timeout_s
         while True:
+            self._heed_notice()
             due = self._saver.ready and (since is None or self.notice.is_overdue(since))
+            if due and self._abandoning:  # News would only start the next pull.
+                self._abandoning = False
+                raise Paused
             left_s = max(end - time.monotonic(), 0.0)
             wait_s = 0.0 if due else min(left_s, notice.LOOK_EVERY_S)
             if (news := self._perform(effects.Receive(wait_s))) or not left_s:
                 return news
             if due:
                 raise Paused
+
+    def _heed_notice(self) -> None:
+        """Gives up a repair, so that the state from before it comes back and can be saved.
+
+        It does so only once, or a program that trains on after its notice would never be repaired.
+        """
+        may = self._repairing and self._kept_offered and not self._has_abandoned
+        if may and self._waiting_since is not None and self.notice.is_overdue(self._waiting_since):
+            self._abandoning = True
+            raise JoinRefused("a notice of preemption has come")
 
     def _show_differences(self) -> None:
         whole = self._published_step == self.life.step and not (self._repairing or self._torn)
@@ -433,6 +459,7 @@ class Engine:
             address=self.sidecar.address,
             dialer=self._take_dialer() or preparation.dialer_for(self._config, self.credentials),
             wall=self._wall,
+            on_wait=self._heed_notice,
         )
 
     def _open_asker(self) -> Puller:

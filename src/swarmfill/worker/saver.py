@@ -34,16 +34,15 @@ class Saver:
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
-        self._step, self._stepped_at_s = -1, 0.0
         self._entered: bytes | None = None
         self.entered_at_s = 0.0
         """When it first held a state of its present run."""
+        self.contributed_at_s = 0.0
+        """When it gave the last gradient that was used. A pause cannot make this look later."""
 
     def publish(self, step: int, capture: Capture) -> None:
         with self._changed:
             self._whole = step, capture
-            if step != self._step:
-                self._step, self._stepped_at_s = step, time.time()
             if not self.entered_at_s or self._run() != self._entered:
                 self._entered, self.entered_at_s = self._run(), time.time()
             self._changed.notify_all()
@@ -58,7 +57,7 @@ class Saver:
         return self._whole is not None
 
     def save(self, path: Path, stalled: bool = False) -> Path:
-        """One that has `stalled` may have been frozen, and applied its last step long after."""
+        """A run that has `stalled` may have been replaced while it still took steps."""
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:
                 contents = self._copy(*self._await_whole(), draft, stalled)
@@ -81,7 +80,7 @@ class Saver:
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
         held = step, self._run() or b"", root_of(capture)
-        alive_at_s = self.entered_at_s if stalled else self._stepped_at_s
+        alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
         contents = Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
         return draft.write(contents, _tensors(capture, description))
 

@@ -91,10 +91,11 @@ class RankWorker(Worker):
             return self._real.address, self._real.report
 
         self._notice = life.stack.enter_context(contextlib.closing(Notice()))
-        with life.beginning():
-            self._address, self._report = self._call(name, lead, tuple[str, JoinReport | None])
         node = life.team.node
         self._notice.tell_others, node.links.notice = node.tell_notice, self._notice.hears
+        self._notice.holds = name == "wait"  # A notice ends that call too, on every rank.
+        with life.beginning():
+            self._address, self._report = self._call(name, lead, tuple[str, JoinReport | None])
         self._notice.holds = True
 
     def commit(

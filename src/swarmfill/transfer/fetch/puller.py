@@ -41,8 +41,8 @@ _TICK_S = (0.002, 0.01)
 class Drive(Generic[J]):
     """One pull under way."""
 
-    def __init__(self, join: J, dialer: Dialer) -> None:
-        self.join, self._dialer = join, dialer
+    def __init__(self, join: J, dialer: Dialer, on_wait: Callable[[], object] = bool) -> None:
+        self.join, self._dialer, self._on_wait = join, dialer, on_wait
         self._turn = threading.Condition()
         self._began, self._closed = join.now, False
         # As an attribute it would be a cycle, which keeps the load's buffers until a collection.
@@ -57,6 +57,7 @@ class Drive(Generic[J]):
             with self._turn:
                 try:
                     while (work := resume(value)) is None:
+                        self._on_wait()
                         self._turn.wait()
                         resume, value = task.send, None
                 except StopIteration as end:
@@ -95,6 +96,7 @@ class Puller:
     and the others' blocks count wherever they match its own. With `salvage`, standbys serve too,
     one copy is enough once the group has stopped, and training waits if nothing else fits.
     With a `keeper`, other joiners are served at the `address` if the donors are too slow for all.
+    `on_wait` is called many times a second while a pull waits, and may end it by raising.
     """
 
     def __init__(
@@ -112,6 +114,7 @@ class Puller:
         patience_s: float = PATIENCE_S,
         dialer: Dialer | None = None,
         wall: Wall | None = None,
+        on_wait: Callable[[], object] = bool,
     ) -> None:
         credentials = credentials_of(credentials)
         listed = _checked([*([authority] if authority else []), *neighbors])
@@ -121,7 +124,7 @@ class Puller:
         terms = Terms(credentials.name, listed, secrets.token_bytes(16), run, 0, *options)
         self._terms = terms._replace(wall=wall)
         self._shards, self._keeper, self._patience_s = shards, keeper, patience_s
-        self._dialer = dialer or Dialer(credentials)
+        self._dialer, self._on_wait = dialer or Dialer(credentials), on_wait
         self._drive: Drive[Any] | None = None
         self._known: dict[str, None] = {}
         """The members that any pull has heard of, since the neighbors may be gone by the next."""
@@ -234,7 +237,7 @@ class Puller:
         join = kind(terms, self._dial, target, calls, time.monotonic())
         join.patience_s, join.roster.known = self._patience_s, self._known
         join.roster.shunned |= shunned
-        self._drive = drive = Drive(join, self._dialer)
+        self._drive = drive = Drive(join, self._dialer, self._on_wait)
         return drive
 
 
