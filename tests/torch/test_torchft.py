@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import threading
+import time
 import types
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -21,7 +22,7 @@ torchft = pytest.importorskip("torchft")
 from torchft.checkpointing.transport_test import run_multi_recovery_test  # noqa: E402
 from torchft.coordination import LighthouseServer  # noqa: E402
 
-from swarmfill.torch.torchft import Transport  # noqa: E402
+from swarmfill.torch.torchft import Transport, _Watched  # noqa: E402
 
 TIMEOUT = timedelta(seconds=60)
 
@@ -89,7 +90,14 @@ def test_a_source_that_trains_on_heals_another(transports, size):
     assert got["frozen"].equal(state["frozen"])
 
 
-def test_a_source_whose_large_buffer_changes_through_data_heals_another(transports):
+@pytest.mark.parametrize("seen_after_s", [0, 2])
+def test_a_source_whose_large_buffer_changes_through_data_heals_another(
+    transports, monkeypatch, seen_after_s
+):
+    have_changed = _Watched.have_changed
+    monkeypatch.setattr(
+        _Watched, "have_changed", lambda self: time.sleep(seen_after_s) or have_changed(self)
+    )
     state, healed = {"codebook": torch.zeros(8_000_000)}, threading.Event()
 
     def train():

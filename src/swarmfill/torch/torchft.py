@@ -123,10 +123,11 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
         self.disallow_checkpoint()  # What this replica holds is about to be replaced.
         deadline = time.monotonic() + timeout.total_seconds()
         late = TimeoutError(f"Healing to step {step} from {metadata} timed out after {timeout}.")
-        received = _Received()
+        received, elsewhere = _Received(), False
 
         def check(progress: Progress) -> None:
-            if progress.step != step:
+            nonlocal elsewhere
+            if elsewhere := progress.step != step:
                 raise JoinRefused(f"{metadata} is at step {progress.step}, and not at {step}")
             if time.monotonic() > deadline:
                 raise late
@@ -138,16 +139,14 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
                 peers = [peer for peer in self.peers if peer != self.address]
                 patience_s = timeout.total_seconds()
                 options: dict[str, Any] = {"authority": metadata, "patience_s": patience_s}
-                result.set_result(
-                    pull(
-                        received,
-                        self._credentials,
-                        peers,
-                        min_step=step,
-                        on_progress=check,
-                        **options,
-                    )
-                )
+                options |= {"min_step": step, "on_progress": check}
+                while not result.done():
+                    try:
+                        result.set_result(pull(received, self._credentials, peers, **options))
+                    except JoinRefused as refusal:
+                        # A source whose tensors changed under the pull will soon offer copies.
+                        if elsewhere or not refusal.state_changed or time.monotonic() > deadline:
+                            raise
             except Exception as error:
                 result.set_exception(error)
 

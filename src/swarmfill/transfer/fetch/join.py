@@ -23,6 +23,7 @@ from swarmfill.transfer.fetch.ledger import Ledger, Sink
 from swarmfill.transfer.fetch.planner import Planner
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Line, Member, Roster, Terms
 from swarmfill.transfer.fetch.supplier import Offer
+from swarmfill.transfer.fetch.vote import may_lead
 from swarmfill.transfer.report import Progress
 
 T = TypeVar("T")
@@ -375,6 +376,8 @@ class Join:
                 member.line.expect(self._sink, self.account.source(member.name))
             if member.line.counters.bad_blocks > _MAX_BAD_BLOCKS:
                 self.roster.shunned.add(member.name)
+                if self.roster.terms.authority and may_lead(self.roster, member):
+                    raise self._refusal(f"the blocks of {member.name} do not match their hashes")
         offers = {name: _offer(member, ledger.shape) for name, member in members.items()}
         planner.read(now, offers, held)
         self.roster.wants_fellows |= planner.is_slow
