@@ -187,7 +187,9 @@ def test_gradients_of_those_who_have_left_do_not_stand_in_for_members():
     assert ruled("bb..", with_length, left=("w0", "w1"), length=8, acting=True).length == 8
 
 
-@pytest.mark.parametrize("round", ["AB..", ".bbb", "BA.a", "A..", "A.bbb", "A.BBB", ".ABBB"])
+@pytest.mark.parametrize(
+    "round", ["AB..", ".bbb", "BA.a", "A..", "A.bbb", "A.BBB", ".ABBB", ".Aab"]
+)
 def test_an_audited_step_waits_while_the_jurors_heard_cannot_tell(round):
     assert isinstance(ruled(round, with_root, audited=True, length=8), jury.Undecided)
 
