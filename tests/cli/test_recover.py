@@ -14,7 +14,7 @@ from swarmfill.errors import SwarmfillError
 from swarmfill.group.consensus.recovery import Origin
 from swarmfill.group.status import GroupStatus, Traffic
 from swarmfill.net.credentials import Credentials
-from swarmfill.ops import survey
+from swarmfill.ops import survey, wire
 from tests.cli.site import eventually
 
 
@@ -110,3 +110,28 @@ def test_a_copy_between_two_runs_that_differs_at_the_newest_step_is_not_passed_o
     assert survey._astray(found, None) == []
     found["d:1"] = holder("d", b"run", b"flipped")  # It would break their tie.
     assert survey._astray(found, None) == ["e:1"]
+
+
+def test_the_command_tells_the_other_survivors_of_the_new_run(site, monkeypatch):
+    site.issue(*"abcde")
+    site.start("a")
+    site.start(*"bcde", via="a")
+    eventually(lambda: site.members("c", "voter") == [True] * 5)
+    site.kill(*"abc")
+    eventually(lambda: all(site.run("status", name).exit_code == 3 for name in "de"))
+    ask_all, moves = wire.ask_all, []
+
+    async def noting(addresses, credentials, request, *rest):
+        answers, errors = await ask_all(addresses, credentials, request, *rest)
+        if isinstance(request, wire.Move):
+            moves.append(([each.name for each in answers.values()], errors, request))
+        return answers, errors
+
+    old = site.status("e")["group"]["run"]
+    monkeypatch.setattr(wire, "ask_all", noting)
+    recovered = site.run("recover", "d", "--yes", "--from=d")
+    assert recovered.exit_code == 0, recovered.stderr
+    ((told, errors, move),) = moves
+    assert (told, errors, move.former.hex()) == (["e"], {}, old)
+    assert (move.address, move.run.hex()) == (site.addresses["d"], site.status("d")["group"]["run"])
+    eventually(lambda: site.members("d") == ["d", "e"])

@@ -110,3 +110,22 @@ def test_a_survivor_needs_a_restart_only_if_it_is_over_two_steps_past_the_recove
     world.recover([origin])
     world.settle()
     assert survivor.lane.dead == (ahead > 2) and world.workers["w0"].training
+
+
+@pytest.mark.parametrize("apart_s", [2, 100])
+@pytest.mark.parametrize("regions", ["abc", "abcde"])
+def test_survivors_that_find_each_other_before_the_origin_join_the_recovered_run(regions, apart_s):
+    world = group(regions)
+    take_steps(world, 5)
+    for name in world.workers:
+        world.cut([name], world.workers)
+    world.timeline.run(4)
+    world.recover(world.live(), "w0")
+    world.timeline.run(1)
+    world.heal()
+    world.cut(["w0"], world.workers)
+    world.timeline.run(apart_s)
+    world.heal()
+    world.timeline.run(20)
+    assert {each.life.run for each in world.live()} == {world.workers["w0"].life.run}
+    assert world.whole()

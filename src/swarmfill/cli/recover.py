@@ -51,6 +51,16 @@ def recover(config: Config, yes: bool, wanted: str | None) -> None:
     request = wire.Recover(best.run, tuple(others.values()))
     now = asyncio.run(wire.ask(address, credentials, request, wire.Status)).group
     click.echo(f"Run {now.run[:16]} starts from {now.name} at step {best.step}.")
+    # Until they hear of it, those that find each other would go on with the old run.
+    own = next(member.address for member in now.members if member.name == now.name)
+    move = wire.Move(bytes.fromhex(best.run), own, bytes.fromhex(now.run), now.step)
+    rest = [at for at, status in survivors.items() if status.name != now.name]
+    told, errors = asyncio.run(wire.ask_all(rest, credentials, move, wire.Status))
+    untold = {survivors[at].name: error for at, error in errors.items()}
+    for name in sorted(untold.keys() - {status.name for status in told.values()}):
+        click.echo(
+            f"{name} is in the old run until {now.name} can move it: {untold[name]}", err=True
+        )
 
 
 def _address_of(name: str, found: Mapping[str, wire.Status]) -> str:

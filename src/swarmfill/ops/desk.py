@@ -128,4 +128,6 @@ class Admin:
             self._group.reserve(now.name)
             log.warning("Starting a new run from step %d, as %s asked", now.step, asker)
             self._group.recover(request.survivors)
+        if isinstance(request, wire.Move):
+            self._group.move(request.former, request.address, request.run, request.step)
         return self.status()

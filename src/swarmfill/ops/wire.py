@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from swarmfill.errors import ProtocolError, SwarmfillError
+from swarmfill.group.log.records import Count, Digest, Text
 from swarmfill.group.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
@@ -44,6 +45,15 @@ class Recover(Message, frozen=True):
 
     run: str
     survivors: tuple[str, ...]
+
+
+class Move(Message, frozen=True):
+    """Leave the `former` run for the one that has started from `step` at `address`."""
+
+    former: bytes
+    address: Text
+    run: Digest
+    step: Count
 
 
 class Share(Message, frozen=True):
@@ -104,7 +114,7 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | Reserve | Recover | Share
+Request = AskStatus | Reserve | Recover | Move | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Status | Shared | Refused)
 Answer = TypeVar("Answer", Status, Shared)

@@ -33,6 +33,7 @@ from swarmfill.group.messages import (
     Examine,
     Fingerprints,
     Knock,
+    Moved,
     Send,
     Shipping,
 )
@@ -211,6 +212,12 @@ class GroupService:
         """Raises `SwarmfillError` if this worker cannot be the start of a new run."""
         self._turns.finish()
         self._node.recover(list(survivors), time.monotonic())
+        self._poll()
+
+    def move(self, former: bytes, address: str, run: bytes, step: int) -> None:
+        """Raises `SwarmfillError` if this worker is past the step at which `run` begins."""
+        self._turns.finish()
+        self._node.move(former, address, Moved(run, step, step), time.monotonic())
         self._poll()
 
     # What the links call.

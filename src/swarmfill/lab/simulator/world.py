@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import itertools
 import random
@@ -10,6 +11,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import NotReproducible, SwarmfillError
 from swarmfill.group.consensus import recovery
+from swarmfill.group.messages import Moved
 from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
@@ -331,6 +333,13 @@ class World:
             return
         self.trace(origin.name, "is where an operator recovers the run")
         self.checker.recovered(origin, found, chosen=bool(wanted))
+        new = origin.sidecar.node.context.view
+        for worker in reached:
+            with contextlib.suppress(SwarmfillError):
+                moved = Moved(new.run, new.step, new.step)
+                worker.sidecar.node.move(
+                    new.formers[-1].run, origin.name, moved, worker.sidecar.now
+                )
 
     def whole(self) -> bool:
         """Every live worker, and nobody else, trains on the right state."""
