@@ -197,6 +197,7 @@ def test_a_hidden_worker_in_mid_repair_finds_the_recovered_run():
         run_briskly_until(world, lambda: not spare.sidecar.node.view)
         world.kill("w1")
         world.kill("w2")
+        spare.sidecar.node.move = lambda *_: None  # The operator's word does not reach it.
         world.settle()
         assert world.checker.recoveries == 1
         assert spare.training
@@ -283,3 +284,43 @@ def test_an_evicted_worker_is_called_again_after_its_firewall_has_refused():
     world.network.hosts["h"] = replace(world.network.hosts["h"], nat="")
     world.timeline.run(40)
     assert "h" in view(world).ranked
+
+
+def one_open(nats, open_count=1, **job):
+    hidden = [Host(f"h{n}", nat, nat=nat) for n, nat in enumerate(nats)]
+    world = group([*hosts("a" * open_count), *hidden], **job)
+    world.timeline.run(8)
+    assert len(view(world).hidden) == len(nats)
+    return world
+
+
+@pytest.mark.parametrize("job", [{}, {"striped": True}])
+@pytest.mark.parametrize(("nats", "open_count"), [("x", 1), ("xxx", 1), ("xyz", 1), ("xyz", 2)])
+def test_the_last_member_that_can_be_dialled_stays_while_its_trainer_is_busy(nats, open_count, job):
+    world = one_open(nats, open_count, **job)
+    step = view(world).step
+    for each in hosts("a" * open_count):
+        world.pause(each.name, 20, trainer_only=True)
+    world.timeline.run(19)
+    assert view(world).step > step + 10
+    world.timeline.run(20)
+    assert world.whole()
+
+
+def test_a_hidden_member_goes_on_if_the_only_other_hangs_for_good():
+    world = one_open("x")
+    world.pause("w0", 1000, trainer_only=True)
+    world.timeline.run(8)
+    world.fault("h0", "has a gradient that is out of line")
+    world.workers["h0"].spike = 100.0
+    world.timeline.run(60)
+    take_steps(world, 5)
+
+
+def test_a_run_is_recovered_from_a_survivor_that_can_be_dialled():
+    world = one_open("x", open_count=3)
+    world.kill("w1"), world.kill("w2")
+    world.timeline.run(5)
+    world.recover(world.live())
+    world.timeline.run(20)
+    assert world.whole()
