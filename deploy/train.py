@@ -7,6 +7,8 @@ first. So whatever restarts it makes it join, and never starts a second history.
 import argparse
 import logging
 import os
+import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -23,7 +25,18 @@ log = logging.getLogger("train")
 
 def is_new_volume() -> bool:
     """Once this machine has trained, an empty folder is more likely to be a bare mount point."""
-    return CHECKPOINT.resolve().parent.is_dir() and not TRAINED.exists()
+    real = CHECKPOINT.resolve()
+    return real.parent.is_dir() and not TRAINED.exists() and not any(map(is_bare, real.parents))
+
+
+def is_bare(folder: Path) -> bool:
+    """/etc/fstab has a volume for it, which is not mounted."""
+
+    def is_in(table: str) -> bool:
+        question = ["findmnt", table, "--mountpoint", str(folder)]
+        return not subprocess.run(question, stdout=subprocess.DEVNULL).returncode
+
+    return bool(shutil.which("findmnt")) and is_in("--fstab") and not is_in("--kernel")
 
 
 def other_checkpoints() -> list[Path]:

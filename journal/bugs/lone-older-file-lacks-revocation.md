@@ -9,8 +9,11 @@ accepted until a worker or a command brings it.
 
 **Cause.** No copy of the entry is within reach.
 
-**What was tried.** Saves and the later files beside it now carry it. With no copy at all, only a central list or
-short-lived certificates could help, and the design has neither.
+**Why no fix is possible.** Take two runs that are the same up to a checkpoint, and revoke a name afterwards in only one.
+A founder with that file, older credentials and no live neighbor sees the same bytes in both, and must accept the name in
+the other. Every copy that it can reach is used: the file, the files beside it, its credentials, its neighbors, and each
+later joiner, `pull` and `recover`. Only a central list or short-lived certificates could add evidence, and the design has
+neither.
 
 **Test.**
 `tests/known/test_operators.py::test_a_run_founded_from_a_lone_older_file_knows_of_a_later_revocation`

@@ -263,6 +263,20 @@ def test_the_shipped_job_does_not_begin_again_beside_a_link_to_a_missing_volume(
     assert Path("a/found").exists()
 
 
+@pytest.mark.skipif(not shutil.which("findmnt"), reason="It needs util-linux.")
+@pytest.mark.parametrize("mounted", [False, True])
+def test_a_new_machine_begins_at_step_0_only_on_a_mounted_volume(site, monkeypatch, mounted):
+    site.issue("a")
+    (volume := Path("a/my volume").absolute()).mkdir()
+    listed = "/" if mounted else str(volume).replace(" ", r"\040")
+    Path("fstab").write_text(f"/dev/sdz {listed} ext4 nofail 0 0\n")
+    monkeypatch.setenv("LIBMOUNT_FSTAB", os.path.abspath("fstab"))
+    Path("a/checkpoint.safetensors").symlink_to(volume / "checkpoint.safetensors")
+    site.launch("a")
+    site.logged("a", "is a member|is missing")
+    assert Path("a/found").exists() != mounted
+
+
 def test_the_shipped_job_is_not_restarted_for_another_model(site):
     site.issue("a", "b")
     site.start("a")

@@ -1,11 +1,15 @@
 """Which copies of a stopped group are saved, also when the group changes during the pull."""
 
 import asyncio
+import contextlib
+import threading
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.checkpoint import salvage, saving
 from swarmfill.group.consensus.recovery import Survivor
 from swarmfill.group.status import GroupStatus, Traffic
@@ -13,6 +17,7 @@ from swarmfill.ops import survey as surveying
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from tests.worker.test_checkpoint import donor, noise  # noqa: F401
+from tests.worker.test_trust import run  # noqa: F401
 
 
 @pytest.mark.parametrize(
@@ -72,6 +77,40 @@ def test_the_present_run_is_saved_and_not_a_former_one_at_a_later_step(monkeypat
         monkeypatch.setattr(salvage, each.__name__, each)
     plan = asyncio.run(salvage.plan(list(given), SimpleNamespace(name="timer"), None))
     assert (plan.neighbors, [[*each.holders] for each in plan.copies]) == (["new"], [["new"]])
+
+
+@contextlib.contextmanager
+def training(run, name, step):  # noqa: F811
+    def train():
+        while not stop.wait(0.05):
+            worker.commit(np.ones(4))
+
+    stop = threading.Event()
+    with swarmfill.found({"w": np.full(4, step)}, id, run.config(name), step=step) as worker:
+        (thread := threading.Thread(target=train)).start()
+        try:
+            yield worker
+        finally:
+            stop.set()
+            thread.join()
+
+
+@pytest.mark.parametrize("saved_before", [False, True])
+def test_of_two_runs_that_train_both_are_saved(run, saved_before):  # noqa: F811
+    """The later one takes the name, unless it is behind the file, as when founded by mistake."""
+    with training(run, "a", 90_000) as former:
+        if saved_before:
+            checkpoint.pull(run.config("timer", former), run.file)
+        with training(run, "b", 7) as later:
+            pulled, _ = checkpoint.pull(run.config("timer", former, later), run.file)
+    assert pulled.step < 90_000
+
+    def began_at(path):
+        swarmfill.restore(state := {"w": np.full(4, 0)}, path)
+        return state["w"][0]
+
+    assert began_at(run.file) == (90_000 if saved_before else 7)
+    assert {*map(began_at, run.file.parent.glob("step.*"))} == {7, 90_000}
 
 
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):

@@ -1,8 +1,10 @@
 """A save ends in a checkpoint whoever else writes there, and deletes only what it may."""
 
 import contextlib
+import dataclasses
 import errno
 import fcntl
+import multiprocessing
 import os
 import resource
 import shutil
@@ -20,7 +22,7 @@ from click.testing import CliRunner
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint import retention, writers
+from swarmfill.checkpoint import retention, saving, writers
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.cli import main
 from swarmfill.net.authority import throwaway_run
@@ -203,6 +205,53 @@ def test_the_last_file_that_several_vouched_for_is_not_given_up(site, monkeypatc
     assert steps_in(site.folder) == [41, 50]
 
 
+def vouched_by_two(monkeypatch):
+    fetch = saving._Saver._fetch
+    monkeypatch.setattr(
+        saving._Saver,
+        "_fetch",
+        lambda *given: dataclasses.replace(fetch(*given), witnesses=("one", "two")),
+    )
+
+
+@pytest.mark.parametrize("quota", [False, True])
+@pytest.mark.parametrize("lack", ["", "memory", "a second witness", "a sound state"])
+def test_a_confirmed_state_in_hand_replaces_the_last_confirmed_file(site, monkeypatch, lack, quota):
+    state = {"w": np.ones(1 << 17)}
+    with monkeypatch.context() as patch:
+        vouched_by_two(patch)
+        site.pull(1, state)
+    site.save(2, state=state)
+    limit(monkeypatch, site.folder, 2.5, quota)
+    if lack != "a second witness":
+        vouched_by_two(monkeypatch)
+    state["w"][7] = np.nan if lack == "a sound state" else 3
+    with pytest.raises(swarmfill.SwarmfillError) if lack else contextlib.nullcontext():
+        site.pull(3, state, resume=True, free_memory=lambda: 0 if lack == "memory" else 1 << 40)
+    assert steps_in(site.folder) == ([1, 2] if lack else [2, 3])
+    assert swarmfill.restore(state, site.path) == (2 if lack else 3)
+
+
+@pytest.mark.parametrize("killed", [False, True])
+def test_saves_that_lie_beside_the_file_make_way_before_its_history(site, monkeypatch, killed):
+    """They came late, or their writers were killed before they could take the name."""
+    for step in (10, 11, 12):
+        site.save(step)
+    limit(monkeypatch, site.folder, 5.5)
+    for step in range(13, 20) if killed else range(1, 8):
+        with monkeypatch.context() as patch:
+            if killed:
+                patch.setattr(retention, "place", refuse)
+            with (
+                contextlib.suppress(swarmfill.SwarmfillError)
+                if killed
+                else contextlib.nullcontext()
+            ):
+                site.save(step)
+    site.save(20)
+    assert {10, 11, 12, 20} <= {*steps_in(site.folder)}
+
+
 @pytest.mark.xfail(reason="Both files are spared.", raises=swarmfill.SwarmfillError, strict=True)
 def test_a_pull_follows_a_save_on_a_disk_with_room_for_two(site, monkeypatch):
     shutil.copy(Path(__file__).parent / "data/version-1.safetensors", site.path)
@@ -378,6 +427,39 @@ def test_a_disk_that_fills_during_a_save_is_an_error_and_no_signal(site, monkeyp
             site.save(2)
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    site.assert_holds(1, noise(1))
+
+
+@pytest.mark.parametrize("call", ["pwrite", "preadv"])
+def test_a_disk_that_fails_during_a_pull_is_an_error_and_no_signal(site, monkeypatch, call):
+    usual = getattr(os, call)
+
+    def failing(descriptor, data, at):
+        if at >= 4096:  # As with copy on write, whose reservation holds nothing.
+            raise OSError(errno.ENOSPC, "No space")
+        return usual(descriptor, data, at)
+
+    site.pull(1, noise(1))
+    monkeypatch.setattr(os, call, failing)
+    with pytest.raises(swarmfill.SwarmfillError, match=r"No space.* is unchanged"):
+        site.pull(2, noise(2), resume=True)
+    site.assert_holds(1, noise(1))
+
+
+def fill_with_no_blocks_behind(config, path):
+    """A page past the file's end gives the same signal as one that a full disk cannot back."""
+    load = Draft.load
+    Draft.load = lambda *given: (load(*given), os.truncate(f"{path}.partial", 8))[0]
+    checkpoint.pull(config, path)
+
+
+def test_a_disk_that_does_not_honor_a_reservation_does_not_kill_a_pull(site):
+    site.server.publish(1, Tree(noise(1)))
+    spawn = multiprocessing.get_context("spawn")
+    pull = spawn.Process(target=fill_with_no_blocks_behind, args=[site.config, site.path])
+    pull.start()
+    pull.join()
+    assert pull.exitcode == 0
     site.assert_holds(1, noise(1))
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import shutil
 import threading
@@ -433,3 +434,14 @@ def test_a_pull_takes_nothing_from_a_revoked_neighbor(run):
         pulled, _ = checkpoint.pull(run.config("timer", thief, a), run.file)
     assert pulled.step == 0
     assert Credentials.load(run.keys["timer"]).revocations.covers("thief")
+
+
+def test_a_list_that_the_authority_cannot_save_is_enforced_all_the_same(run, monkeypatch):
+    def read_only(_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    with run.found("a") as a:
+        monkeypatch.setattr(revocation.Revocations, "save", read_only)
+        done = run.revoke_as_operator("thief", a)
+        assert (done.exit_code, run.revoked_at(a)) == (1, ("thief",))
+        assert "Revoked thief" in done.stdout and "cert issue" in done.stderr

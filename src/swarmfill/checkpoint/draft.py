@@ -5,19 +5,20 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import errno
+import io
 import itertools
 import logging
-import mmap
 import os
 import shutil
 import stat
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
+from swarmfill import _native
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint import history, retention, writers
+from swarmfill.checkpoint import file_store, history, retention, writers
 from swarmfill.checkpoint.copies import EARLIER, LONGEST_LABEL_BYTES, Copy, named
 from swarmfill.checkpoint.retention import Placed
 from swarmfill.errors import ConfigError, SwarmfillError
@@ -26,6 +27,7 @@ from swarmfill.state.layout import Description
 log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 4096
+_SPARE_MEMORY_BYTES = 256 << 20
 
 
 class _Saved(Exception):
@@ -37,12 +39,18 @@ class Draft:
 
     A worker's `own` has another name, so that any number can save at once, and beside a pull.
     No file is deleted for a draft before `load`, when a state is known to be there.
+
+    The last confirmed file makes way only for a confirmed state that is whole. If nothing else
+    can make way, the pull fills memory first, provided that `free_memory` is ample.
     """
 
-    def __init__(self, path: Path, resume: bool, own: bool = False) -> None:
-        self._resume, self._own = resume, own
+    def __init__(
+        self, path: Path, resume: bool, own: bool = False, free_memory: Callable[[], int] = int
+    ) -> None:
+        self._resume, self._own, self._free_memory = resume, own, free_memory
         self.description = Description((), b"", b"")
-        self._map: mmap.mmap
+        self._memory: IO[Any] | None = None
+        self._in_hand: Copy | None = None
         self._path: Path | None = None
         self._file: IO[Any]
         self._worthless = self._resumable = False
@@ -71,19 +79,26 @@ class Draft:
 
     def load(self, description: Description) -> Draft:
         self._begin(description)
-        room = self._room()
-        spare = self._size() - form.LENGTH.size - room - description.nbytes
+        room, size = file_store.room_in(self._filled), os.fstat(self._filled.fileno()).st_size
+        spare = size - form.LENGTH.size - room - description.nbytes
         fits = 0 < room <= form.MAX_HEADER_BYTES and (
             spare >= 0 if form.tail(description) else spare == 0
         )
         if not (self._resume and fits):
             room = _room_for(form.header(form.Contents(description, 0, b"", b"")))
         self._resume = True  # A retry at a newer step keeps what has arrived.
-        self._map_with(room)
+        self._resize(form.LENGTH.size + room + description.nbytes, may_hold=not self._own)
+        with self._writing():
+            file_store.write_at(self._filled, 0, form.LENGTH.pack(room) + b"\0")  # None opens this.
         return self
 
-    def buffers(self) -> list[memoryview]:
-        return form.views(memoryview(self._map), self.description.tensors)
+    def buffers(self) -> NoReturn:
+        raise TypeError("a checkpoint that is being pulled is written through its store")
+
+    def store(self) -> file_store.FileStore:
+        head = memoryview(form.LENGTH.pack(file_store.room_in(self._filled)))
+        places = form.places(head, self.description.tensors)
+        return file_store.FileStore(self._filled, places, self._unwritable)
 
     def finish(self, description: Description) -> None:
         self.description = description
@@ -91,59 +106,44 @@ class Draft:
     def publish(self, contents: form.Contents, keep: int | None = None, doubt: str = "") -> Placed:
         """With no `keep`, it deletes no more than the last writer of this name was told to."""
         text = form.header(contents := self._noted(contents, keep))
-        (room,) = form.LENGTH.unpack_from(self._map)
-        start, data_bytes = form.LENGTH.size, self.description.nbytes
-        tail = form.tail(self.description).values()
-        # The values may have grown since the room was set aside.
-        more = _room_for(text) if len(text) > room else room
-        self._map_with(more, sum(map(len, tail)))
-        if more > room:
-            self._map.move(start + more, start + room, data_bytes)
-        self._map.seek(start + more + data_bytes)
-        for piece in tail:
-            self._map.write(piece)
-        form.seal(memoryview(self._map), text)
-        try:
-            self._map.flush()
-        except OSError as error:
-            self._give_up(f"Cannot write {self._path}", error)
+        room, description = file_store.room_in(self._filled), self.description
+        if len(text) > room:  # The values have grown since the room was set aside.
+            room = _room_for(text)
+        self._resize(size := _size_of(description, room))
+        with self._writing():
+            file_store.seal(self._filled, room, text, description)
+        if self._memory:
+            self._in_hand = None if doubt else Copy(file_store.path_of(self._memory))
+            self._reserve(size)
+            with self._writing():
+                self._copy_from(self._memory)
         return self.place(contents, doubt)
 
     def write(self, contents: form.Contents, tensors: Iterable[memoryview]) -> form.Contents:
-        """Needs no mapping, through which a disk that fills after all would kill the trainer.
-
-        `tensors` are the bytes of all, in the file's order. Give the result to `place`.
-        """
+        """`tensors` are the bytes of all, in the file's order. Give the result to `place`."""
         self._begin(description := contents.description)
         text, tail = form.header(contents := self._noted(contents, None)), form.tail(description)
         room = _room_for(text)
         self._saving = contents
         try:
-            self._reserve(
-                form.LENGTH.size + room + description.nbytes + sum(map(len, tail.values()))
-            )
+            self._reserve(_size_of(description, room))
         except _Saved as saved:
             self._placed = saved.args[0]
             return contents
         assert self._path
         self._beating.enter_context(writers.beating(self._path))
-        try:
-            with open(self._file.fileno(), "wb", closefd=False) as file:
-                form.write(file, room, text, itertools.chain(tensors, tail.values()))
-        except OSError as error:
-            self._give_up(f"Cannot write {self._path}", error)
+        with self._writing(), open(self._file.fileno(), "wb", closefd=False) as file:
+            form.write(file, room, text, itertools.chain(tensors, tail.values()))
         return contents
 
     def place(self, contents: form.Contents, doubt: str = "") -> Placed:
         assert self._path
         if self._placed:
             return self._placed
-        if self._room() > form.LIBRARY_HEADER_BYTES:
+        if file_store.room_in(self._file) > form.LIBRARY_HEADER_BYTES:
             log.warning("With so many tensors, the safetensors library cannot open the checkpoint.")
-        try:
+        with self._writing():
             os.fsync(self._file.fileno())
-        except OSError as error:
-            self._give_up(f"Cannot write {self._path}", error)
         self._worthless = False
         try:
             writers.tidy(self._target)
@@ -171,7 +171,10 @@ class Draft:
 
     def _begin(self, description: Description) -> None:
         if not self._path:
-            self._make_room("Cannot create a file", 1, self._claim)
+            try:
+                self._make_room(1, self._claim)
+            except OSError as error:
+                self._give_up(f"Cannot create a file in {self._target.parent}", error)
         self.description, self._worthless = description, not self._resumable
 
     def _noted(self, contents: form.Contents, keep: int | None) -> form.Contents:
@@ -179,8 +182,9 @@ class Draft:
         linked_as = self._target.name if self._through_link else ""
         return dataclasses.replace(contents, keep=keep, linked_as=linked_as)
 
-    def _room(self) -> int:
-        return int.from_bytes(os.pread(self._file.fileno(), form.LENGTH.size, 0), "little")
+    @property
+    def _filled(self) -> IO[Any]:
+        return self._memory or self._file
 
     def _claim(self) -> None:
         try:
@@ -203,30 +207,44 @@ class Draft:
         with contextlib.suppress(OSError), self._target.open("rb") as last:
             if history.has_room(self._target.parent, size := os.fstat(last.fileno()).st_size):
                 self._allocate(size)
-                with open(self._file.fileno(), "wb", closefd=False) as copy:
-                    shutil.copyfileobj(last, copy, 1 << 20)
+                self._copy_from(last)
+
+    def _copy_from(self, source: IO[Any]) -> None:
+        with open(self._file.fileno(), "wb", closefd=False) as copy:
+            copy.seek(0)
+            shutil.copyfileobj(source, copy, 1 << 20)
 
     def _release(self) -> None:
         self._beating.close()
+        self._in_hand = None
+        if self._memory:
+            self._memory.close()
         if self._path and not self._file.closed:
             writers.release(self._file)
 
     def _size(self) -> int:
         return os.fstat(self._file.fileno()).st_size
 
-    def _map_with(self, room: int, tail_bytes: int = 0) -> None:
-        size = form.LENGTH.size + room + self.description.nbytes + tail_bytes
-        self._reserve(size)
-        try:
-            self._map = mmap.mmap(self._file.fileno(), size)
-        except OSError as error:
-            self._give_up(f"Cannot map {self._path} into memory", error)
-        self._map[: form.LENGTH.size + 1] = form.LENGTH.pack(room) + b"\0"  # No reader opens this.
+    def _resize(self, size: int, may_hold: bool = False) -> None:
+        if not self._memory:
+            self._reserve(size, may_hold)
+        if self._memory:
+            with self._writing():
+                self._memory.truncate(size)
 
-    def _reserve(self, size: int) -> None:
-        """On a full disk, a write to a mapping with no blocks behind it would kill the process."""
-        what = f"Cannot set aside {size:,} bytes"
-        self._make_room(what, size - self._size(), lambda: self._allocate(size))
+    def _reserve(self, size: int, may_hold: bool = False) -> None:
+        try:
+            self._make_room(size - self._size(), lambda: self._allocate(size))
+        except OSError as error:
+            if not (may_hold and error.errno in history.FULL and self._should_hold(size)):
+                self._give_up(f"Cannot set aside {size:,} bytes in {self._target.parent}", error)
+            self._memory = io.FileIO(_native.memory_file(), "r+")
+
+    def _should_hold(self, size: int) -> bool:
+        """It leaves as much again, since a trainer on this machine may need more at any time."""
+        spared = retention.spared_bytes(self._target)
+        fits = spared > 0 and history.has_room(self._target.parent, size - self._size() - spared)
+        return fits and self._free_memory() >= 2 * size + _SPARE_MEMORY_BYTES
 
     def _allocate(self, size: int) -> None:
         self._file.truncate(before := min(size, self._size()))
@@ -236,7 +254,7 @@ class Draft:
             self._file.truncate(before)  # What it did get is of no use.
             raise
 
-    def _make_room(self, what: str, size: int, take: Callable[[], None]) -> None:
+    def _make_room(self, size: int, take: Callable[[], None]) -> None:
         target, folder = self._target, self._target.parent
 
         def fits() -> bool:
@@ -258,7 +276,7 @@ class Draft:
             writers.tidy(target, short_of_room=True)
             try:
                 if not fits():
-                    found = retention.expendable(target)
+                    found = retention.expendable(target, self._in_hand)
                     found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, folder, size, take)
             except OSError as error:
@@ -268,15 +286,12 @@ class Draft:
             return True
 
         others = writers.Others(target)
-        try:
-            done = fits()
-            while not done:
-                while others.are_busy(self._path):
-                    time.sleep(writers.LOOK_EVERY_S)
-                with writers.turn(target):
-                    done = clear()
-        except OSError as error:
-            self._give_up(f"{what} in {folder}", error)
+        done = fits()
+        while not done:
+            while others.are_busy(self._path):
+                time.sleep(writers.LOOK_EVERY_S)
+            with writers.turn(target):
+                done = clear()
 
     def _is_over_quota(self) -> bool:
         """By how much, nothing tells. A timer that tried one file each time would lose them all."""
@@ -290,11 +305,30 @@ class Draft:
         self._file.truncate(size)
         return False
 
-    def _give_up(self, what: str, error: OSError) -> NoReturn:
+    @contextlib.contextmanager
+    def _writing(self) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            self._give_up(f"Cannot write {self._path}", error)
+
+    def _unwritable(self, error: OSError) -> SwarmfillError:
+        return self._failure(f"Cannot write {self._path}", error)
+
+    def _failure(self, what: str, error: OSError) -> SwarmfillError:
         self._worthless = True
-        self.close()
         kept = f" {self._target} is unchanged." if self._target.exists() else ""
-        raise SwarmfillError(f"{what}: {error.strerror}.{kept}") from None
+        return SwarmfillError(f"{what}: {error.strerror}.{kept}")
+
+    def _give_up(self, what: str, error: OSError) -> NoReturn:
+        failure = self._failure(what, error)
+        self.close()
+        raise failure from None
+
+
+def _size_of(description: Description, room: int) -> int:
+    tail_bytes = sum(map(len, form.tail(description).values()))
+    return form.LENGTH.size + room + description.nbytes + tail_bytes
 
 
 def _target_of(path: Path) -> Path:

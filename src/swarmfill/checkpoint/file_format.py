@@ -35,7 +35,7 @@ LIBRARY_HEADER_BYTES = 100_000_000
 _CHUNK_BYTES = 1 << 20
 _METADATA = "__metadata__"
 _OPENING = b'{"__metadata__":{"swarmfill.checksum":"'
-_CHECKSUM = slice(LENGTH.size + len(_OPENING), LENGTH.size + len(_OPENING) + 32)
+CHECKSUM = slice(LENGTH.size + len(_OPENING), LENGTH.size + len(_OPENING) + 32)
 _DTYPES = {
     "bool": ("BOOL", 1),
     "bfloat16": ("BF16", 2),
@@ -189,18 +189,18 @@ def seal(file: memoryview, text: bytes) -> None:
     """Writes a `header` into the room that the file's first bytes declare, and the checksum."""
     (room,) = LENGTH.unpack_from(file)
     file[LENGTH.size : LENGTH.size + room] = text.ljust(room)
-    file[_CHECKSUM] = _checksum(file)
+    file[CHECKSUM] = checksum(file)
 
 
 def write(file: IO[bytes], room: int, text: bytes, data: Iterable[bytes | memoryview]) -> None:
     """Like `seal`, for a writer that has the tensors in `order`, and then the `tail`."""
     head = LENGTH.pack(room) + text.ljust(room)
-    digest = xxhash.xxh3_128(head[: _CHECKSUM.start] + head[_CHECKSUM.stop :])
+    digest = xxhash.xxh3_128(head[: CHECKSUM.start] + head[CHECKSUM.stop :])
     file.write(head)
     for piece in data:
         digest.update(piece)
         file.write(piece)
-    file.seek(_CHECKSUM.start)
+    file.seek(CHECKSUM.start)
     file.write(digest.hexdigest().encode())
 
 
@@ -218,12 +218,12 @@ def check(file: File) -> Contents:
 
 
 def intact(file: File) -> bool:
-    return file[_CHECKSUM] == _checksum(file)
+    return file[CHECKSUM] == checksum(file)
 
 
 def read(file: File) -> Contents:
     """What the header claims, without a look at the data. Raises `ValueError`, with the reason."""
-    if file[LENGTH.size : _CHECKSUM.start] != _OPENING:
+    if file[LENGTH.size : CHECKSUM.start] != _OPENING:
         raise ValueError("it is not a checkpoint from `swarmfill pull`, or it was rewritten")
     start = _data_start(file)
     if start > min(len(file), LENGTH.size + MAX_HEADER_BYTES):
@@ -269,9 +269,9 @@ def _data_start(file: File) -> int:
     return int(LENGTH.size + LENGTH.unpack(file[: LENGTH.size])[0])
 
 
-def _checksum(file: File) -> bytes:
-    digest = xxhash.xxh3_128(file[: _CHECKSUM.start])
-    for where in chunks(_CHECKSUM.stop, len(file)):
+def checksum(file: File) -> bytes:
+    digest = xxhash.xxh3_128(file[: CHECKSUM.start])
+    for where in chunks(CHECKSUM.stop, len(file)):
         digest.update(file[where])
     return digest.hexdigest().encode()
 

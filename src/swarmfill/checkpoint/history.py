@@ -33,6 +33,7 @@ class Expendable(NamedTuple):
     """In the order in which they go."""
 
     suspect: Collection[Path] = ()
+    """Also unconfirmed files that were passed before they had the name."""
     earlier: Collection[Path] = ()
     former: Collection[Path] = ()
     """The last files of runs that have been passed."""

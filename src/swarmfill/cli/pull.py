@@ -18,6 +18,7 @@ from swarmfill.checkpoint.history import KEEP
 from swarmfill.cli.options import json_option, talks_to_group
 from swarmfill.config import Config
 from swarmfill.transfer import Progress
+from swarmfill.worker.headroom import free_memory_bytes
 
 SAVED_BESIDE = 4
 
@@ -79,7 +80,13 @@ def pull(
             bar.update(task, completed=now.verified_bytes, total=now.total_bytes)
 
         pulled, placed = checkpoint.pull(
-            config, file, resume=resume, keep=keep, wanted=wanted, on_progress=show
+            config,
+            file,
+            resume=resume,
+            keep=keep,
+            wanted=wanted,
+            on_progress=show,
+            free_memory=free_memory_bytes,
         )
     took_s = time.monotonic() - started
     if as_json:

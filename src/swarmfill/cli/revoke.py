@@ -52,7 +52,11 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
                 abort=True,
             )
             break
-    signed.save()
+    unsaved = ""
+    try:
+        signed.save()
+    except OSError as error:  # As on a mounted secret. The run must shut the name out all the same.
+        unsaved = f"Cannot write {signed.path}: {error.strerror}."
     outcome = asyncio.run(revoking.spread(signed, seen, credentials))
     # So that `pull` and `recover` carry it into a new run.
     credentials.revocations.adopt(signed.entries)
@@ -64,10 +68,17 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
     for address in dict.fromkeys(config.neighbors):
         if address not in {*seen, *outcome.unconfirmed.values()}:
             click.echo(f"{address} did not answer.")
+    if unsaved:
+        click.echo(
+            f"Error: {unsaved} So `cert issue` there will not hand it to new workers. Run this "
+            "again where that folder can be written.",
+            err=True,
+        )
     if not outcome.enforced:
         click.echo(
             "Error: Those that have it keep it, and pass it on to whom they reach. Give the "
             "address of a live member, and run this again. If the run has stopped, recover it.",
             err=True,
         )
+    if unsaved or not outcome.enforced:
         sys.exit(1)
