@@ -11,7 +11,7 @@ from torch.distributed.fsdp import fully_shard
 
 import swarmfill
 from swarmfill import Sampler, checkpoint
-from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from tests.torch.support import replicated, together
 from tests.torch.test_bad_data import LENGTH, Samples
 from tests.torch.test_streaming import PATIENCE_S, wait_for
@@ -217,3 +217,25 @@ def test_syncs_that_were_missed_before_a_roll_back_are_forgotten(configs, tmp_pa
     step = swarmfill.restore(founder.replica.state, path)
     with founder.replica.found(configs[0], step=step):
         assert not founder.model[0].any()
+
+
+@pytest.mark.parametrize("streams", [True, False])
+def test_a_process_that_founds_the_run_again_repeats_no_sample(configs, streams):
+    model, sampler = torch.nn.ParameterList([torch.zeros(4, 60)]), Sampler(60, inner_steps=12)
+    terms = {"inner_steps": 12, "sampler": sampler}
+    optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+    if streams:
+        replica = StreamingDiLoCo(model, optimizer, parts=4, outer_momentum=0, **terms)
+    else:
+        replica = DiLoCo(model, optimizer, outer=lambda each: torch.optim.SGD(each, lr=1), **terms)
+    step = 0
+    for last in (19, None):
+        with replica.found(configs[0], step=step) as worker:
+            for count, batch in enumerate(worker.batches(range(60))):
+                model[0][:, batch].sum().backward()
+                worker.commit()
+                if count == last:
+                    break
+        step = worker.core.step
+    weights = replica.synced()["0"] if streams else model[0]
+    assert sampler.done and weights.round().unique().tolist() == [-1]

@@ -238,3 +238,60 @@ def test_such_a_batch_never_costs_the_last_worker_and_at_most_one_other(seed, st
         group.play(dict.fromkeys(dying) or leaving)
         deaths += len(dying)
     assert group.sampler.done and deaths <= 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_two_preemptions_cut_no_batch_in_half(seed):
+    dice, group = random.Random(seed), Leases(Sampler(8000, 8), "abcdef", held=24)
+    first = dice.randrange(20, 60)
+    goings = {first: "f", first + dice.randrange(10, 34): "e"}
+    for step in range(400):
+        assert {len(group.in_hand(name)) for name in group.names} <= {0, 8}
+        group.play({goings[step]: None} if step in goings else None)
+    assert group.sampler.done and not group.sampler.skipped
+
+
+@pytest.mark.parametrize("size", [4, 5, 6, 9])
+@pytest.mark.parametrize("held", [1, 15])
+@pytest.mark.parametrize("raises", [True, False])
+def test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches(size, held, raises):
+    group = Leases(Sampler(16_000, 8, shuffle=False), "abcdefghi"[:size], held)
+    for _ in range(2500):
+        hands = {name: group.in_hand(name) for name in group.names}
+        dying = {name: b for name, b in hands.items() if 9000 in b or 0 < len(b) < 8}
+        assert len(dying) < len(hands)
+        group.play({name: batch.seed if raises else None for name, batch in dying.items()})
+    assert group.sampler.done and 0 < group.sampler.skipped <= (8 if raises or held == 1 else 32)
+
+
+def test_a_leased_batch_that_silently_takes_too_much_memory_is_trained_on_in_halves():
+    group = Leases(Sampler(16_000, 8, shuffle=False), "abcdefgh")
+    for _ in range(1500):
+        hands = {name: group.in_hand(name) for name in group.names}
+        group.play({name: None for name, b in hands.items() if 9000 in b and len(b) > 4})
+    assert group.sampler.done and not group.sampler.skipped
+
+
+@pytest.mark.parametrize("broken", ["xxxxxx", "xyzxyz"])
+def test_machines_that_crash_on_any_batch_cost_no_sample(broken):
+    """Within a round of DiLoCo only newcomers are lent batches."""
+    group = Leases(Sampler(8000, 8, inner_steps=100), "abc", held=100, pace=100)
+    group.play(), group.play()
+    group.pace = 0
+    for name in broken:
+        group.names.append(name)
+        group.play()
+        group.play({name: group.in_hand(name).seed})
+    group.pace = 100
+    for _ in range(60):
+        group.play()
+    assert group.sampler.done and not group.sampler.skipped
+
+
+def test_a_machine_that_goes_on_crashing_beside_one_other_costs_only_its_first_batch():
+    group = Leases(Sampler(8000, 8), "a", held=3)
+    for step in range(1300):
+        group.names += ["x"] * (step % 50 == 10 and step < 500)
+        batch = group.in_hand("x")
+        group.play({"x": batch.seed} if batch else None)
+    assert group.sampler.done and group.sampler.skipped <= 8

@@ -13,7 +13,8 @@ import numpy as np
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.roll_call import Answer, Timetable
-from swarmfill.worker import api
+from swarmfill.worker import api, blame
+from swarmfill.worker.blame import Case
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.lending import Report
 
@@ -171,16 +172,22 @@ class Caller(Delegate):
         missed = self._end is not None and timetable.busy_s(now) > 0
         return now if self._stopped or missed else timetable.give_up_at(now)
 
+    def _in_hand(self) -> Case | None:
+        lease = self._round.lease if self._end is None else None
+        return lease.case(lease.first + self._inner_steps - self._left) if lease else None
+
     def _commit(self) -> None:
         with self._changed:
-            answer = self._timetable.answer(time.monotonic(), self._left)
+            now, case = time.monotonic(), self._in_hand()
+            answer = self._timetable.answer(now, self._left, blame.patience_s(case))
             self._sent = closing = self._round.closing and self._core.ranked
             offer = self._offer if closing else Offer()
+            stuck_on = case["start"] if case and self._timetable.overruns(now) else -1
             answer = answer._replace(
                 resting=self._resting,
                 weight=offer.weight,
                 spoiled=offer.spoiled,
-                report=offer.report,
+                report=offer.report._replace(stuck_on=stuck_on),
                 rates=self.rates,
             )
         values = offer.values

@@ -36,6 +36,7 @@ class Answer(NamedTuple):
     resting: bool = False
     """It has run out of batches, so its finishing says nothing."""
     starting: bool = False
+    """It is on a step that is known to be long, so the round stays open."""
     hung: bool = False
     weight: float = 0.0
     """Of its offer."""
@@ -69,8 +70,9 @@ class Timetable(Stopwatch):
         self._closing = self._ahead = False
         self.leads = self._sets_pace = founding
 
-    def answer(self, now: float, left: int) -> Answer:
+    def answer(self, now: float, left: int, patience_s: float = 0.0) -> Answer:
         starting = self._founding and not self._steps_s and 0 < self.busy_s(now) < _FIRST_STEP_S
+        starting |= 0 < self.busy_s(now) < patience_s
         step_s, left_s = self._expected_s, math.inf if left else 0.0
         if left and step_s:
             left_s = max(left * step_s - min(self.busy_s(now), step_s), NOISE_S / 2)
@@ -112,6 +114,10 @@ class Timetable(Stopwatch):
         if not left or self._ahead or now + step_s <= self._due_at:
             return left > 0
         return now + left * step_s <= self._finish_by
+
+    def overruns(self, now: float) -> bool:
+        """A round may stop waiting for such a step a moment before it counts as a hang."""
+        return self.step_s > 0 and self.hangs(now + PATIENCE_S / 2)
 
     def may_overrun(self, now: float) -> bool:
         """The next step may be the last, and is so long that a healthy one can come too late."""

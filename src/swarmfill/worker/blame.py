@@ -33,6 +33,9 @@ _FIRST_WAIT_STEPS, _WAIT_STEPS = 8, 32
 """After a batch's worker vanishes. A wave of preemptions shows itself meanwhile."""
 _PATIENCE_STEPS = 1024
 """A member that is still absent after this many steps is slow and not dead, unless it hangs."""
+_OVERRUNS, _LONGEST_STEP_S = 2, 600.0
+"""One overrun is most often a pause of the worker's. A trainer is dropped after the longest."""
+_MAX_UNFIT = 16
 
 _MARK = b"\xba\x7c\xe1\x9d\xf5\xc8"
 """So long that no note of the program's own has it by chance."""
@@ -96,6 +99,10 @@ class Case(TypedDict):
     """The step at which either of those two last grew."""
     due: int
     """It is not handed out before this step."""
+    half: bool
+    """It is a part of a batch."""
+    overruns: int
+    """How often it has been taken from a trainer that was stuck on it, since it last lost one."""
 
 
 class Record(TypedDict):
@@ -110,6 +117,10 @@ class Record(TypedDict):
     """For each worker whose last share failed whole, its start. None once another has too."""
     trained: bool
     """Some batch has been used."""
+    proven: list[str]
+    """The members that have had a batch used since they came."""
+    unfit: list[str]
+    """The latest workers that died before they had, and still have not."""
 
 
 def new_case(start: int, stop: int) -> Case:
@@ -127,11 +138,13 @@ def new_case(start: int, stop: int) -> Case:
         missing=[],
         since=0,
         due=0,
+        half=False,
+        overruns=0,
     )
 
 
 def new_record() -> Record:
-    return Record(dealt=0, departures=0, absent=[], failing={}, trained=False)
+    return Record(dealt=0, departures=0, absent=[], failing={}, trained=False, proven=[], unfit=[])
 
 
 def part_of(case: Case, start: int, stop: int) -> Case:
@@ -139,7 +152,7 @@ def part_of(case: Case, start: int, stop: int) -> Case:
     part = new_case(start, stop)
     part["without"], part["missing"] = list(case["without"]), list(case["missing"])
     part["lost"], part["since"] = case["lost"], case["since"]
-    part["among"], part["raised"] = case["among"], case["raised"]
+    part["among"], part["raised"], part["half"] = case["among"], case["raised"], True
     part["doubts"] = min(case["doubts"], MAX_FAILURES - MAX_FAULTS)
     return part
 
@@ -152,6 +165,9 @@ def note_share(record: Record, name: str, used: Sequence[Case], failed: Sequence
     if used:
         record["trained"] = True
         failing.pop(name, None)
+        if name not in record["proven"]:
+            record["proven"] = [*record["proven"], name]
+            record["unfit"] = [each for each in record["unfit"] if each != name]
     elif failed:
         first = failed[0]["start"]
         failing[name] = first if failing.get(name, first) == first else None
@@ -205,15 +221,19 @@ def note_departures(
     ]
     hands = Counter(name for _, name in losses)
     for case, name in losses:
-        case["lost"], case["since"] = case["lost"] + 1, step
+        case["lost"], case["since"], case["overruns"] = case["lost"] + 1, step, 0
         case["among"] = max(case["among"], hands[name])
-        case["raised"] += name in said
+        case["raised"] += name in said and name not in record["unfit"]
     for case in cases:
         patient = step - case["since"] < _PATIENCE_STEPS
         awaited = (name for name in case["missing"] if patient or name in hung)
         case["missing"] = [name for name in awaited if name in record["absent"]]
     record["failing"] = {n: at for n, at in record["failing"].items() if n not in departed}
-    record["departures"] += sum(said.get(name) != IN_ORDER for name in departed)
+    died = [name for name in update.departed if said.get(name) != IN_ORDER]
+    unfit = (*record["unfit"], *(name for name in died if name not in record["proven"]))
+    record["unfit"] = list(dict.fromkeys(unfit))[-_MAX_UNFIT:]
+    record["proven"] = [name for name in record["proven"] if name not in departed]
+    record["departures"] += len({*died})
     record["dealt"] += dealt
     if dealt and (step + 1) % _MEMORY_STEPS == 0:  # A group that rests forgets nothing.
         record["dealt"] //= 2
@@ -228,6 +248,16 @@ def note_fatal(record: Record, cases: Collection[Case]) -> None:
 
 def is_suspect(case: Case) -> bool:
     return case["lost"] > 0 or len(case["missing"]) > 1
+
+
+def is_deadly_half(case: Case) -> bool:
+    return case["half"] and case["lost"] > 1
+
+
+def patience_s(case: Case | None) -> float:
+    """How long a trainer may take over it before it counts as hung, if it is known to be slow."""
+    overruns = case["overruns"] if case else 0
+    return min(4.0 ** min(overruns, 5), _LONGEST_STEP_S) if overruns >= _OVERRUNS else 0.0
 
 
 def waits(
@@ -259,10 +289,10 @@ def is_fatal(record: Record, case: Case, step: int, size: int, pressing: bool) -
     waited = step - case["since"]
     if pressing and waited >= _WAIT_STEPS and _spares_last_worker(record, case, size):
         return True
-    return is_proven(record, case)
+    return is_convicted(record, case)
 
 
-def is_proven(record: Record, case: Case) -> bool:
+def is_convicted(record: Record, case: Case) -> bool:
     return _beyond_chance(record, case, case["lost"])
 
 

@@ -28,6 +28,8 @@ class Report(NamedTuple):
     """How many batches of the lease the worker has been through."""
     notes: bytes = b""
     """For those that it did not train on."""
+    stuck_on: int = -1
+    """The start of the batch over which its trainer is taking far too long."""
 
 
 class Lender:
@@ -84,6 +86,8 @@ class Lender:
                     leases[name] = lease = Lease(lease.number, report.reached, lease.cases[count:])
                 if name in ending:
                     del leases[name]
+                    for case in lease.cases:
+                        case["overruns"] += case["start"] == report.stuck_on
                     if name in silent:
                         absent[name] = len(shares)
                         # One that hangs has told which batch it is on.
@@ -113,6 +117,21 @@ class Lender:
             )
             self._sampler.account(outcome, shares, rest, hung=hung)
 
+    def adopt(self, name: str, lease: int, reached: int, unused: Collection[int]) -> None:
+        """That worker's own weights become the group's, with all that it had trained on.
+
+        It had been through so many batches of that lease, but for those at the `unused` places.
+        """
+        if (held := self.lease(name)).number != lease or lease < 0:
+            return
+        with self._changing() as leases:
+            cases = enumerate(held.cases, held.first)
+            rest = [case for at, case in cases if at >= reached or at in unused]
+            state = self._sampler.state
+            state["returned"] = sorted([*state["returned"], *rest], key=lambda case: case["start"])
+            state["owed"].pop(name, None)
+            del leases[name]
+
     def lend(self, update: Update, names: Collection[str], least: int, most: int) -> None:
         """Each of them that holds fewer than `least` batches gets `most`, or a fair share."""
         with self._changing() as leases:
@@ -124,9 +143,18 @@ class Lender:
             wants = {
                 n: most - len(each.cases) for n, each in held.items() if len(each.cases) < least
             }
-            cases = self._sampler.draw(sum(wants.values()), update.size)
-            for name, hand in _divided(cases, wants).items():
+            witnesses = self._witnesses(update)
+            risky = sum(count for name, count in wants.items() if name in witnesses)
+            size = max(update.size - len(update.departed), 1)
+            cases = self._sampler.draw(sum(wants.values()), size, risky)
+            for name, hand in _divided(cases, wants, witnesses).items():
                 leases[name] = held[name]._replace(cases=(*held[name].cases, *hand))
+
+    def _witnesses(self, update: Update) -> set[str]:
+        """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
+        record = self._sampler.state["record"]
+        present = {*update.contributors, *update.nonfinite} - {*update.departed, *record["absent"]}
+        return present.intersection(record["proven"]) or {*update.contributors, *update.nonfinite}
 
     @contextlib.contextmanager
     def _changing(self) -> Iterator[dict[str, Lease]]:
@@ -141,17 +169,22 @@ class Lender:
         state["open"] = min(starts, default=state["next"])
 
 
-def _divided(cases: Sequence[Case], wants: Mapping[str, int]) -> dict[str, list[Case]]:
+def _divided(
+    cases: Sequence[Case], wants: Mapping[str, int], witnesses: Collection[str]
+) -> dict[str, list[Case]]:
     """Batches that have failed go apart, and to other workers, so that the culprit shows."""
     hands: dict[str, list[Case]] = {name: [] for name in wants}
     fresh = []
-    for case in cases:
+    for case in sorted(cases, key=lambda case: not case["lost"]):
         if case == blame.new_case(case["start"], case["stop"]):
             fresh.append(case)
         else:
             tried = [*case["workers"], *case["faults"]]
             free = [name for name, hand in hands.items() if len(hand) < wants[name]]
+            free = [name for name in free if name in witnesses or not case["lost"]]
             hands[min(free, key=lambda name: (tried.count(name), len(hands[name])))].append(case)
+    for hand in hands.values():  # A round waits for a slow batch only while it is in hand.
+        hand.sort(key=lambda case: (not blame.patience_s(case), case["start"]))
     start = 0
     for place, name in enumerate(sorted(wants, key=lambda name: wants[name] - len(hands[name]))):
         even = -((start - len(fresh)) // (len(wants) - place))
@@ -212,6 +245,11 @@ class Borrower:
     def full(self) -> bool:
         """A report has no room for another batch that is put back."""
         return sum(map(len, self._notes.values())) > _FULL_BYTES
+
+    @property
+    def progress(self) -> tuple[int, int, list[int]]:
+        """For `Lender.adopt`."""
+        return self._lease.number, self.reached, list(self._notes)
 
     def report(self) -> Report:
         notes = b""

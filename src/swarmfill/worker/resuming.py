@@ -42,6 +42,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
     """A copy in today's form. The first form counted shares, and had no seed unless it shuffled."""
     if "made_with" in saved:
         state = copy.deepcopy(first_state(saved["made_with"]) | dict(saved))
+        state["record"] = blame.new_record() | state["record"]
         for cases in (state["returned"], *(each["batches"] for each in state["leases"].values())):
             cases[:] = [blame.new_case(0, 0) | c if isinstance(c, dict) else c for c in cases]
         return state

@@ -165,11 +165,17 @@ class Sampler:
 
     # Dealing. A `Lender` uses the first four.
 
-    def draw(self, count: int, size: int) -> list[Case]:
-        """Takes out up to so many of the next batches, which `account` must be given later."""
+    def draw(self, count: int, size: int, risky: int) -> list[Case]:
+        """Takes out up to so many of the next batches, which `account` must be given later.
+
+        At most `risky` of them have lost a worker.
+        """
         drawn, end = list[Case](), self.state["next"] + self.length
         while len(drawn) < count and self.state["next"] <= end:  # Some may have been barred.
-            ready = self._ready(size)
+            ready = self._ready(size, drawn)
+            left = risky - sum(case["lost"] > 0 for case in drawn)
+            extra = {case["start"] for case in [each for each in ready if each["lost"]][left:]}
+            ready = [case for case in ready if case["start"] not in extra]
             cases = list(filter(None, (self._case(ready, at) for at in range(count - len(drawn)))))
             if not cases:
                 break
@@ -227,11 +233,11 @@ class Sampler:
         """Where its share begins. The deal turns, or a slow rank would get its own for ever."""
         return int((rank + self.state["steps"]) % size * self.state["inner_steps"])
 
-    def _ready(self, size: int) -> list[Case]:
+    def _ready(self, size: int, drawn: Sequence[Case] = ()) -> list[Case]:
         record, step, is_barred = self.state["record"], self.state["steps"], self._barring()
         leased = self.state["open"] is not None  # A lease is kept until its worker has gone.
         batches = self.state["inner_steps"] if leased else 1
-        return [
+        ready = [
             case
             for case in self.state["returned"]
             if self._exists(case["start"])
@@ -239,6 +245,16 @@ class Sampler:
             and (leased or not blame.awaits_farewell(record, case, size))
             and not is_barred(case)
         ]
+        return self._with_one_half(ready, drawn)
+
+    def _with_one_half(self, ready: list[Case], drawn: Sequence[Case]) -> list[Case]:
+        """Halves that were tried at once could end every worker that is left."""
+        if not (halves := list(filter(blame.is_deadly_half, ready))):
+            return ready
+        leased = (case for each in self.state["leases"].values() for case in Lease.of(each).cases)
+        missed = (case for case in self.state["returned"] if case["missing"])
+        is_out = any(map(blame.is_deadly_half, itertools.chain(drawn, leased, missed)))
+        return [case for case in ready if case not in halves[not is_out :]]
 
     def _case(self, ready: Sequence[Case], number: int) -> Case | None:
         """The batches of a step are those that are `ready` again, and then fresh ones."""
@@ -346,13 +362,12 @@ class Sampler:
         """Keeps the batches that are still out, unless workers have been dying on them."""
         state, record = self.state, self.state["record"]
         terms = update, state["steps"], dealt, hung, self._seed
-        for case in blame.note_departures(record, cases.values(), *terms):
+        for case in (hit := blame.note_departures(record, cases.values(), *terms)):
             if again := self._on_trial(case):
                 log.warning("Another worker died on these samples, so they stay out: %s", again)
                 Bans(state).ban(again)
-            # A batch that is too large for the memory may fit in halves.
-            if case["lost"] > 1 and not self._is_fatal(case, update.size):
-                cases |= {half["start"]: half for half in self._halves(case)}
+        for case in list(cases.values()):
+            cases |= {half["start"]: half for half in self._halves_to_try(case, case in hit)}
         fatal = [cases.pop(at) for at in sorted(cases) if self._is_fatal(cases[at], update.size)]
         for case in fatal:
             self._ban(case)
@@ -384,6 +399,18 @@ class Sampler:
             return []
         return [blame.part_of(case, start, middle), blame.part_of(case, middle, stop)]
 
+    def _halves_to_try(self, case: Case, hit: bool) -> list[Case]:
+        """A batch that is too large for the memory may fit in halves.
+
+        A program may need full batches, though. Two preemptions often hit the same one of a long
+        lease, so that is cut only in place of a verdict, and its halves get one try each.
+        """
+        convicted = blame.is_convicted(self.state["record"], case)
+        if self.state["open"] is None or case["among"] == 1:
+            return self._halves(case) if hit and case["lost"] > 1 and not convicted else []
+        last_try: Case = {**case, "lost": case["lost"] - 1}
+        return self._halves(last_try) if convicted and not case["half"] else []
+
     def _is_fatal(self, case: Case, size: int) -> bool:
         state = self.state
         return blame.is_fatal(state["record"], case, state["steps"], size, self._is_pressing(case))
@@ -391,11 +418,11 @@ class Sampler:
     def _ban(self, case: Case) -> None:
         """For the later epochs too, or it would cost as many workers in each."""
         indices, bans = self._indices(case), Bans(self.state)
-        proven = blame.is_proven(self.state["record"], case)
-        until = "for the rest of the run" + ("" if proven else " unless a worker joins")
+        convicted = blame.is_convicted(self.state["record"], case)
+        until = "for the rest of the run" + ("" if convicted else " unless a worker joins")
         self._count_banned(case)
         self._skip(indices, f"{until}, since {case['lost']} workers died on them")
-        (bans.ban if proven else bans.spare)(indices)
+        (bans.ban if convicted else bans.spare)(indices)
 
     def _on_trial(self, case: Case) -> list[int]:
         tried = Bans(self.state).on_trial(case["start"])

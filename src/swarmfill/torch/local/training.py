@@ -80,8 +80,12 @@ class LocalTraining(Training, Generic[D]):
         self._share = 0, 1
         self._retry_backoffs = self._skipped = 0
         self._poll = Poll()
+        self._left_at: tuple[str, int, int, list[int]] | None = None
+        """How far the model's weights were into their lease when the worker left."""
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
+        if self._lender and self._left_at:
+            self._lender.adopt(*self._left_at)
         self.state.notes[_RATES] = self._inner.rates.read()
         return super()._found(config, size, step)
 
@@ -114,6 +118,7 @@ class LocalTraining(Training, Generic[D]):
             atexit.unregister(delegate.close)
             delegate.close()
             self._delegate = self.state.before_load = None
+            self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
             self._borrower.close()
 
     def save(self, core: api.Worker, path: Path | str) -> Path:
@@ -193,7 +198,7 @@ class LocalTraining(Training, Generic[D]):
 
     def _loaded(self) -> None:
         """A member's weights are written by its trainer, while its thread follows the group."""
-        self._outdated = True
+        self._outdated, self._left_at = True, None
         if not (self._delegate or self._joining):
             self._take_load()
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from time import monotonic
 from typing import NamedTuple
 
 from swarmfill.torch.streaming.schedule import Schedule
@@ -14,6 +15,8 @@ from swarmfill.worker.sampler import Sampler
 
 _MOST_ROUNDS_OWED = 8
 """A worker that has missed one part's syncs for so many of its rounds starts again."""
+_LAG_S, _MOST_LAGGING = 5.0, 4
+"""A worker that has died is gone sooner, and its batches must wait for that to be blamed."""
 
 
 class Hand(NamedTuple):
@@ -22,17 +25,23 @@ class Hand(NamedTuple):
     lease: Lease
     carried: dict[int, int]
     """By their starts, the batches that some parts have carried already, with those as a mask."""
+    lagging: tuple[str, ...]
+    """Some holders that have long been absent, by this worker's clock."""
 
 
 class Dealer:
     def __init__(self, sampler: Sampler, lender: Lender, schedule: Schedule) -> None:
         self._sampler, self._lender, self._schedule = sampler, lender, schedule
         self._ledger = Ledger(sampler.state)
+        self._absent_at: dict[str, float] = {}
+        """Not replicated. It reaches the state only through a header."""
 
     def hand(self, name: str) -> Hand:
         lease = self._lender.lease(name)
         masks = {case["start"]: self._ledger.carried(case) for case in lease.cases}
-        return Hand(lease, {start: mask for start, mask in masks.items() if mask})
+        lagging = [each for each, at in self._absent_at.items() if monotonic() - at > _LAG_S]
+        carried = {start: mask for start, mask in masks.items() if mask}
+        return Hand(lease, carried, tuple(lagging[:_MOST_LAGGING]))
 
     def deal(self, update: Update, outcome: Outcome) -> bool:
         """Whether every batch has been trained on, and every part has carried that."""
@@ -41,11 +50,14 @@ class Dealer:
         self._enter(outcome, leases)
         working = {name: header for name, header in headers.items() if not header.hung}
         hung = headers.keys() - working.keys()
-        # A trainer that only pauses keeps its batches, unless another has none.
+        absent = [name for name in leases if name in update.absent]
+        self._absent_at = {name: self._absent_at.get(name, monotonic()) for name in absent}
+        lagging = {name for each in headers.values() for name in each.lagging if name in absent}
+        # A trainer that only pauses or lags keeps its batches, unless another has none.
         starved = any(not leases[name].cases for name in working.keys() & leases.keys())
         given_up = {n for n, h in headers.items() if n in leases and h.void == leases[n].number}
         most = _MOST_ROUNDS_OWED * self._schedule.inner_steps
-        ending = {*given_up, *(hung if starved else ()), *lender.lapsed(update)}
+        ending = {*given_up, *(hung | lagging if starved else ()), *lender.lapsed(update)}
         ending |= {name for name in leases if ledger.owed_by(name) > most}
         unsent = {name: ledger.recall(name) for name in leases if name in ending}
         ruined = {name: unsent.pop(name) for name in sorted(given_up) if headers[name].spoiled}

@@ -34,3 +34,5 @@ class Header(NamedTuple):
     """The number of a lease that it gives up, since it has lost what it had yet to send."""
     lead: int = 0
     """How many batches it needs to hold. See `Schedule.lead`."""
+    lagging: tuple[str, ...] = ()
+    """See `Hand`."""

@@ -23,7 +23,7 @@ from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.pace import Pace
 from swarmfill.torch.streaming.schedule import Schedule
 from swarmfill.torch.streaming.synced import Outcome, Synced
-from swarmfill.worker import api
+from swarmfill.worker import api, blame
 from swarmfill.worker.leases import Lease
 
 FLUSH_S = 30.0
@@ -89,6 +89,7 @@ class Syncer(Delegate):
         """See `Hand`."""
         self._void: int | None = None
         self._ruined = False
+        self._lagging: tuple[str, ...] = ()
         self._take_hand()
         self.give_up_lease(ruined=False)  # One that it has already is from an earlier life.
         self._pace = Pace(schedule.stride, time.monotonic(), founding=core.ranked)
@@ -205,6 +206,7 @@ class Syncer(Delegate):
 
     def _take_hand(self) -> None:
         if hand := self._read_hand():
+            self._lagging = hand.lagging
             if hand.lease.number != self._void:
                 self._void, self._ruined = None, False
             self.carried, self.lease = hand.carried, hand.lease if self._void is None else Lease()
@@ -234,11 +236,17 @@ class Syncer(Delegate):
             staged = self._staged.get(sync) if near and leased else None
             now = time.monotonic()
             step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
+            report = self._header.report
+            lease = self.lease or Lease()
+            case = lease.case(report.reached if leased else lease.first)
+            hung = self._pace.hangs(now) and self._pace.busy_s(now) > blame.patience_s(case)
             header = self._header._replace(
+                report=report._replace(stuck_on=case["start"] if case and hung else -1),
+                lagging=self._lagging,
                 step_s=step_s,
                 left_s=left_s,
                 due=near and left <= 0,
-                hung=self._pace.hangs(now),
+                hung=hung,
                 pending=self._header.pending or bool(self._staged),
                 offered=staged.reached if staged else 0,
                 lead=self._schedule.lead,
