@@ -4,9 +4,8 @@ import pytest
 
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
-from swarmfill.lab.simulator.model import Host
 from swarmfill.worker import effects
-from tests.simulator.staging import group, view
+from tests.simulator.staging import group
 from tests.worker.test_life import RUN, member, standing, stepped
 
 
@@ -48,12 +47,3 @@ def test_two_operators_on_two_sides_of_a_partition_start_one_run():
     world.heal()
     world.timeline.run(15)
     assert len({each.life.run for each in world.live()}) == 1
-
-
-@known("founders are seated before they are tried")
-def test_the_founder_may_die_before_two_other_founders_are_found_hidden():
-    world = group([Host("w0"), Host("w1"), Host("h", "h", nat="h"), Host("i", "i", nat="i")])
-    world.kill("w0")
-    step = view(world).step
-    world.timeline.run(10)
-    assert view(world).step > step + 3

@@ -1,9 +1,12 @@
 """What the members say while a run gathers its founders."""
 
+import pytest
+
 from swarmfill.group.stalls import Stalls
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
+from tests.simulator.staging import group, view
 
 
 def test_a_long_founding_is_reported_now_and_then_and_is_no_overdue_step(monkeypatch):
@@ -27,3 +30,13 @@ def test_a_long_founding_is_reported_now_and_then_and_is_no_overdue_step(monkeyp
     world.run_until(lambda: len(world.checker.step_times) > 3, "the run did not start")
     assert {cause for causes in said.values() for cause in causes} == {"founding"}
     assert max(map(len, said.values())) <= 3
+
+
+@pytest.mark.parametrize("rejects", [False, True])
+def test_the_founder_may_die_before_two_other_founders_are_found_hidden(rejects):
+    hidden = [Host(name, name, nat=name, rejects=rejects) for name in "hi"]
+    world = group([Host("w0"), Host("w1"), *hidden])
+    world.kill("w0")
+    step = view(world).step
+    world.timeline.run(10)
+    assert view(world).step > step + 3

@@ -169,13 +169,16 @@ def test_the_votes_do_not_pass_to_stable_members_that_are_mostly_silent():
 
 
 def test_the_votes_wait_until_the_stable_members_are_known_to_reach_each_other():
-    def story():
+    def story(founding=False):
         walled = [Host(name, name, stable=True, nat=name) for name in "abc"]
-        world = group([Host("w0", "a"), *walled])
+        world = group([Host("w0", "a"), *walled[: 3 * founding]])
+        for host in walled[3 * founding :]:
+            world.join(host, standby=True)
         world.timeline.run(10)
         take_steps(world, 3)
         assert view(world).voters == ("w0",)
 
+    story(founding=True)
     assert_needs_its_rule(story, Reports, "untried", lambda self, members: set())
 
 

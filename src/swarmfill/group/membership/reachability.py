@@ -42,9 +42,10 @@ class Knocker:
     def poll(self) -> None:
         context, view, now = self._context, self._context.view, self._context.clock.now
         doors = {m: door for m, door in self._doors.items() if view.has(m.name, m.incarnation)}
+        first_s = _FIRST_S if view.started else 0.0
         for name in view.members if context.voter else view.voters:
             if name != context.me.name and view.members[name] not in doors:
-                doors[view.members[name]] = _Door(now + _FIRST_S - _AGAIN_S)
+                doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
         self._doors, hidden, healed_at = doors, {*view.hidden}, context.peers.returned_at
         due = [
             (member, door)
@@ -73,7 +74,7 @@ class Knocker:
         hidden = member.name in context.view.hidden
         if reached:
             door.reached = True
-            return hidden and door.failed
+            return (hidden and door.failed) or not context.view.started
         door.since = context.clock.now
         if reached is None or (context.peers.returned_at >= door.knocked_at and not hidden):
             return False  # A pause, or a cut that has healed meanwhile.
@@ -88,6 +89,8 @@ class Reports:
 
     def __init__(self, context: Context) -> None:
         self._context, view = context, context.view
+        self._reached: set[Member] = set()
+        """Founders that have answered a knock."""
         self._told_at = dict.fromkeys(map(view.members.__getitem__, view.hidden), context.clock.now)
 
     def untried(self, members: Iterable[Member]) -> set[str]:
@@ -97,6 +100,15 @@ class Reports:
         new = {each.name for each in members if view.members.get(each.name) != each}
         seated = view.voters if all(view.members[name].stable for name in view.voters) else ()
         return (new | self._admitted_within(_TRIAL_S)) - {*seated}
+
+    def awaited(self, founders: Collection[Member]) -> bool:
+        """Whether the run's first seats have to wait for a knock. Of two, only the first votes."""
+        view, recent = self._context.view, self._admitted_within(_VERDICT_S)
+        return len(founders) > 2 and any(
+            view.members.get(each.name) != each
+            or (each.name in recent and each not in self._reached and each.name not in view.hidden)
+            for each in founders
+        )
 
     def held_back(self) -> set[str]:
         """Newcomers that are to wait for their knocks, in a run that has hidden members already.
@@ -119,6 +131,8 @@ class Reports:
         member = report.member
         if report.reached:  # Whoever still cannot dial it then says so again at once.
             self._told_at.pop(member, None)
+            if not self._context.view.started:
+                self._reached.add(member)
         elif self._context.view.members.get(member.name) == member and member.name not in suspects:
             self._told_at[member] = self._context.clock.now
 
