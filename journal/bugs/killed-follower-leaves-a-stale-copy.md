@@ -8,5 +8,19 @@ runs `tune` and ends takes the background process with it.
 **Cause.** Routes and rules outlive the process that made them. The shipped unit undoes them
 afterwards, and nothing else does.
 
+**Tried,** with `ip` in a network namespace on Linux 7.3, to have the kernel end the copy with its process.
+
+| way | result |
+| --- | --- |
+| `expires` on each copy, renewed by the follower | IPv6 honors it. IPv4 accepts the word and keeps the route. |
+| A second, dead next hop on a tun device that the follower holds | It works for IPv4: packets use the live hop with the large window, and the route goes when the descriptor closes. |
+
+The second was not built into `tune`. It needs `/dev/net/tun`, which a container usually lacks, and a container is where the
+follower is killed. It adds an interface for network managers to act on, and makes every route multipath. The device must
+be up while a route is added, and connections that hash to it are then lost. That is more risk than a stale copy.
+
+Neither way helps in the moment between a new gateway and the refresh. No process can close that, since the kernel tells of
+a change only after it has made it.
+
 **Test.**
 `tests/known/test_views.py::test_a_tuned_port_follows_a_new_gateway_after_its_follower_was_killed`

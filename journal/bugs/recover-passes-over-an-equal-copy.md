@@ -13,6 +13,7 @@ dropped.
 **Fix.** It is also waited for if it holds the newest step, and that step's copies are not all the same. Waiting for
 every such copy lost: an old one whose trainer hangs then [blocked every recovery](hung-leftover-blocks-recover.md).
 
-**Cost.** Such a `recover` waits up to a minute, and then asks for `--from`.
+**Cost.** Such a `recover` waits up to a minute, and then asks for `--from`. With seven real workers, the old code
+started from the flipped copy, and the new code named both copies and changed nothing.
 
 **Test.** `tests/cli/test_recover.py::test_a_copy_between_two_runs_that_differs_at_the_newest_step_is_not_passed_over`

@@ -113,6 +113,24 @@ def test_of_two_runs_that_train_both_are_saved(run, saved_before):  # noqa: F811
     assert {*map(began_at, run.file.parent.glob("step.*"))} == {7, 90_000}
 
 
+def test_a_later_run_that_cannot_be_pulled_does_not_cost_the_other_its_file(run, monkeypatch):  # noqa: F811
+    def refused_by_b(saver, draft, reuse, neighbors, *rest):
+        if later.address in neighbors:
+            raise swarmfill.JoinRefused("it has no step to give")
+        return fetch(saver, draft, reuse, neighbors, *rest)
+
+    fetch = saving._Saver._fetch
+    monkeypatch.setattr(saving._Saver, "_fetch", refused_by_b)
+    with (
+        training(run, "a", 90_000) as former,
+        training(run, "b", 7) as later,
+        pytest.raises(swarmfill.JoinRefused),
+    ):
+        checkpoint.pull(run.config("timer", former, later), run.file)
+    (saved,) = run.file.parent.glob("step.*")
+    assert saved != run.file and checkpoint.read(saved, "read")[0].step >= 90_000
+
+
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):
     found = {
         name: SimpleNamespace(name=name, held=None, group=GroupStatus(name, Traffic(), run="x"))
