@@ -1,6 +1,6 @@
 # Seeded state that another thread set during `wait` was overwritten at the promotion
 
-Subject: States. Rank 2. Fixed.
+Subject: States. Rank 2. Open.
 
 Found by an independent test of [the fix that caused it](promotion-beside-an-average-keeps-first-buffers.md),
 by a model. The thread that calls `promote` first gave the standby a seed of its own, and `wait` returned with
@@ -8,9 +8,12 @@ a member's. The release before kept it, since it never loaded a member's seeded 
 
 **Cause.** The standby looked for the program's own values only before its first `apply`.
 
-**Fix.** It compares its seeded state before and after every `apply`, and at the promotion. A change outside `apply` is the
-program's. So is one during a single `apply` of several, since another thread may write at any time. Only a write in the
-very moment of an `apply` that keeps changing seeded state cannot be told from that `apply`'s own.
+**Mended.** It compares its seeded state before and after every `apply`, and at the promotion. A change outside `apply` is the
+program's.
+
+**Left, with no possible fix.** A write by another thread while `apply` runs leaves the same bytes as one by `apply`. Taking a change in just one `apply`
+of several for a thread's was tried. An independent test showed that a reset, or a copy of the model's buffers, changes a standby's seeded state exactly once. Such
+standbys were then promoted with their first buffers, so that rule was removed.
 
 Describing the state twice in each step would walk every tensor, so a state gives its seeded bytes alone.
 
@@ -18,4 +21,4 @@ Describing the state twice in each step would walk every tensor, so a state give
 
 The first test set the value that the standby already had, which nothing can notice. It now sets another.
 
-Tests: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state[during]`, and the next.
+Tests: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state[during]`, and the two after it.

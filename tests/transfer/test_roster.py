@@ -343,3 +343,12 @@ def test_jurors_whose_certificates_have_ended_are_not_waited_for(salvage):
     for tenth in range(60):
         poll(roster, tenth / 10)
     assert not vote.shortage(roster, 6)
+
+
+@pytest.mark.parametrize("order", ["abc", "bca"])
+def test_of_two_runs_that_train_only_that_with_more_jurors_is_heard(order):
+    roster = start("abc")
+    for name in order:
+        former = {"run": b"former", "size": 1, "step": 300} if name == "a" else {}
+        answer(roster, name, **former)
+    assert roster.run == b"run" and sorted(each.name for each in roster.open) == ["b", "c"]

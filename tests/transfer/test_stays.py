@@ -54,6 +54,12 @@ def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, 
     monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 6)
     monkeypatch.setattr(whole, "_TRIAL_S", 0.0)
     monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0 if slow else math.inf)
+
+    def once_it_has_a_pace(self, choice, judge=whole.Whole._would_stay_long):
+        """With no time of trial, a pull whose first block is yet to land looks endless."""
+        return sum(self._ledger.left) < choice.shape.nbytes and judge(self, choice)
+
+    monkeypatch.setattr(whole.Whole, "_would_stay_long", once_it_has_a_pace)
     (member,), sizes = rig.start(STATE), []
     member.server._donor._free_bytes = lambda: 2 * SIZE
 

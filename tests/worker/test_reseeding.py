@@ -42,14 +42,13 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, c
         try:
             spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
             own["batches"] -= 1000 * (changes_it == "before")
-            joined_at = spare.step
             waiting, first = threads.submit(spare.wait), own["batches"]
             try:
                 wait_until(lambda: served() > first + 1000 * (changes_it == "before") + 20)
                 if changes_it == "during":
                     stop.set()
                     training.result()
-                    wait_until(lambda: own["applied"] == founder.step - joined_at)
+                    wait_until(lambda: spare.step == founder.step)
                     own["batches"] = first = -7
             finally:
                 spare.promote()
@@ -61,9 +60,9 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, c
 
 @pytest.mark.parametrize(
     ("in_apply", "between", "kept"),
-    [((), (), False), ((), (2,), True), ((), (4,), True), ((2,), (), True), ((1, 3), (), False)],
+    [((), (), False), ((), (2,), True), ((), (4,), True), ((2,), (), False), ((1, 3), (), False)],
 )
-def test_a_change_is_the_programs_unless_apply_makes_it_again_and_again(in_apply, between, kept):
+def test_a_change_is_the_programs_unless_it_comes_during_apply(in_apply, between, kept):
     tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
     reseeder.joined(tree)
     for step in range(4):
@@ -72,6 +71,16 @@ def test_a_change_is_the_programs_unless_apply_makes_it_again_and_again(in_apply
         own["n"] += step + 1 in between
     reseeder.fetched = b"a member's"
     assert reseeder.should_load(tree) != kept
+
+
+@pytest.mark.xfail(reason="It looks just like `apply`'s own.", raises=AssertionError, strict=True)
+def test_a_seed_that_another_thread_sets_while_apply_runs_is_kept():
+    tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
+    reseeder.joined(tree)
+    with reseeder.applying(tree), ThreadPoolExecutor(1) as other:
+        other.submit(own.update, n=7)
+    reseeder.fetched = b"a member's"
+    assert not reseeder.should_load(tree)
 
 
 def test_older_seeded_state_changes_nothing_of_the_replicated():

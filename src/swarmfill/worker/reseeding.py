@@ -10,7 +10,6 @@ from __future__ import annotations
 import contextlib
 import functools
 import time
-from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any, Protocol, cast, runtime_checkable
 
@@ -71,8 +70,6 @@ class Reseeder:
         self._last: bytes | None = None
         """The standby's own seeded state, as it was last seen."""
         self._chosen = False
-        self._applies = Counter[bool]()
-        """By whether it changed during them."""
         self.fetched = b""
         """A juror's, if that differs from the standby's own."""
 
@@ -103,22 +100,16 @@ class Reseeder:
         """What `apply` does to seeded state is no choice of the program's."""
         self._chosen = self._has_changed(state) or self._chosen
         yield
-        if self._last is not None:
-            self._applies[self._has_changed(state)] += 1
+        self._has_changed(state)
 
     def should_load(self, state: State) -> bool:
-        """Not over values that the program has put in since the join, such as a seed of its own.
-
-        A change during just one `apply` of several may have been another thread's.
-        """
-        lone = self._applies[True] == 1 and self._applies[False]
-        return bool(self.fetched) and not (self._chosen or lone or self._has_changed(state))
+        """Not over values that the program has put in since the join, such as a seed of its own."""
+        return bool(self.fetched) and not (self._chosen or self._has_changed(state))
 
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""
         self._hang_up()
         self.fetched, self._last, self._chosen, self._began = b"", None, False, 0.0
-        self._applies.clear()
 
     def _has_changed(self, state: State) -> bool:
         """Since it was last looked at."""

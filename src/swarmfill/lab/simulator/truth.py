@@ -133,12 +133,12 @@ class Truth:
             run.tied = True
             return
         state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
-        extinct, self._extinct = self._extinct, None
-        revived = bool(extinct and run.meet((step, state), extinct))
-        if not (self._wronged or revived or run.is_right(step, state)):
+        faultless = run.has_lost(step, state) and not self._authors(run, (step, state))
+        if not (self._wronged or faultless or run.is_right(step, state)):
             jurors = (each for each in copies if each in named and self.is_juror(view, each))
             self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
-        if revived:
+        extinct, self._extinct = self._extinct, None
+        if extinct and run.meet((step, state), extinct):
             self._wronged = None if run.is_right(step, state) else extinct
         elif self._is_right(run, step, state):
             stopped = [each for each in named if each.name in verdict.against]
