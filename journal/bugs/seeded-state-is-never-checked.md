@@ -6,7 +6,7 @@ Found by a review of the project's own record, by a model. Seeded state differs 
 can be compared. The PyTorch adapter and `pull` noticed values that are not finite, and a join of a tree did not.
 
 **Mended.** If an array of a tree's seeded state has a NaN, the joiner asks a second member, and takes that one's if it has none. If it has one too, or is over a second in coming,
-the first stands, since the NaN may be the program's. Infinity is left alone, as a best loss so far begins with it. It costs a tree with seeded state one more decoding of its description.
+the first stands, since the NaN may be the program's. A standby likewise ignores a member's that has gained one. Infinity is left alone, as a best loss so far begins with it. It costs a tree with seeded state one more decoding of its description.
 
 **No fix is possible for finite damage.** A donor whose mean is 3.0 by a flipped bit, and one whose forward pass gave 3.0, send the same bytes, and every other worker holds others anyway.
 

@@ -6,8 +6,10 @@ Found by the simulator (seed 940005139). Four jurors' `apply` had begun to diffe
 audit had found them yet. A sound joiner copied them three times. Its replay differed from theirs each time,
 and it raised `NotReproducible`, which blames its own `apply`. The run itself kept the right state.
 
-**Fix.** When a third replay differs, the joiner asks for an audit before it gives up. A verdict against any witness of its copy
-takes back all but one of its failures, so it pulls again. Asking the longest-serving juror alone would not do, since the copy is wrong by then and differs from that one too.
+**Fix.** When a third replay differs, the joiner asks for an audit before it gives up. A verdict that any witness of its copy
+runs another program takes back all but one of its failures, so it pulls again. Asking the longest-serving juror alone would not do, since the copy is wrong by then and differs from that one too.
+
+At first any verdict against a witness did that, and for members too. Misbuilt members then excused each other for ever (seed 320500136). It now holds only during `join`.
 
 **Cost.** A misbuilt joiner costs a group of several jurors one audit, and stops a step later.
 

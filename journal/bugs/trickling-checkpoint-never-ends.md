@@ -11,6 +11,9 @@ where 60 would do, and training went on after gaps of 5.4 s.
 **Fix.** Any byte that comes renews it. The checkpoint then took 61 s, which showed a second fault: a joiner that found no room meanwhile was refused after 30 s
 with no block. A donor now says that it stays for another pull, and that time does not count.
 
-**Cost.** Training waits for the whole of such a checkpoint, as it does on faster links.
+An independent test then showed that a link which drops to 16 KB/s would stop training for 80 minutes. So if no block lands for 5 s, and the rest would take over two minutes, the step is
+given up. The second time the pull is refused, with its rate. A run that has stopped for good has no such limit.
 
-Test: `tests/simulator/test_crowds.py::test_a_worker_joins_while_training_waits_for_a_checkpoint`.
+**Cost.** Training waits for up to two minutes of such a trickle, and as before for as long as blocks keep landing.
+
+Test: `tests/simulator/test_crowds.py::test_a_worker_joins_while_training_waits_for_a_checkpoint`, and the last in that file.

@@ -1,5 +1,7 @@
 """Joins and checkpoints that compete for the donors' memory and links."""
 
+import dataclasses
+
 import pytest
 
 from swarmfill.lab.simulator.checkpoint import Checkpoint
@@ -157,3 +159,14 @@ def test_the_checker_objects_if_a_joiner_gives_what_it_lacks(parts, module, monk
     with pytest.raises(Violation, match="gives shard"):
         crowd(world, 5)
         world.settle()
+
+
+def test_a_checkpoint_that_would_trickle_for_long_is_refused_and_training_goes_on():
+    world, checkpoint = checkpointed()
+    run_briskly_until(world, lambda: world.workers["w0"].keeper.stays)
+    world.fault("the checkpoint", "trickles")
+    world.job = dataclasses.replace(world.job, transfer_s=3000.0)
+    said, steps = listen(world), len(world.checker.step_times)
+    world.run_until(lambda: checkpoint.lane.dead, "training still waits for it")
+    take_steps(world, 3)
+    assert said("bytes a second") and len(world.checker.step_times) > steps

@@ -1,8 +1,10 @@
 """A standby computes nothing, and serves seeded state that is as recent as its weights."""
 
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -10,6 +12,7 @@ import swarmfill
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
+from swarmfill.transfer.fetch.join import Outline
 from swarmfill.worker.reseeding import Reseeder
 from tests.transfer.streams import wait_until
 
@@ -81,6 +84,15 @@ def test_a_seed_that_another_thread_sets_while_apply_runs_is_kept():
         other.submit(own.update, n=7)
     reseeder.fetched = b"a member's"
     assert not reseeder.should_load(tree)
+
+
+@pytest.mark.parametrize(("own", "taken"), [(0.0, False), (np.nan, True)])
+def test_a_standby_takes_no_nan_from_a_member_unless_it_has_one(own, taken):
+    ours, reseeder = Tree({}, {"mean": np.array([own, 0.0])}), Reseeder(None)
+    theirs = Tree({}, {"mean": np.array([np.nan, 1.0])}).capture().describe()
+    packed = zlib.compress(msgspec.msgpack.encode(theirs))
+    reseeder._take(ours, ours.capture(), Outline(b"", 1, b"", packed, b"", "a"), 0.0)
+    assert bool(reseeder.fetched) == taken
 
 
 def test_older_seeded_state_changes_nothing_of_the_replicated():

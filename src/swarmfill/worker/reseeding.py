@@ -121,7 +121,9 @@ class Reseeder:
         with contextlib.suppress(ProtocolError):
             own = capture.describe().seeded
             theirs = wire.unpack_description(outline.description).seeded
-            self.fetched = b"" if state.merge_seeded(own, theirs) == own else theirs
+            has_nan = getattr(state, "has_seeded_nan", lambda _: False)
+            if not has_nan(lambda: theirs) or has_nan(lambda: own):
+                self.fetched = b"" if state.merge_seeded(own, theirs) == own else theirs
         most_s = _MOST_S if self.fetched else _MOST_IF_SAME_S
         wait_s = min((now - self._began) * _SHARE_OF_AGE, most_s)
         self._due_at = now + max(wait_s, _LEAST_S, len(outline.description) / _BYTES_PER_S)

@@ -30,6 +30,7 @@ _LAYOUTS = 2
 _LONGEST_MARGIN_S = 2.5
 _TRIAL_S, _LONG_STAY_S = 1.0, 10.0
 """A stay is timed for the first, and given up for larger pools if it needs more than the second."""
+_TRICKLE_S = 120.0
 _OFFER_S, _STUCK_S = 0.05, 0.2
 
 
@@ -57,6 +58,8 @@ class Whole(Join):
         self._offered: tuple[float, int] | None = None
         self._stayed = -math.inf, -1
         self._filling_since = math.inf
+        self._trickles, self._landing = 0, (now, -1, 0)
+        """When a block last landed in a stay, and the bytes then left and then read."""
 
     def pull(self, reuse: bool) -> Task[Pulled]:
         """With `reuse`, blocks that the state has already are not fetched."""
@@ -313,6 +316,7 @@ class Whole(Join):
         donors = [each for each in self.roster.donors if self._may_supply(each)]
         early = left and all(each.position and each.position.step < step for each in donors)
         trickles = left and self._sink and self._came_at > then
+        self._require_pace(left)
         if (left != before or early or trickles) and (self.now - then > wire.PING_S or not left):
             stepping = any(m.position and m.position.is_stepping(self.now) for m in donors)
             if before < 0 < left and stepping:
@@ -324,6 +328,21 @@ class Whole(Join):
             self._stayed = self.now, left
             for member in donors:
                 member.line.send(wire.Stay(step if left else None))
+
+    def _require_pace(self, left_bytes: int) -> None:
+        """A pull whose blocks take longer than a stay lasts may hold training up only briefly."""
+        read_bytes = sum(each.line.counters.read_bytes for each in self.roster.members.values())
+        then, before, read_then = self._landing
+        if left_bytes != before or not self._sink:
+            self._landing = self.now, left_bytes, read_bytes
+        elif self.now - then > wire.STAY_S and read_bytes > read_then:
+            rate = (read_bytes - read_then) / (self.now - then)
+            training = not all(each.ended for each in self.roster.credits.values())
+            if training and left_bytes > rate * _TRICKLE_S:
+                reason = f"at {rate:,.0f} bytes a second, training would wait for too long"
+                self._trickles += 1  # The first may have been a moment's trouble.
+                self._landing = self.now, -1, 0
+                raise Restart(reason) if self._trickles < 2 else self._refusal(reason)
 
     def _would_stay_long(self, choice: Choice) -> bool:
         """And the donors have the memory to hold the step instead."""
