@@ -1,21 +1,17 @@
-# An error in `after_step` ended every worker, and none could save
+# An error in `after_step` ends every worker, and none can save
 
-Subject: Training. Rank 2. Fixed.
+Subject: Training. Rank 2. Open.
 
 **Found by** an independent test of the adapter, by a model.
 
-**How it showed.** The hook runs on every worker in the same step, so a bug in it closed them all, and `worker.save` raised `WorkerClosed`.
+**How it shows.** The hook runs on every worker in the same step, so a bug in it closes them all, and `worker.save` raises `WorkerClosed`. The run
+goes back to its last checkpoint. `apply` changes the state in place, so after an error it may be half a step on.
 
-**Cause.** Any error in `apply` counted as leaving half a step. But the hook comes last, and the state is whole just before it.
+**Tried, and undone.** d394338 marked the state before the hook, took back rates, groups and freezing after an error, and let `save` write the state
+if the marks were unchanged. `found` then ran the hook again. The marks missed too much, so that [half a hook's work was saved and done
+twice](saved-hook-runs-twice.md), in silence. More marks would not make it exact, since a write through `.data` or numpy leaves none.
 
-**Fix.** Before the hook, `Replica` notes the optimizers' groups, what is frozen, and a mark of everything else. After an error it puts the
-first two back. If the marks are unchanged, the state is the one from before the hook, and it records that the hook is owed. `save` then writes it
-although the worker has left, and `found` calls the hook for that step. The test's run ends with the same bits as one whose hook never raised.
+**Not tried.** A digest of the whole state before each hook would be exact, and would read the state once more in every step. A copy would also cover
+[a hook that has written](half-a-step-cannot-be-saved.md), and would double the memory.
 
-**Options that lost.** Saving whatever the hook had left would silently skip the rest of it, such as the unfreezing in which the bug was. Keeping
-the worker in the group would let a state that may differ be served and audited.
-
-**Cost.** With `after_step`, each step walks the optimizer's state and reads each `extra` object's state dict once more.
-[A tensor that was written](half-a-step-cannot-be-saved.md) cannot be taken back.
-
-**Test.** `tests/torch/test_hook_errors.py::test_the_saved_run_goes_on_as_if_the_hook_had_never_raised`.
+**Test.** `tests/torch/test_hook_errors.py::test_the_saved_run_goes_on_as_if_the_hook_had_never_raised`, which is expected to fail.

@@ -9,8 +9,8 @@ protected.
 An offer for the whole model looks the same whether a wrong rate or a rare sample made it large. Two rules were tried, and each [threw sound
 samples away](rare-rows-are-held-back.md), which 028297a did not.
 
-The workers now [compare their rates](../wrong-rates.md). One that is far too high is lowered from the worker's first step, under both
+The workers now [compare their rates](../wrong-rates.md). One that is far too high is refused before the worker's first step, under both
 DiLoCos, with any number of parts, and in a pair. Before, a rate of 1 beside 0.001 moved the model by 0.17 to 0.58 in a step, and now by under 0.002.
-It costs about 30 bytes in each note. [Wild gradients](wild-gradients-pass.md) still pass.
+It costs about 50 bytes in each note for each parameter group. [Wild gradients](wild-gradients-pass.md) still pass.
 
 Test: `tests/torch/test_rates.py::test_a_wrong_rate_moves_the_group_no_further_than_a_sound_one`.

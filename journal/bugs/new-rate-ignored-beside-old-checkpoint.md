@@ -5,9 +5,11 @@ Subject: Training. Rank 2. Open.
 Found by a reading of the project's own record, by a model. Such a file does not say what its run began with, so a changed program cannot be
 told from a hook that has changed the rate. The saved rate stays, and a warning says so.
 
-**Why no fix is possible.** One run began with 0.01, and its hook halved that four times. Another began with 0.5, and its hook set 0.01/16 in a first
+**Why a hook hides it.** One run began with 0.01, and its hook halved that four times. Another began with 0.5, and its hook set 0.01/16 in a first
 step that had no gradient. Their files say the same of the rate. A program that restores with 0.5 has changed the first, and must get 0.5, and has not changed
 the second, which must keep 0.01/16. Playing the hook from step 0 would tell them apart, but it would also log, evaluate and write to the weights again.
+
+That argument does not cover `ReduceLROnPlateau`, whose rate falls only by its known factor. No fix for it was tried.
 
 Test: `tests/known/test_training.py::test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint`, which is expected to
 fail.

@@ -5,13 +5,13 @@ Subject: Training. Rank 2. Open.
 Found by an independent test of the adapter, by a model. DDP and FSDP2 average the ranks during the backward pass, before `commit` is told
 their weights.
 
-**Why no fix is possible.** Take a batch of three on two ranks, and two programs that both call `commit(weight=len(batch))`. One takes the mean of its
+**Why scaling each rank by its share is not safe.** Take a batch of three on two ranks, and two programs that both call `commit(weight=len(batch))`. One takes the mean of its
 samples' losses, and they count 0.75, 0.75 and 1.5 times. The other also multiplies that mean by its share, as careful programs under DDP do, and
 they count once each. The adapter gets the same calls from both. Scaling each rank's backward pass by its share, 4/3 and 2/3, makes the first right,
 and makes the second count 1.33, 1.33 and 0.67 times. A loss that is a sum is spoiled likewise.
 
 Only equal shares are right for all of them. Repeating samples until the shares are equal gives a rank the whole batch when the two numbers have no
 common factor, which may not fit its memory. Refusing such a `batch_size` would refuse what works, and miss an epoch's last batch. The manual says how to
-scale the loss.
+scale the loss. Dealing multiples of the ranks and carrying the remainder was not tried.
 
 Test: `tests/known/test_training.py::test_ranks_with_unequal_shares_of_a_batch_count_each_sample_alike`, which is expected to fail.

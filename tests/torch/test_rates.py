@@ -6,6 +6,7 @@ import pytest
 import torch
 from torch import nn
 
+from swarmfill.errors import ConfigError
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from swarmfill.torch.local.rates import OwnRates, Poll
 from tests.torch.support import together
@@ -20,48 +21,77 @@ MAKERS = {
 
 
 def moves_of_the_first(configs, scheme, rates, factors):
-    """How far its weights went for each step, until the last worker has counted in eight syncs."""
-    models = [nn.Linear(64, 1, bias=False) for _ in rates]
-    pairs = zip(models, rates, strict=True)
-    replicas = [MAKERS[scheme](m, torch.optim.SGD(m.parameters(), rate)) for m, rate in pairs]
-    before, counted = models[0].weight.detach().clone(), []
+    """How far its weights went for each step of eight syncs, and the errors of those that left.
+
+    The syncs are those with the last worker, or after it has left.
+    """
+    models = [nn.Linear(64, 1) for _ in rates]
+    replicas = [
+        MAKERS[scheme](m, torch.optim.SGD([{"params": m.weight}, {"params": m.bias, "lr": 2}], r))
+        for m, r in zip(models, rates, strict=True)
+    ]
+    before, counted, refused = models[0].weight.detach().clone(), [], {}
 
     def loop(index, worker):
-        while len(counted) < 8:
+        while len(counted) < 8 and 0 not in refused:
             models[index].weight.grad = torch.full((1, 64), factors[index])
-            if f"w{len(rates) - 1}" in worker.commit().contributors and not index:
+            try:
+                names = worker.commit().contributors
+            except ConfigError as error:
+                refused[index] = str(error)
+                return
+            if not index and names and (refused or f"w{len(rates) - 1}" in names):
                 counted.append((before - models[0].weight).abs().max().item() / worker.step)
 
     together(configs, replicas, loop)
-    return max(counted)
+    return max(counted, default=0.0), refused
 
 
 @pytest.mark.parametrize("scheme", MAKERS)
 @pytest.mark.parametrize("size", [2, 3])
-def test_a_wrong_rate_moves_the_group_no_further_than_a_sound_one(configs, caplog, scheme, size):
-    rates = [*[1e-3] * (size - 1), 1.0]
-    assert 1e-4 < moves_of_the_first(configs, scheme, rates, [1.0] * size) < 2e-3
-    assert f"w{size - 1} was started with a rate of 1, and the group with 0.001" in caplog.text
+def test_a_wrong_rate_moves_the_group_no_further_than_a_sound_one(configs, scheme, size):
+    moved, refused = moves_of_the_first(configs, scheme, [*[1e-3] * (size - 1), 1.0], [1.0] * size)
+    assert 1e-4 < moved < 2e-3 and list(refused) == [size - 1]
+    said = f"w{size - 1} has left, since it was started with a rate of 1, and the run with 0.001"
+    assert said in refused[size - 1]
 
 
-@pytest.mark.xfail(reason="Its offers are those of a worker with rare samples.", strict=False)
-def test_a_worker_whose_gradients_are_wild_is_held_back(configs):
-    assert moves_of_the_first(configs, "4 parts", [1e-3] * 3, [1.0, 1.0, 1e3]) < 0.025
+def test_a_far_too_low_rate_is_named_and_costs_nobody_else(configs, caplog):
+    moved, refused = moves_of_the_first(configs, "4 parts", [1e-3, 1e-5], [1.0] * 2)
+    assert moved > 2e-4 and not refused
+    assert "w1 was started with a rate of 1e-05, and the run with 0.001" in caplog.text
 
 
-def steps_at_the_usual_rate(config, scheme):
+def known(reason):
+    return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
+
+
+@pytest.mark.parametrize("scheme", MAKERS)
+@known("Its offers are as large as those of a worker with rare samples.")
+def test_a_worker_whose_gradients_are_wild_is_held_back(configs, scheme):
+    assert moves_of_the_first(configs, scheme, [1e-3] * 3, [1.0, 1.0, 1e3])[0] < 0.025
+
+
+@pytest.mark.xfail(reason="The others' rates arrive with their first offers.", strict=False)
+def test_a_founder_with_a_wrong_rate_is_refused_before_it_moves_the_group(configs):
+    moved, refused = moves_of_the_first(configs, "4 parts", [1.0, 1e-3, 1e-3], [1.0] * 3)
+    assert list(refused) == [0] and moved < 2e-3
+
+
+def steps_beside_a_lower_rate(config, scheme):
     job = Job(scheme, kind="fsdp")
     job.replica._hear_rates = lambda *_: None
     with job.replica.found(config) as worker:
-        job.replica.state.notes["the usual inner rates"] = {"SGD": (1e-4, 1e-4)}
-        before = job.weights()
-        return (before - job.run(worker, 4).weights()).abs().max().item(), job.rate
+        usual = dict.fromkeys(job.replica._inner.rates.read(), (1e-4, 1e-4))
+        job.replica.state.notes["the usual inner rates"] = usual
+        with pytest.raises(ConfigError, match=r"and the run with 0\.0001"):
+            job.step(worker)
+    return job.rate
 
 
 @both_dilocos
-def test_each_rank_lowers_it_and_only_for_the_step(lab, scheme):
-    for moved, rate in lab.run(2, steps_at_the_usual_rate, lab.config("a"), scheme):
-        assert 0 < moved < 2e-3 and rate == 0.01
+def test_each_rank_is_refused(lab, scheme):
+    assert lab.run(2, steps_beside_a_lower_rate, lab.config("a"), scheme) == [0.01] * 2
 
 
 def usual_after(before, *built, size=0):
@@ -71,7 +101,7 @@ def usual_after(before, *built, size=0):
 
 def test_only_a_majority_changes_the_usual_rate():
     assert usual_after(1.0, 1.0, 100.0) == usual_after(1.0, 1.0, 0.01) == 1.0
-    assert usual_after(1.0, 100.0, size=2) == 1.0
+    assert usual_after(1.0, 100.0, size=2) == usual_after(1.0, 0.01) == 1.0
     assert usual_after(100.0, 100.0, 1.0, 1.0) == usual_after(0.01, 0.01, 1.0, 1.0) == 1.0
 
 
@@ -79,8 +109,8 @@ def rate_in_a_step(usual, built, now, kind=torch.optim.SGD, **settings):
     optimizer = kind([nn.Parameter(torch.ones(1))], built, **settings)
     own, (group,) = OwnRates([optimizer]), optimizer.param_groups
     group["lr"] = now
-    with own.limited({"SGD": usual}):
-        return group["lr"]
+    own.require_usual("a", {"SGD group 0 of size 1": usual})
+    return group["lr"]
 
 
 def test_a_sound_workers_rate_is_left_alone():
@@ -94,6 +124,7 @@ def test_a_sound_workers_rate_is_left_alone():
     assert rate_in_a_step((0.01, 0.01), 1.0, 1.0, momentum=0.5) == 1.0
 
 
-def test_a_wrong_rate_keeps_its_schedule():
-    assert rate_in_a_step((0.01, 0.0005), 1.0, 0.05) == pytest.approx(0.0005)
-    assert rate_in_a_step((0.01, 0.0), 1.0, 0.05) == pytest.approx(0.0005)
+@pytest.mark.parametrize("usual", [(0.01, 0.0005), (0.01, 0.0)])
+def test_a_wrong_rate_is_refused_anywhere_in_its_schedule(usual):
+    with pytest.raises(ConfigError):
+        rate_in_a_step(usual, 1.0, 0.05)

@@ -249,6 +249,14 @@ def test_a_restore_that_does_not_reach_the_programs_state_raises(forgets):
         Run(by_hand, extra={"own": Forgetful(1, forgets)}).restore(saved)
 
 
+@pytest.mark.parametrize("versions", [({"a": 1}, {"a": 1, "b": 2}), ({"a": 1, "b": 2}, {"a": 1})])
+def test_a_later_version_of_an_object_may_have_other_keys_at_any_depth(versions):
+    earlier, later = Forgetful(2), Forgetful(1, "stages")
+    earlier.state["stages"], later.state["stages"] = ([each] for each in versions)
+    Run(by_hand, extra={"own": later}).restore(Run(by_hand, extra={"own": earlier}))
+    assert later.state["count"] == 2
+
+
 def test_a_later_version_of_an_object_may_convert_what_it_loads():
     (later := Forgetful(1, "sums")).state["version"] = 2
     Run(by_hand, extra={"own": later}).restore(Run(by_hand, extra={"own": Forgetful(2)}))

@@ -17,7 +17,7 @@ from swarmfill.torch import stepping
 from swarmfill.torch.finite import all_finite
 from swarmfill.torch.gradients import GradientWatch
 from swarmfill.torch.local.optimizer import InnerOptimizer
-from swarmfill.torch.local.rates import OwnRates, Rates
+from swarmfill.torch.local.rates import OwnRates
 from swarmfill.torch.local.schedules import Schedules
 from swarmfill.torch.member import named, require_clip_norm
 from swarmfill.torch.ranks.sharding import local
@@ -71,7 +71,6 @@ class Inner:
         group_is_idle: bool,
         backs_off: bool,
         muted: Sequence[Sequence[int]],
-        usual: Rates,
     ) -> bool:
         """False if the gradient is not finite. The weights and the optimizer never see that one.
 
@@ -90,8 +89,7 @@ class Inner:
                 torch.nn.utils.clip_grad_norm_(self.params.values(), self._clip_norm)
             if muted:
                 mute_gradients(self.params.values(), muted)
-            with self.rates.limited(usual):
-                self._step_optimizers()
+            self._step_optimizers()
         else:
             log.log(
                 logging.DEBUG if backs_off and expects_overflow(scaler) else logging.WARNING,

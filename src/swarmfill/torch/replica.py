@@ -7,7 +7,6 @@ import dataclasses
 import logging
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from pathlib import Path
 from typing import Any
 
 import torch
@@ -25,7 +24,7 @@ from swarmfill.torch.counts import Counts
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.gradients import GradientWatch
-from swarmfill.torch.marks import Marks, Undo
+from swarmfill.torch.marks import Marks
 from swarmfill.torch.max_norm import MaxNorms
 from swarmfill.torch.member import (
     NO_WEIGHT,
@@ -57,7 +56,6 @@ from swarmfill.worker.sampler import Sampler
 log = logging.getLogger(__name__)
 
 _NAME_AGAIN_STEPS = 100
-_OWED = "the step whose after_step has yet to run"
 
 
 class Replica(Training):
@@ -127,7 +125,6 @@ class Replica(Training):
             settings = {**settings, "summed_buffers": self._counts.sizes}
         self._after_step, self._after_load = after_step, after_load
         objects |= extra or {}
-        self._objects = objects
         self.state = TorchState(
             self._weights,
             objects,
@@ -166,11 +163,6 @@ class Replica(Training):
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         self._modes.train()
-        if self._after_step and (owed := self.state.notes.get(_OWED)):
-            if self.team:
-                self.team.applied = True
-            self._run_after_step(owed)
-        self.state.notes.pop(_OWED, None)
         self._max_norms.enforce(self._max_norms.names)
         return super()._found(config, size, step)
 
@@ -267,29 +259,11 @@ class Replica(Training):
         if self.sampler:
             undo_backoffs(self._scaler, self.sampler.advance(update, applied=finite))
         self._step_schedulers(update)
-        self._run_after_step(update.step)
+        if self._after_step:
+            self._after_step(update.step)
+            self._follow_freezing()
         self._counts.clear()
         self._marks = self._mark()
-
-    def _run_after_step(self, step: int) -> None:
-        """If it raises and can be taken back, the state is whole, and `found` runs it again."""
-        if not self._after_step:
-            return
-        self.state.notes.pop(_OWED, None)
-        undo = Undo(self.state.tensors.values(), self._objects.values())
-        try:
-            self._after_step(step)
-        except Exception:
-            if undo.take_back() and not self._counts.sizes:
-                self.state.notes[_OWED], self._marks = step, self._mark()
-            raise
-        self._follow_freezing()
-
-    def save(self, core: api.Worker, path: Path | str) -> Path:
-        owed = self.state.notes.get(_OWED)
-        if owed == core.step + 1 and not self._mark().changed_since(self._marks):
-            return core._rescue(path, owed, self.state.capture())
-        return core.save(path)
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:

@@ -105,7 +105,7 @@ class Restore:
         theirs = values_of(saved.description)
         ours = values_of(Description(held.specs, held.values, b""))
         plain = [name for name, each in self._components.items() if _is_the_programs(each.target)]
-        converted = [name for name in plain if _keys(theirs[name]) != _keys(ours[name])]
+        converted = [name for name in plain if _is_converted(theirs[name], ours[name])]
         for name in (name for name in plain if name in self._kept and name not in converted):
             before, now = _leaves(theirs[name]), _leaves(ours[name])
             for path in before | now:
@@ -231,8 +231,17 @@ def _is_the_programs(target: object) -> bool:
     return not (isinstance(target, tools) or type(target).__module__.startswith("swarmfill."))
 
 
-def _keys(state: Any) -> set[Any]:
-    return set(state) if isinstance(state, dict) else set()
+def _is_converted(saved: Any, held: Any, nested: bool = False) -> bool:
+    """Whether it has other keys or more items, at any depth. A nested dict that is left empty
+    was not loaded."""
+    if isinstance(saved, dict) and isinstance(held, dict):
+        if saved.keys() != held.keys():
+            return bool(held) or not nested
+        return any(_is_converted(saved[key], held[key], True) for key in saved)
+    if isinstance(saved, list | tuple) and isinstance(held, list | tuple):
+        pairs = zip(saved, held, strict=False)
+        return len(held) > len(saved) or any(_is_converted(*pair, True) for pair in pairs)
+    return isinstance(saved, dict) != isinstance(held, dict)
 
 
 def _leaves(state: Any) -> dict[str, Any]:

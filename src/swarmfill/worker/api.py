@@ -17,7 +17,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.consensus.proposer import MAX_MEMBERS
 from swarmfill.state import restoring
-from swarmfill.state.layout import Capture, State
+from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
@@ -27,7 +27,6 @@ from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.promotion import PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.sampler import Sampler
-from swarmfill.worker.saver import Saver
 from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
@@ -182,12 +181,6 @@ class Worker(_Peer):
         with contextlib.suppress(Paused):
             self._engine.resume(wait)
         return Commit(life.step, False, (), life.pulls > pulls)
-
-    def _rescue(self, path: Path | str, step: int, capture: Capture) -> Path:
-        """A `save` after an error in `apply`, for an adapter which knows its state to be whole."""
-        saver = Saver(self._engine.credentials, "step", lambda: self._engine.life.run)
-        saver.publish(step, capture)
-        return saver.save(Path(path))
 
     def _tell_overdue(self, names: Iterable[str]) -> None:
         """For `status`. A thread that commits for a hung trainer looks healthy to the group."""

@@ -169,8 +169,8 @@ class LocalTraining(Training, Generic[D]):
         inner, case = self._inner, self._borrower.in_hand
         overflows, retried = may_be_overflow(inner.scaler, loss), bool(case and case["workers"])
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
-        usual = self.state.notes.get(_RATES, {})
-        if not (used := inner.step(self._step, core.name, idle, backs_off, muted, usual)):
+        inner.rates.require_usual(core.name, self.state.notes.get(_RATES, {}))
+        if not (used := inner.step(self._step, core.name, idle, backs_off, muted)):
             self.put_back(core, faulty=not overflows)
             self._retry_backoffs += backs_off and retried
         if self.sampler and self._skipped != (skipped := self.sampler.skipped):

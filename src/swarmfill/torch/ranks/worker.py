@@ -173,8 +173,6 @@ class RankWorker(Worker):
         return report
 
     def save(self, path: Path | str) -> Path:
-        if self._life.closed and self._team.node.leads:  # After an error in `after_step`.
-            return self._real.save(path)
         return Path(self._call("save", lambda _: str(self._real.save(path)), str))
 
     def statistics(self) -> Statistics:
