@@ -9,7 +9,9 @@ behind or was outvoted, `poll` repairs it, and tries for as long as the pull is 
 retries are one loop.
 
 **Tried.** Leaving the pull to the next `commit` was considered. The worker would then compute a
-whole step, which is minutes where `poll` is used, on a state that is known to be useless. What is
-needed is a repair that can be put aside after a refusal.
+whole step, which is minutes where `poll` is used, on a state that is known to be useless. Putting
+the repair aside after a refusal was studied, and not built. One try alone waits for up to `founder_wait_s`,
+each `poll` would copy the state aside again, and between tries the worker has no rank and may have no step.
+A `poll` that never waits needs a pull into a second copy of the state.
 
 **Test.** `tests/known/test_group.py::test_poll_returns_although_no_member_can_be_pulled_from`

@@ -333,6 +333,7 @@ class World:
             return
         self.trace(origin.name, "is where an operator recovers the run")
         self.checker.recovered(origin, found, chosen=bool(wanted))
+        self.checker.polled(origin.sidecar)  # A survivor may act on the new run at once.
         new = origin.sidecar.node.context.view
         for worker in reached:
             with contextlib.suppress(SwarmfillError):
