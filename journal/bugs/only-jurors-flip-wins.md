@@ -7,7 +7,7 @@ Found by a census of the simulator's excused runs, by a model. A bit flips in a 
 states, and the run goes on with the bit.
 
 A flip [between `apply` and the next `commit`](only-jurors-flip-at-rest-wins.md) is mended for a state that is cheap to hash. What is left is one
-during `commit` or before a run's first step, and one in a state that is checked in spots.
+during `commit` or before a run's first step, one of several bits, and one in a state that is on a GPU or is checked in spots.
 
 For a flip inside `apply` no fix is possible. In one run the juror's `apply` gives X by a flip, and the newcomer's gives Y. In
 another the juror's gives X rightly, and the newcomer is misbuilt. Every root before and after is the same in both.

@@ -149,6 +149,11 @@ class Glance:
 
 
 @dataclass(frozen=True)
+class OneBit:
+    """Whether the state differs in one bit of a tensor from what the last `Glance` saw."""
+
+
+@dataclass(frozen=True)
 class Cost:
     """The seconds that a `Hash` of everything takes, and those of them that any spot takes too."""
 
@@ -192,6 +197,7 @@ Effect = (
     | Withdraw
     | Hash
     | Glance
+    | OneBit
     | Cost
     | Witness
     | Clock

@@ -283,6 +283,8 @@ class Engine:
                 return self._hasher.root(self._state, spot)
             case effects.Glance():
                 return self._hasher.glance(self._state)
+            case effects.OneBit():
+                return self._hasher.differs_in_one_bit(self._state)
             case effects.Cost():
                 return self._hasher.cost_s, self._hasher.setup_s
             case effects.Witness():

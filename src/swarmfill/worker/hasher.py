@@ -7,12 +7,13 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
+import numpy as np
 import xxhash
 
 from swarmfill.bulk import blocks
 from swarmfill.group.events import AUDIT_SHARE, EVERYTHING, TURN, Spot
 from swarmfill.state.layout import Capture, Description, State, is_swapped
-from swarmfill.state.store import Range, Store
+from swarmfill.state.store import Range, Store, own_store
 from swarmfill.transfer import root_of
 from swarmfill.transfer.division import WHOLE, divided
 from swarmfill.transfer.store import store_of
@@ -33,6 +34,7 @@ class Hasher:
         self._wide_costs_s: deque[float] = deque(maxlen=3)
         """A narrow spot that waits for a core looks very dear, and the next would be narrower."""
         self._published_at, self._step_s = time.monotonic(), 0.0
+        self._glanced = b"", 0
 
     @property
     def cost_s(self) -> float:
@@ -65,7 +67,14 @@ class Hasher:
         return (running and running.result()) or self._hash(state.capture(), spot)
 
     def glance(self, state: State) -> bytes:
-        return b"" if self._running else self._hash(state.capture(), EVERYTHING)
+        if self._running or own_store(capture := state.capture()):
+            return b""
+        self._glanced = _fold(capture)
+        return self._hash(capture, EVERYTHING)
+
+    def differs_in_one_bit(self, state: State) -> bool:
+        (values, parity), (before, parity_before) = _fold(state.capture()), self._glanced
+        return values == before and (parity ^ parity_before).bit_count() == 1
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
@@ -120,6 +129,15 @@ class _Taken:
         threads = min(blocks.thread_count(size), 1 + size * spot.width // TURN // _THREAD_BYTES)
         hashes = self._store.scan(wanted).run(threads) or ()
         return xxhash.xxh3_128_digest(b"".join((self._layout, self._description.values, *hashes)))
+
+
+def _fold(capture: Capture) -> tuple[bytes, int]:
+    """The plain values, and the exclusive or of all the tensors' words."""
+    parity = 0
+    for buffer in (each.cast("B") for each in capture.buffers() if each.nbytes):
+        words = np.frombuffer(buffer, np.uint64, len(buffer) // 8)
+        parity ^= int(np.bitwise_xor.reduce(words)) ^ int.from_bytes(buffer[words.nbytes :])
+    return capture.describe().values, parity
 
 
 def ranges(spot: Spot, size_bytes: int) -> Iterator[tuple[int, int]]:

@@ -35,17 +35,17 @@ def doubt(view: View, right: Side, heard: Side, wrong: Side, program: bool) -> D
 
 
 def _against(view: View, right: Side, wrong: Side, program: bool) -> Doubt | None:
-    if _voices(right, wrong) < 2:
+    if voices(right, wrong) < 2:
         return Doubt.ALONE
     jurors = [] if view.acting else view.jurors
     if not any(each.proven or each.name in jurors or each.matched == view.step for each in right):
         return Doubt.UNPROVEN
     sides = {each.name: each in right for each in (*right, *wrong)}
     senior_is_right = next((sides[name] for name in jurors if name in sides), False)
-    return Doubt.PROGRAM if program and _voices(wrong, right) > 1 and not senior_is_right else None
+    return Doubt.PROGRAM if program and voices(wrong, right) > 1 and not senior_is_right else None
 
 
-def _voices(side: Side, other: Side) -> int:
+def voices(side: Side, other: Side) -> int:
     """A copy that one juror gave after the sides were last compared only repeats that juror."""
     compared = max((each.matched for each in other), default=0)
     others = {each.name for each in other}

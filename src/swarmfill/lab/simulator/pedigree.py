@@ -53,6 +53,11 @@ class Pedigrees:
             if seen.roots.get((run, step)) == root:
                 seen.matched, seen.proven = step, seen.proven or seen.loaded < step
 
+    @staticmethod
+    def claimed(worker: Worker) -> Pedigree:
+        said = worker.lineage
+        return Pedigree(worker.name, worker.proven, said.matched, said.since - 1, said.donor)
+
     def of(self, worker: Worker) -> Pedigree:
         seen, said = self._seen[worker], worker.lineage
         one_word = said.donor in self._vouchers[worker.name] or not said.donor

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from swarmfill.group.events import Verdict
 from swarmfill.group.log.records import View
 from swarmfill.lab.simulator import model
-from swarmfill.lab.simulator.doubts import Doubt, doubt
+from swarmfill.lab.simulator.doubts import Doubt, doubt, voices
 from swarmfill.lab.simulator.pedigree import Pedigrees
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.report import Pulled
@@ -291,6 +291,8 @@ class Truth:
         speakers = [each for each in right if heard(view, each)]
         states = [wrong] if wrong else [(each.step, each.state) for each in rivals]
         program = bool(self._wronged) or any(len(self._authors(run, s)) > 1 for s in states)
+        claims = ([*map(self.pedigrees.claimed, side)] for side in (rivals, right))
+        program &= voices(*claims) > 1  # The simulator's record must not add to the wrong side.
         right_side, heard_side, wrong_side = (
             [*map(self.pedigrees.of, side)] for side in (right, speakers, rivals)
         )

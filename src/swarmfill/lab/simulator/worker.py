@@ -81,6 +81,7 @@ class Worker:
         self._receiving = False
         self._hashed: dict[events.Spot, model.Blocks] = {}
         """What a hash that runs beside the computing of the gradient has seen."""
+        self._glanced = self.state
         self._kept: tuple[model.Blocks, int] | None = None
         self.pulls = Pulls(world, self)
         self._flow = self._program(founding_size)
@@ -225,7 +226,11 @@ class Worker:
                 hashed, self._hashed = {} if fresh else self._hashed, {}
                 return model.root_of(hashed.get(spot, self.state), spot)
             case effects.Glance():
+                self._glanced = self.state
                 return b"" if self._hashed else model.root_of(self.state)
+            case effects.OneBit():
+                pairs = zip(self._glanced, self.state, strict=True)
+                return sum((a ^ b).bit_count() for a, b in pairs) == 1
             case effects.Cost():
                 return self._world.job.hash_s, self._world.job.setup_s
             case (

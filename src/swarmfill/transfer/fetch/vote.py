@@ -181,14 +181,17 @@ class Vote:
         said = [each for c in credits for each in c.seconds if each[0] in hidden]
         roots = {name: theirs for name, step, theirs in said if step == self._step and theirs}
         self._seconds = [name for name, theirs in roots.items() if theirs == root]
-        if self._seconds:
+        if self._seconds and len(hidden) < PANEL:  # Else the senior may yet find a second.
             return None
         answered = {name for name, step, _ in said if step >= self._step}
         if hidden - answered and not self._is_late(now, _SECOND_S):
             return ""
+        senior = roots.get(self._senior, root)
+        if self._seconds and (senior == root or [*roots.values()].count(senior) < 2):
+            return None
         if roots:
-            self.split = True
-            return f"members disagree about step {self._step}, 1 against {len(roots)}"
+            self.split, ayes, noes = True, 1 + len(self._seconds), len(roots) - len(self._seconds)
+            return f"members disagree about step {self._step}, {ayes} against {noes}"
         left = self.insists and any(step > self._step for _, step, _ in said)
         return f"the other jurors had left step {self._step}" if left else None
 
