@@ -9,9 +9,9 @@ Subject: Connectors. Rank 3. Fixed.
 **Cause.** The group has no batch left to give.
 
 **Fix.** Once the run has ended, the loader gives the program's own batches. A look cannot be told from a second training loop
-until that calls `backward`. That call does nothing, and ends the loop. To raise there lost, since such a loop ended well before.
+until that calls `backward`. No step uses that gradient, and the loop ends. To raise there lost, since such a loop ended well before.
 
-**Cost.** A loop that trains on after the run's end makes one forward pass, and counts a turn, for nothing.
+**Cost.** A loop that trains on after the run's end makes one more pass, and counts a turn, for nothing.
 
 **Test.**
 `tests/torch/test_integrations_alone.py::test_a_look_after_the_last_epoch_gives_a_batch` and

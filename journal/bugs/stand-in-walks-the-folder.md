@@ -8,8 +8,10 @@ Subject: Connectors. Rank 4. Open.
 
 **Cause.** The stand-in for `output_dir` mirrors the real folder, for a subclass with its own `_save_checkpoint`.
 
-**Tried.** Nothing was built. One link to the draft in the real folder would need no mirror, but other writers and a resume
-would have to pass over it.
+**Tried.** Nothing was built, since each way that was weighed costs more than the delay. A large folder that is shown as one link
+makes a subclass's `rmtree` of it raise, as an earlier stand-in did. A link to the draft in the real folder would name a
+checkpoint before it is whole, and `get_last_checkpoint` would take it after a kill. So would giving the checkpoint its name before
+the subclass has added its files.
 
 **Test.**
 `tests/torch/test_integrations_alone.py::test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder`

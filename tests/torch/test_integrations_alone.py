@@ -765,6 +765,8 @@ def test_a_look_after_the_last_epoch_gives_a_batch(group, breaks):
             if breaks and loop.group.step == 2:
                 break
         assert next(iter(loop.loader)).equal(torch.stack(data[:2]))
+        loop.backward(data[0])
+        assert loop.models[0].weight.grad.any()
 
 
 def test_a_training_loop_after_the_runs_end_changes_nothing(group):

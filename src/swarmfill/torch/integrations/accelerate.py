@@ -131,8 +131,9 @@ class Accelerator(accelerate.Accelerator):
 
     def backward(self, loss: torch.Tensor, **kwargs: Any) -> None:
         """Each batch counts by its samples, also where a step has fewer than usual."""
-        if self._at_the_end():
+        if self._at_the_end():  # No step will use this gradient.
             self._overran = True
+            super().backward(loss, **kwargs)
             return
         if self._turn and self._turn.stepped:
             raise ValueError(
