@@ -11,7 +11,7 @@ So does a `GradientAccumulationScheduler` with one constant factor.
 samples](sampler-of-own-is-replaced.md).
 
 **Fix.** The `__iter__` is tried. A twin of the loader gets known batches in the place of PyTorch's, and must give back as many,
-equal but for their device. That is done before the run with up to 256 repeats of one batch, and at each step with copies of
+equal but for their device. That is done before the run with [repeats of its first batches](loaders-own-order-ignored-again.md), and at each step with copies of
 that step's. A sampler gets a known order in the same way. Under Accelerate nothing is tried, since `prepare` drops a loader's
 own `__iter__` in Accelerate alone too. A `GradientAccumulationScheduler` with one factor for the run's epochs sets the group's.
 028297a had been right only for a factor of 1: with 4 it took 72 steps, and Lightning alone 18.

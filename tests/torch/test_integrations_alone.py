@@ -346,6 +346,24 @@ def prefetched(batches):
 RANDOM, SEQUENTIAL = torch.utils.data.RandomSampler, torch.utils.data.SequentialSampler
 
 
+class Curriculum(torch.utils.data.DataLoader):
+    epoch = -1
+
+    def __iter__(self):
+        self.epoch += 1
+        return map(halved if self.epoch == 2 else dict, super().__iter__())
+
+
+class SortedAtFirst(SEQUENTIAL):
+    epoch = 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        return iter([*super().__iter__()][:: -1 if self.epoch else 1])
+
+
 @pytest.mark.parametrize(
     ("loader", "name"),
     [
@@ -356,6 +374,9 @@ RANDOM, SEQUENTIAL = torch.utils.data.RandomSampler, torch.utils.data.Sequential
         (subclassed(lambda batches: map(halved, batches)), "Subclassed"),
         (subclassed(lambda batches: itertools.islice(batches, 11)), "Subclassed"),
         (subclassed(itertools.cycle), "Subclassed"),
+        (subclassed(lambda batches: [*batches][::-1]), "Subclassed"),
+        (Curriculum(DATA, 2), "Curriculum"),
+        (loader_of(sampler=SortedAtFirst(DATA)), "SortedAtFirst"),
         (subclassed(lambda _: loader_of(DATA[::-1])), "Subclassed"),
     ],
 )
@@ -366,11 +387,11 @@ def test_a_loader_that_chooses_or_changes_its_samples_is_refused(group, loader, 
 
 def test_a_loader_that_leaves_out_a_later_batch_is_refused_before_its_step(group):
     def without_one(batches):
-        return (each for each in batches if not each["input_ids"][0].equal(DATA[8]["input_ids"]))
+        return (each for each in batches if not each["input_ids"][0].equal(DATA[16]["input_ids"]))
 
     with pytest.raises(ConfigError, match=r"Subclassed.*Nothing was committed"):
         fit(own := group(), loader=subclassed(without_one))
-    assert own.step == 2
+    assert own.step == 4
 
 
 @pytest.mark.parametrize(
@@ -685,6 +706,16 @@ def test_a_scheduler_may_be_given_the_number_of_its_step(group):
         return Loop(own).run(turn)
 
     assert_near(run(group()), run(None))
+
+
+def test_a_schedulers_count_may_jump_where_the_worker_has_missed_steps(group):
+    def turn(loop, batch):
+        if loop.index not in (1, 2, 3):
+            steps_no_scheduler(loop, batch)
+            loop.scheduler.step(loop.group.step - (loop.index > 0))
+
+    (loop := Loop(group())).run(turn, epochs=1)
+    assert loop.group.step == 7
 
 
 def test_a_break_in_the_last_epoch_ends_the_run(group):

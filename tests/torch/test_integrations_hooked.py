@@ -7,7 +7,14 @@ import pytest
 import torch
 
 from swarmfill.torch.integrations.hooked import Hooked, Kept
-from tests.torch.test_integrations import DATA, lightning, loader_of, trainer_of, transformers
+from tests.torch.test_integrations import (
+    DATA,
+    alone,  # noqa: F401
+    lightning,
+    loader_of,
+    trainer_of,
+    transformers,
+)
 from tests.torch.test_integrations_alone import Loop, Steps, fit
 from tests.torch.test_integrations_together import hear, hooks, tell, together  # noqa: F401
 
@@ -127,12 +134,49 @@ def test_every_worker_tells_once_the_first_have_fallen_silent():
     assert [bool(hooked.before_commit(9, (steps, b""))) for steps in (7, 6)] == [False, True]
 
 
-def test_what_a_commit_changes_is_not_wound_back():
-    hooked = Hooked([Kept.of(steps := Steps())], 0)
+def test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared():
+    ours, theirs = {"steps": 1, "seconds": 0.0}, {"steps": 0, "seconds": 9.0}
+    hooked, other = (Hooked([Kept(each, each.copy, each.update)], 0) for each in (ours, theirs))
     hooked.before_commit(0, (0, b""))
-    steps.count += 1
+    ours["seconds"] += 1
     hooked.after_commit(1, (0, b""))
-    assert hooked.before_commit(0, (0, b"")) is None
+    other.catch_up(hooked.before_commit(0, (0, b"")))
+    assert theirs == {"steps": 1, "seconds": 9.0}
+
+
+def test_a_worker_that_has_passed_steps_loads_again_after_what_it_makes_up():
+    teller, late = Hooked([Kept.of(Steps())], 7), Hooked([Kept.of(steps := Steps())], 2)
+    teller.after_commit(8, (0, b""))
+    late.after_commit(9, told := teller.before_commit(0, (0, b"")), passed=True)
+    steps.count += 1
+    teller.after_commit(9, told)
+    assert not late.before_commit(1, told)
+    late.after_commit(10, teller.before_commit(0, told))
+    assert steps.count == 0
+
+
+def test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once(alone):  # noqa: F811
+    def commit_late(*arguments):
+        """Meanwhile another worker ends the epoch, and tells its state in the next."""
+        del group.worker.commit
+        group.worker.commit(*arguments)
+        (theirs := Steps()).count = 1
+        (teller := Hooked([Kept.of(theirs)], 7)).after_commit(7, (0, b""))
+        while group.step < 8:
+            if group.step == 7:
+                group.replica.telling_hooked = teller.before_commit(0, (0, b""))
+            group.replica.sit_out(group.worker.core)
+
+    loop, epochs, counts = Loop(group := alone()), Steps(), []
+    loop.accelerator.register_for_checkpointing(epochs)
+    for _ in loop.accelerator.epochs(2):
+        for batch in loop.loader:
+            if group.step == 3:
+                group.worker.commit = commit_late
+            loop.usual(batch)
+        epochs.count += 1
+        counts.append(epochs.count)
+    assert counts == [1, 2]
 
 
 @pytest.mark.parametrize("state", [torch.zeros(1000), [0.5] * 1000, print])

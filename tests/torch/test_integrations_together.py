@@ -263,6 +263,21 @@ def test_workers_with_one_seed_draw_their_own_noise_and_agree_between_epochs(tog
     assert ours == theirs or ours[-1] != theirs[-1]  # A late worker may pass a whole epoch.
 
 
+def test_lightnings_hooks_after_a_step_draw_from_the_programs_generators(together):
+    class Drawing(Judged):
+        def on_train_batch_end(self, *_):
+            self.seen.append(random.random())
+
+    def work(group, index):
+        random.seed(0)
+        seen = fit(
+            group(), Drawing, accumulate_grad_batches=1, max_epochs=1, limit_val_batches=0
+        ).seen
+        return next(each for each in seen if isinstance(each, float))
+
+    assert together(work) == [random.Random(0).random()] * 2
+
+
 @pytest.mark.parametrize("automatic", [False, True])
 def test_one_worker_writes_a_state_that_all_save(together, automatic):
     def work(group, index):

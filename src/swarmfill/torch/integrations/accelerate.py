@@ -45,8 +45,8 @@ class Accelerator(accelerate.Accelerator):
         self._in_epoch = False
         self._ahead = Counter[int]()
         """Each scheduler's steps that the loop has left out. With any, no rate may change."""
-        self._places: dict[int, Any] = {}
-        """The last argument of each scheduler's `step`."""
+        self._places: dict[int, tuple[int, int, Any]] = {}
+        """For each scheduler's next `step`: the group's step and `loads`, and the argument."""
         self._broken_off = self._overran = False
         """The loop has left an epoch unfinished, or has tried to train after the run's end."""
         self._outer: weakref.ref[Any] | None = None
@@ -366,15 +366,16 @@ class Accelerator(accelerate.Accelerator):
             raise _unscheduled()
 
     def _require_count(self, scheduler: int, place: Any, step: int) -> None:
-        """An argument must only count the steps. A joiner's own count may begin anywhere."""
-        before = self._places.get(scheduler, step - 1 if self.group.founds else place - 1)
-        if place not in (step, before + 1):
+        """An argument must only count the steps. It may jump where this worker has missed some."""
+        first = step, 0, step if self.group.founds else place
+        due_step, loads, due = self._places.get(scheduler, first)
+        if (due_step, loads) == (step, self.group.loads) and place not in (step, due):
             raise ConfigError(
                 f"The group moves a scheduler by one in each step, and cannot follow "
                 f"scheduler.step({place!r}) at step {step}. save_state() still works. Make the "
                 "schedule one of steps, and call step() with no argument."
             )
-        self._places[scheduler] = place
+        self._places[scheduler] = step + 1, self.group.loads, place + 1
 
     def _may_clear(self) -> bool:
         """Before a `backward`, it would throw away the step's earlier batches, which count."""

@@ -136,12 +136,12 @@ class Group:
             len(self._dataset),
             micro * accumulate,
             epochs=None if epochs is None else math.ceil(epochs),
-            shuffle=_shuffles(loader),
+            shuffle=_shuffles(loader, epochs),
             seed=seed,
         )
         self._subclassed = loader if iterates and passing.is_own(loader) else None
         if self._subclassed is not None:
-            passing.try_loader(loader, self._loading)
+            passing.try_loader(loader, self._loading, epochs)
         saved, new_stage = saved if self.founds else None, False
         if saved:
             scheduled = epochs if paces and not by_step else None
@@ -166,24 +166,23 @@ class Group:
     def begin_epoch(self) -> None:
         """`next_share` then gives what is left of the group's epoch."""
         self.replica.begin_epoch()
-        self._own_draws.close()
+        self.draw_alike()
         self.share = None
         self._shares: Iterator[list[Micro]] = self.worker.batches(self._dataset, **self._loading)
 
     def next_share(self) -> list[Micro] | None:
         """Sits out the steps for which this worker has no batch. None at the end of an epoch."""
         self._tell_tally()
-        if not self.share:
-            self._draw_apart()
+        self._draw_apart()
         while not self.share and (share := next(self._shares, None)) is not None:
             self.share = share
             if not share:
                 self._commit(None, 0)
             elif self._subclassed is not None:
-                passing.require_passed(self._subclassed, [m.batch for m in share], "committed")
+                passing.require_passed(self._subclassed, [[m.batch for m in share]], "committed")
         if not self.share:
-            self._own_draws.close()
-        self._hooked.catch_up(self.replica.hooked)
+            self.draw_alike()
+        self._hooked.catch_up(self.replica.hooked_in_epoch)
         return self.share
 
     def commit(self, loss: torch.Tensor | float | None, weight: float | None = None) -> None:
@@ -191,12 +190,16 @@ class Group:
         assert self.share is not None
         if weight is None:
             weight = sum(micro.samples for micro in self.share)
-        replica = self.replica
+        replica, before = self.replica, self.step
         replica.telling_hooked = self._hooked.before_commit(self.worker.rank, replica.hooked)
         self._commit(loss, weight)
         replica.telling_hooked = None
+        self.draw_alike()
+        self._hooked.after_commit(self.step, replica.hooked_in_epoch, self.step > before + 1)
+
+    def draw_alike(self) -> None:
+        """Gives the program its random generators back, until `next_share` is called."""
         self._own_draws.close()
-        self._hooked.after_commit(self.step, replica.hooked)
 
     def fraction(self, at: int) -> float:
         """How much of the `share` this one of its batches is. The last of an epoch may be short."""
@@ -239,12 +242,17 @@ class Group:
     def close(self) -> None:
         if self.running:
             self.running, self.share, self._shares = False, None, iter(())
-            self._own_draws.close()
+            self.draw_alike()
             self.worker.close()
 
     @property
     def step(self) -> int:
         return self.worker.step - self.replica.stopped
+
+    @property
+    def loads(self) -> int:
+        """How often the program's hooks have been given another worker's state."""
+        return self._hooked.loads
 
     @property
     def leads(self) -> bool:
@@ -265,6 +273,7 @@ class Group:
 
         It lasts until the commit, since what a program draws between steps may have to agree.
         """
+        self.draw_alike()
         if self.size > 1 or not self.founds:
             own = f"{torch.initial_seed()} {self.worker.core.name} {self.step}"
             seed = xxhash.xxh64_intdigest(own.encode())
@@ -364,14 +373,14 @@ def _size_of(loader: Any) -> int:
     return loader.batch_sampler.batch_size
 
 
-def _shuffles(loader: Any) -> bool:
+def _shuffles(loader: Any, epochs: float | None) -> bool:
     order = loader.batch_sampler.sampler
     shuffles = isinstance(order, data.RandomSampler) and not order.replacement
     known = shuffles or isinstance(order, data.SequentialSampler)
     if not (known and len(order) == len(loader.dataset)):
         raise _unknown_order(order)
     kind = data.RandomSampler if shuffles else data.SequentialSampler
-    if passing.is_own(order) and not passing.passes_order(order, kind):
+    if passing.is_own(order) and not passing.passes_order(order, kind, epochs):
         raise _unknown_order(order)
     return shuffles
 

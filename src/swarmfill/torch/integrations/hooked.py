@@ -7,7 +7,7 @@ state with each commit, and one that has missed steps loads it at the same point
 from __future__ import annotations
 
 import logging
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from typing import Any, NamedTuple
 
@@ -44,7 +44,10 @@ class Hooked:
             self._objects[f"{kind} {counts[kind]}"] = each
         self._steps = steps
         self._before: dict[str, bytes] = {}
+        self._own_keys = defaultdict[str, set[Any]](set)
+        """Of each state, the entries that every worker keeps to itself."""
         self._tried = False
+        self.loads = 0
 
     def before_commit(self, rank: int, told: Told) -> Told | None:
         """What to tell. The first ranks do, and every worker once they have fallen silent."""
@@ -54,31 +57,50 @@ class Hooked:
             return None
         return self._steps, codec.encode(self._before)
 
-    def after_commit(self, step: int, told: Told) -> None:
-        """What a commit changes is the group's already, or a clock, and is left alone."""
+    def after_commit(self, step: int, told: Told, passed: bool = False) -> None:
+        """A worker that has `passed` steps may make up an evaluation that the teller has counted.
+
+        So it stays a step behind, and loads once more.
+        """
         for name, content in self._read().items():
             if self._before.get(name, content) != content:
-                del self._objects[name]
+                self._leave_alone(name, *map(tensors.unpack, (self._before[name], content)))
         self._tried = True
-        self.catch_up(told)
-        self._steps = min(self._steps + 1, step)
+        if not (self.catch_up(told) and passed):
+            self._steps = min(self._steps + 1, step)
 
-    def catch_up(self, told: Told) -> None:
+    def catch_up(self, told: Told) -> bool:
         if told[0] <= self._steps:
-            return
-        self._steps = told[0]
+            return False
+        self._steps, self.loads = told[0], self.loads + 1
         for name, content in codec.decode(told[1]).items():
             if each := self._objects.get(name):
                 try:
-                    each.write(tensors.unpack(content))
+                    state, own = tensors.unpack(content)
+                    if own := {*own, *self._own_keys[name]}:
+                        state.update({k: v for k, v in each.read().items() if k in own})
+                    each.write(state)
                 except Exception as error:
                     self._give_up(name, f"loading it raised {error!r}")
+        return True
+
+    def _leave_alone(self, name: str, before: Any, after: Any) -> None:
+        """What a commit changes is a clock, or is the group's already."""
+        old, new = before[0], after[0]
+        if not (isinstance(old, dict) and isinstance(new, dict)):
+            self._give_up(name, "it changes during a commit")
+            return
+        self._own_keys[name] |= {
+            key for key in new if tensors.pack(old.get(key)) != tensors.pack(new[key])
+        }
 
     def _read(self) -> dict[str, bytes]:
         found = {}
         for name, each in list(self._objects.items()):
             try:
                 state = each.read()
+                if own := self._own_keys[name]:
+                    state = {key: value for key, value in state.items() if key not in own}
             except Exception as error:  # It may have no state until one of its hooks has run.
                 log.debug("%s has no state to tell: %r", name, error)
                 continue
@@ -86,7 +108,7 @@ class Hooked:
                 if sum(spec.nbytes for spec in tensors.Flat().of(state).specs) > MAX_BYTES:
                     self._give_up(name, f"its tensors have over {MAX_BYTES:,} bytes")
                 else:
-                    found[name] = tensors.pack(state)
+                    found[name] = tensors.pack((state, self._own_keys[name]))
             except UnsupportedValue as error:
                 self._give_up(name, str(error))
         while len(codec.encode(found)) > MAX_BYTES:

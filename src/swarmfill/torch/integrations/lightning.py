@@ -192,6 +192,7 @@ class Strategy(SingleDeviceStrategy):
         """Takes the next share too, since the loop must know now whether its epoch has ended."""
         self.group.commit(self._loss)
         self.group.next_share()
+        self.group.draw_alike()
         self.group.follow_tally(due=self._validation.last_due_step)
 
     def _require_end(self) -> None:

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import copy
 import itertools
+import math
 import random
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -18,14 +19,14 @@ from torch.utils import data
 from swarmfill.errors import ConfigError
 from swarmfill.torch.reading import seeded
 
-_TRIED_BATCHES = 256
+_TRIED_BATCHES, _LOADED_BATCHES, _TRIED_EPOCHS = 256, 8, 100
 
 
 def is_own(source: Any) -> bool:
     return type(source).__iter__.__module__.partition(".")[0] not in ("torch", "accelerate")
 
 
-def passes_order(order: Any, kind: Any) -> bool:
+def passes_order(order: Any, kind: Any, epochs: float | None) -> bool:
     """Gives a sampler of that `kind` a known order in the place of PyTorch's."""
     known = list(range(len(order)))
     if kind is data.RandomSampler:
@@ -33,46 +34,61 @@ def passes_order(order: Any, kind: Any) -> bool:
     try:
         source = type("Known", (kind,), {"__iter__": lambda _: iter(known)})
         (twin := copy.copy(order)).__class__ = type("Twin", (type(order), source), {})
-        with seeded(0):
-            return list(itertools.islice(twin, len(known) + 1)) == known
+        last = _count_of(epochs) - 1
+        for epoch in sorted({0, min(1, last), min(2, last), last}):
+            with seeded(epoch):
+                getattr(twin, "set_epoch", id)(epoch)
+                if list(itertools.islice(twin, len(known) + 1)) != known:
+                    return False
+        return True
     except Exception:
         return False
 
 
-def try_loader(loader: Any, options: Mapping[str, Any]) -> None:
-    """Before the run, on repeats of one batch. Only the group may judge one that is unreadable."""
+def try_loader(loader: Any, options: Mapping[str, Any], epochs: float | None) -> None:
+    """Before the run, on repeats of its first batches. Only the group may judge unreadable ones."""
     if len(loader) != len(loader.batch_sampler):
         raise _refusal(loader, "started")
-    first = [*range(min(loader.batch_sampler.batch_size, len(loader.dataset)))]
+    order = data.BatchSampler(range(len(loader.dataset)), loader.batch_sampler.batch_size, False)
+    first = [*itertools.islice(order, min(len(loader), _LOADED_BATCHES))]
     options = {**options, "collate_fn": loader.collate_fn}
     with seeded(0):
         try:
-            (batch,) = data.DataLoader(loader.dataset, batch_sampler=[first], **options)
+            loaded = [*data.DataLoader(loader.dataset, batch_sampler=first, **options)]
         except Exception:
             return
-        if batch is not None:
-            require_passed(loader, [batch] * min(len(loader), _TRIED_BATCHES), "started")
+        batches = [each for each in loaded if each is not None]
+        many = [*itertools.islice(itertools.cycle(batches), min(len(loader), _TRIED_BATCHES))]
+        later = [batches] * (min(_count_of(epochs), _TRIED_EPOCHS) - 1)
+        require_passed(loader, [many, *later], "started")
 
 
-def require_passed(loader: Any, batches: Sequence[Any], done: str) -> None:
-    """A twin of the loader gets copies of the `batches`, and has no other data to read."""
-    size = loader.batch_sampler.batch_size
-    indices = range(len(batches) * size)
+def require_passed(loader: Any, epochs: Sequence[Sequence[Any]], done: str) -> None:
+    """A twin of the loader gets copies of each epoch's batches, and has no other data to read."""
     try:
         twin = copy.copy(loader)
-        vars(twin).update(
-            dataset=indices,
-            batch_sampler=data.BatchSampler(indices, size, drop_last=False),
-            persistent_workers=False,
-            _get_iterator=lambda: map(copy.deepcopy, batches),
-        )
-        missing = object()
-        pairs = itertools.zip_longest(batches, twin, fillvalue=missing)
-        passed = all(_same(ours, theirs) for ours, theirs in pairs)
+        passed = all(_passes(twin, batches) for batches in epochs)
     except Exception as error:
         raise _refusal(loader, done) from error
     if not passed:
         raise _refusal(loader, done)
+
+
+def _passes(twin: Any, batches: Sequence[Any]) -> bool:
+    size = twin.batch_sampler.batch_size
+    indices = range(len(batches) * size)
+    vars(twin).update(
+        dataset=indices,
+        batch_sampler=data.BatchSampler(indices, size, drop_last=False),
+        persistent_workers=False,
+        _get_iterator=lambda: map(copy.deepcopy, batches),
+    )
+    pairs = itertools.zip_longest(batches, twin, fillvalue=object())
+    return all(_same(ours, theirs) for ours, theirs in pairs)
+
+
+def _count_of(epochs: float | None) -> int:
+    return _TRIED_EPOCHS if epochs is None else max(math.ceil(epochs), 1)
 
 
 def _same(ours: Any, theirs: Any) -> bool:

@@ -108,6 +108,11 @@ class PlannedReplica(Replica):
         return steps, content
 
     @property
+    def hooked_in_epoch(self) -> tuple[int, bytes]:
+        """Nothing if it has been through the end of an epoch that this loop has yet to end."""
+        return self.hooked if self._epoch_before <= self._epoch else (0, b"")
+
+    @property
     def progress(self) -> Fraction:
         """In epochs."""
         state, kept = self.sampler.state, self.sampler.length - self._plan.dropped

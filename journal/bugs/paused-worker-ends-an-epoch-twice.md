@@ -1,0 +1,17 @@
+# After a pause, a worker's callback had counted an epoch twice
+
+Subject: Connectors. Rank 2. Fixed.
+
+**Found by.** An independent test of the fixes, by a model.
+
+**How it showed.** A worker that was paused over an epoch's end counted 1, 3, 4, 5 and 6, and the others 1 to 5.
+
+**Cause.** It [loaded a state](own-callbacks-state-is-each-workers.md) that had been through that end, and then ran the end's hooks itself.
+
+**Fix.** A state from a later epoch than the loop's is not loaded. One that is loaded after passing steps is not told on, and is
+loaded again after the next commit, since the worker may make up an evaluation too.
+
+**Cost.** None.
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once` and
+`test_a_worker_that_has_passed_steps_loads_again_after_what_it_makes_up`
