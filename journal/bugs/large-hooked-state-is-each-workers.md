@@ -14,6 +14,7 @@ only with the next step.
 **Tried.** Notes carry up to 2 KiB. Seeded state is copied twice at every step, which an average of the model cannot afford,
 and would still miss the replayed steps. To run `on_step_end` for a step that was sat out would break callbacks that pair it with
 `on_step_begin`. To refuse such objects would end runs that no worker ever joins late. Given as `extra` and changed in
-`after_step`, they are right.
+`after_step`, they are right. A fix is possible, and was not built: it needs a transfer of the state from a member at a step
+that both agree on.
 
 **Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object`

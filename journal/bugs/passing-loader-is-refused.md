@@ -19,8 +19,8 @@ own `__iter__` in Accelerate alone too. A `GradientAccumulationScheduler` with o
 **Options that lost.** Opaque stand-ins for batches would refuse a loader that moves them to a device, and pass one that changes
 only tensors. To run the `__iter__` over a whole epoch would deadlock, since it asks for batches that depend on the next commit.
 
-**Cost.** Such a loader's batches are copied and compared at each step. One that acts only by a batch's position beyond the
-first 256, and keeps its `len`, goes unseen.
+**Cost.** Such a loader's batches are copied and compared at each step. A trial is no proof: one that reorders or
+leaves out batches only beyond the first 256, only after 100 epochs, or only after a call of its `set_epoch`, goes unseen.
 
 **Test.**
 `tests/torch/test_integrations_alone.py::test_a_loader_that_only_passes_its_batches_on_trains`, `test_lightnings_options` and

@@ -197,7 +197,7 @@ def test_a_programs_own_config_file_stays(trained, tmp_path):
 
 
 @pytest.mark.parametrize("name", ["holder", "lora"])
-@pytest.mark.parametrize("own", ['{"rate": 0.1}', "rate: 0.1"])
+@pytest.mark.parametrize("own", ['{"rate": 0.1}', '{"model_type": "llama"}', "rate: 0.1"])
 def test_a_programs_own_config_file_stays_beside_a_hugging_face_model(name, own, tmp_path):
     pytest.importorskip("transformers")
     (tmp_path / "config.json").write_text(own)

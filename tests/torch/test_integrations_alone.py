@@ -798,6 +798,9 @@ def test_a_look_after_the_last_epoch_gives_a_batch(group, breaks):
         assert next(iter(loop.loader)).equal(torch.stack(data[:2]))
         loop.backward(data[0])
         assert loop.models[0].weight.grad.any()
+    assert len([*loop.loader]) == 2
+    with pytest.raises(ConfigError, match="did not come from the prepared training loader"):
+        loop.usual(data[0])
 
 
 def test_a_training_loop_after_the_runs_end_changes_nothing(group):

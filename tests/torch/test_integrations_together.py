@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 import torch
 
+from swarmfill import ConfigError
 from swarmfill.worker.results import Update
 from tests.torch.test_integrations import (
     DATA,
@@ -23,7 +24,7 @@ from tests.torch.test_integrations import (
     trainer_of,
     transformers,
 )
-from tests.torch.test_integrations_alone import Judged, Loop, fit, numbering
+from tests.torch.test_integrations_alone import Judged, Loop, clips_by_value, fit, numbering
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -276,6 +277,22 @@ def test_lightnings_hooks_after_a_step_draw_from_the_programs_generators(togethe
         return next(each for each in seen if isinstance(each, float))
 
     assert together(work) == [random.Random(0).random()] * 2
+
+
+def test_a_group_that_clips_by_value_is_refused_before_its_first_step(together):
+    def work(group, index):
+        def turn(loop, batch):
+            tell(f"{index} began")
+            hear(f"{1 - index} began")
+            clips_by_value(loop, batch)
+
+        loop = Loop(group())
+        with pytest.raises(ConfigError, match="clip_grad_value_"):
+            loop.run(turn)
+        loop.accelerator.save_state(f"saved-{index}")
+        return loop.group.step
+
+    assert together(work) == [0, 0]
 
 
 @pytest.mark.parametrize("automatic", [False, True])

@@ -104,7 +104,9 @@ def test_a_source_whose_large_buffer_changes_through_data_heals_another(
         while not healed.is_set():
             state["codebook"].data.add_(1)
 
-    transports[0].send_checkpoint([1], 1, state, timeout := TIMEOUT)
+    transports[0].send_checkpoint(
+        [1], 1, state, timeout := TIMEOUT if seen_after_s else timedelta(seconds=3)
+    )
     with ThreadPoolExecutor(1) as pool:
         pool.submit(train)
         try:

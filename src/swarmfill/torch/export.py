@@ -119,7 +119,7 @@ def _describes_a_model(config: Path) -> bool:
         settings = json.loads(config.read_bytes())
     except (OSError, ValueError):
         return False
-    return isinstance(settings, dict) and "model_type" in settings
+    return isinstance(settings, dict) and {"model_type", "transformers_version"} <= settings.keys()
 
 
 def _view(spec: Tensor, content: memoryview) -> torch.Tensor:

@@ -220,7 +220,7 @@ class Accelerator(accelerate.Accelerator):
         looks = self._outer and self._outer() and self._turn and self._turn.stepped
         if self.group.running and not (looks or self.group.replica.steps_left()):
             self._turn = None  # The loop may have broken off after the last step.
-        if looks or self._broken_off or self._at_the_end():
+        if looks or self._at_the_end() or (self.group.began and not self.group.running):
             return self._own_batches()
         batches = self._batches()
         if not (self._outer and self._outer() and self._turn):
