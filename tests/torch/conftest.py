@@ -10,6 +10,16 @@ from tests.ports import free_address
 collect_ignore_glob = [] if importlib.util.find_spec("torch") else ["test_*.py"]
 
 
+@pytest.fixture(autouse=True, scope="session")
+def own_constructors():
+    """PyTorch lists its constructors once, at the first call under a default device. If that is in
+    `from_pretrained`, which replaces `torch.linspace`, the real one ignores `meta` ever after."""
+    import torch
+
+    with torch.device("meta"):
+        torch.empty(0)
+
+
 @pytest.fixture(autouse=True)
 def one_thread():
     """The models are tiny, and a pool of spinning threads would only starve the other tests."""
