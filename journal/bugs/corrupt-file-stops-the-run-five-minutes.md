@@ -14,8 +14,9 @@ host's. A wait is better than a loss, so neither was built. Putting the batches 
 wait to the epoch's end, and in a real outage it would list the whole epoch in the replicated state. Probing at the start, to learn the
 usual share, would give every worker 64 random samples, any of which may kill it.
 
-**Why it has no fix.** A file that is ruined and one whose server is away for four minutes give the same failures for four minutes.
-Whatever gives up the first sooner loses the second's samples.
+**What is left to try.** A file that is ruined and one whose server is away for four minutes give the same failures for four minutes.
+Whatever gives up the first sooner loses the second's samples. Only the verdict must wait, though: a capped list of deferred batches would let
+training go on past a short stretch. It was not built.
 
 **Test.**
 `tests/known/test_views.py::test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for`

@@ -8,7 +8,8 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** `found` takes the model's weights, which held steps that were never sent, and the sampler dealt those batches again.
 
-**Fix.** `found` marks those batches as used, unless a state was loaded in between.
+**Fix.** `found` marks those batches as used, if the model still holds them: no state was loaded, its weights are not the synced ones, and no parameter's version has changed.
+The first attempt checked only the first, and so lost 31 samples after the manual's `model.load_state_dict(replica.synced())`. A program that edits its weights by hand can still repeat that round.
 
 Going back to the synced weights lost: it would undo what the program wrote to the model between the two runs, and a write through `.data` shows only in a hash of the whole model.
 

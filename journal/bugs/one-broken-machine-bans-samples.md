@@ -8,7 +8,7 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** Within a round only newcomers are lent batches, and returned ones go first. So it got the same batch each time, and each crash counted as another worker.
 
-**Fix.** A batch that has lost a worker is lent only to members that have had a batch used, while any is present. An exception from a worker that died before without that does not make
+**Fix.** A batch that has lost a worker is lent only to members that have had a batch used, while any is present. In the first round after a restore none is, which a second test showed, so it then goes to those that have not died unproven. An exception from a worker that died before without that does not make
 the last worker be spared the batch.
 
 Counting each name once lost: a pair that is restarted would never reach three names, and would die on a fatal sample for ever. Keeping a batch only from the names that it has

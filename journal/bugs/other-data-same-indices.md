@@ -5,9 +5,9 @@ Subject: Training. Rank 2. Open.
 Found by a reading of the project's own record, by a model. Only the data set's length is compared. A digest of a few samples would differ
 between sound workers whose augmentation or decoding does.
 
-No fix is possible from the samples. Take a worker whose data set masks tokens with a generator that it seeds from its own name and the index, and one
+A fix from the samples would refuse programs that work. Take a worker whose data set masks tokens with a generator that it seeds from its own name and the index, and one
 that was given other text. Each reads the same bytes every time, and other bytes than the run's, so even reading twice and comparing only
-integers does not tell them apart. The first follows the manual and works today, so it cannot be refused. Only a name for the data, given by
+integers does not tell them apart. The first works today, though a reviewer held that it bends the manual's rule of the same samples, so this is no proof. Only a name for the data, given by
 the program, could tell, and that is a new option which programs would have to use.
 
 Test: `tests/known/test_training.py::test_a_worker_with_other_samples_under_the_same_indices_is_refused`, which is expected to fail.

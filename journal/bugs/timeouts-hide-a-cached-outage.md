@@ -8,9 +8,10 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** One read that timed out used up the 0.25 s for probes, and six cached samples in a row then ended them.
 
-**Fix.** Only probes that load count against that time. Going on while unusually many had failed lost: one bad sample among the probes of a slow
+**Fix.** Probes that fail count against that time only while no more fail than usual. Never counting them was tried first, and a test found that 5% of
+dead links then cut training to 70%. Going on while unusually many had failed lost: one bad sample among the probes of a slow
 data set would bring back all 64.
 
-**Cost.** More probes where failures are slow and loads are quick. If cached samples are slow too, six in a row still end the probes.
+**Cost.** More probes where unusually many fail. If cached samples are slow too, six in a row still end the probes.
 
 **Test.** `tests/torch/test_bad_data.py::test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples`

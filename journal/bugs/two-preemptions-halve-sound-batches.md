@@ -20,7 +20,8 @@ time. A worker that has just departed no longer counts as company when batches a
 | Never halve if `length` is a multiple of `batch_size`. | The manual promises that a batch which is too large may fit in halves. |
 | Halve when one more death would convict. | By the rule's own odds that holds after two preemptions once some 16,000 batches were lately dealt, as among 160 workers. |
 | Halve only in place of a verdict, under `Replica` too. | A fatal sample then cost five workers where three are promised, in 14 of the 36 tests of that. |
+| Give such halves their try by taking one off their count of lost workers. | It was built, and an independent test lost all five workers to one segfaulting sample. The forgotten death counted as a preemption, so the group no longer seemed calm and the last worker was not spared. A half now remembers the count at which it was cut. |
 
-**Cost.** Under either DiLoCo, a batch that ends its workers silently costs one more of them. A case has one more field, which older states get as they are read.
+**Cost.** Under either DiLoCo, a batch that ends its workers silently costs one more of them. A case has two more fields, which older states get as they are read.
 
-**Test.** `tests/worker/test_blame.py::test_two_preemptions_cut_no_batch_in_half` and `test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches`
+**Test.** `tests/worker/test_blame.py::test_two_preemptions_cut_no_batch_in_half`, `test_a_sample_that_kills_silently_never_ends_the_last_worker` and `test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches`

@@ -335,3 +335,26 @@ def test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples(mo
     for start in range(0, 4000, 4):
         sampler.state["next"], dataset.away = start, True
         assert not isinstance(reader.load(0, 1, 0), Unreadable), start
+
+
+def test_a_usual_share_of_reads_that_time_out_is_not_probed_at_length(monkeypatch):
+    class Remote:
+        timeouts = 0
+
+        def __len__(self):
+            return 4000
+
+        def __getitem__(self, index):
+            if index % 20 == 19:
+                self.timeouts += 1
+                raise TimeoutError("its link is dead")
+            return index
+
+    dataset, sampler = Remote(), Sampler(4000, 4, shuffle=False)
+    monkeypatch.setattr(loader, "time", SimpleNamespace(monotonic=lambda: dataset.timeouts))
+    reader, probe, probed = Loader(sampler, dataset, {}), Loader._probe, []
+    monkeypatch.setattr(Loader, "_probe", lambda *a: probed.append(probe(*a)) or probed[-1])
+    for start in range(0, 2000, 4):
+        sampler.state["next"] = start
+        reader.load(0, 1, 0)
+    assert sum(map(sum, probed)) < 2 * len(probed)

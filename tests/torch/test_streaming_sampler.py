@@ -220,7 +220,8 @@ def test_syncs_that_were_missed_before_a_roll_back_are_forgotten(configs, tmp_pa
 
 
 @pytest.mark.parametrize("streams", [True, False])
-def test_a_process_that_founds_the_run_again_repeats_no_sample(configs, streams):
+@pytest.mark.parametrize("goes_back", [None, "by a load", "through data"])
+def test_a_process_that_founds_the_run_again_repeats_no_sample(configs, streams, goes_back):
     model, sampler = torch.nn.ParameterList([torch.zeros(4, 60)]), Sampler(60, inner_steps=12)
     terms = {"inner_steps": 12, "sampler": sampler}
     optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
@@ -237,5 +238,10 @@ def test_a_process_that_founds_the_run_again_repeats_no_sample(configs, streams)
                 if count == last:
                     break
         step = worker.core.step
+        synced = replica.synced()["0"] if streams else replica._vector.params[0]
+        if goes_back == "by a load":
+            model.load_state_dict({"0": synced})
+        elif goes_back:
+            model[0].data.copy_(synced)
     weights = replica.synced()["0"] if streams else model[0]
     assert sampler.done and weights.round().unique().tolist() == [-1]

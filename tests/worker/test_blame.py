@@ -295,3 +295,37 @@ def test_a_machine_that_goes_on_crashing_beside_one_other_costs_only_its_first_b
         batch = group.in_hand("x")
         group.play({"x": batch.seed} if batch else None)
     assert group.sampler.done and group.sampler.skipped <= 8
+
+
+@pytest.mark.parametrize("size", [3, 4, 5, 6, 8])
+@pytest.mark.parametrize(("held", "pace"), [(15, 1), (30, 1), (20, 20)])
+@pytest.mark.parametrize("place", [150, 500, 1500])
+def test_a_sample_that_kills_silently_never_ends_the_last_worker(size, held, pace, place):
+    sampler = Sampler(8 * (place + 4 * size * held + 200), 8, shuffle=False, inner_steps=held)
+    group = Leases(sampler, "abcdefgh"[:size], held, pace)
+    while not sampler.done and group.step < 5000:
+        coming = {name: group.lender.lease(name).cases[:pace] for name in group.names}
+        dying = [n for n in coming if any(c["start"] <= 8 * place < c["stop"] for c in coming[n])]
+        assert dying != group.names
+        group.play(dict.fromkeys(dying))
+    assert sampler.done and size - len(group.names) <= 6
+
+
+def test_a_broken_machine_costs_no_sample_before_any_other_is_proven():
+    group = Leases(Sampler(8000, 8, inner_steps=100), "abc", held=100, pace=0)
+    group.sampler.state["record"]["dealt"] = 10_000  # As after a restore.
+    for _ in range(6):
+        group.names.append("x")
+        group.play()
+        group.play({"x": group.in_hand("x").seed})
+    assert not group.sampler.skipped
+
+
+def test_the_leases_that_a_restore_takes_back_take_little_room():
+    group = Leases(Sampler(10**8, 8), map(str, range(160)), held=125)
+    group.play(), group.play()
+    restored, joiner = Sampler(10**8, 8), Sampler(10**8, 8)
+    restored.load_state_dict(restored.resumed(group.sampler.state_dict()))
+    joiner.load_state_dict(sent := restored.state_dict())
+    assert len(restored.state["returned"]) == 20_000 and joiner.state == restored.state
+    assert len(repr(sent)) < 20_000

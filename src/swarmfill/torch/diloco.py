@@ -120,6 +120,7 @@ class DiLoCo(LocalTraining[Caller]):
         for master, param in zip(self._vector.params, self._params.values(), strict=True):
             if not torch.equal(master.to(param), param):  # A restored one has more precision.
                 master.copy_(param.detach())
+                self._keep_own_work()
         if step != self._group_step:
             self._tally = _Tally(step, step * self._inner_steps)
         self._tally = self._tally._replace(closing=False)

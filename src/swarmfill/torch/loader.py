@@ -26,7 +26,7 @@ OUTAGE_S = 300.0
 _CONTROLS = 3
 _PROBES = 64
 _PROBING_S, _SOUND_RUN = 0.25, 6
-"""Once probes that load have taken so long, so many in a row are enough. The group waits."""
+"""After so long, so many probes in a row that load are enough. The group waits meanwhile."""
 _USUAL_TIMES, _BY_CHANCE = 3, 2
 """If so many more samples fail than have so far, the storage is taken to be away."""
 _OWN_OPTIONS = {"batch_sampler", "batch_size", "drop_last", "in_order", "sampler", "shuffle"}
@@ -113,7 +113,7 @@ class Loader:
             # These come first, or an outage that ends would blame the batch.
             works = self._reads_others(batch)
             fails = self._probe(batch) if works and self._seen.last_read else []
-            many_fail = sum(fails) > _USUAL_TIMES * self._bad_share * len(fails) + _BY_CHANCE
+            many_fail = self._excess(fails) > _BY_CHANCE
             if not isinstance(loaded := self._alone(batch), _Failure):
                 return loaded
             bad = [index for index in batch if self._fails(batch.like([index]))]
@@ -147,14 +147,19 @@ class Loader:
         """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
         draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
         fails: list[bool] = []
-        loading_s = 0.0  # Reads that time out are no reason to believe the cached ones sooner.
+        spent_s = {False: 0.0, True: 0.0}
         for index in (each for each in draws if each not in batch):
             began = time.monotonic()
             fails.append(self._fails(batch.like([index])))
-            loading_s += 0.0 if fails[-1] else time.monotonic() - began
-            if loading_s > _PROBING_S and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
+            spent_s[fails[-1]] += time.monotonic() - began
+            # Unusually many reads that time out are no reason to believe the cached ones sooner.
+            counted_s = spent_s[False] + (spent_s[True] if self._excess(fails) <= 0 else 0.0)
+            if counted_s > _PROBING_S and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
                 break
         return fails
+
+    def _excess(self, fails: list[bool]) -> float:
+        return sum(fails) - _USUAL_TIMES * self._bad_share * len(fails)
 
     def _fails(self, batch: Batch) -> bool:
         return isinstance(self._alone(batch), _Failure)

@@ -101,6 +101,8 @@ class Case(TypedDict):
     """It is not handed out before this step."""
     half: bool
     """It is a part of a batch."""
+    reprieved_at: int
+    """How many workers had been `lost` when it was cut off in place of a verdict, or 0."""
     overruns: int
     """How often it has been taken from a trainer that was stuck on it, since it last lost one."""
 
@@ -139,6 +141,7 @@ def new_case(start: int, stop: int) -> Case:
         since=0,
         due=0,
         half=False,
+        reprieved_at=0,
         overruns=0,
     )
 
@@ -162,6 +165,7 @@ def note_share(record: Record, name: str, used: Sequence[Case], failed: Sequence
     failing = record["failing"]
     for case in failed:
         case["lost"], case["among"], case["raised"], case["missing"] = 0, 1, 0, []
+        case["reprieved_at"] = 0
     if used:
         record["trained"] = True
         failing.pop(name, None)
@@ -293,6 +297,8 @@ def is_fatal(record: Record, case: Case, step: int, size: int, pressing: bool) -
 
 
 def is_convicted(record: Record, case: Case) -> bool:
+    if case["reprieved_at"]:
+        return case["lost"] > case["reprieved_at"]
     return _beyond_chance(record, case, case["lost"])
 
 
@@ -301,7 +307,8 @@ def _spares_last_worker(record: Record, case: Case, size: int) -> bool:
     lost = case["lost"]
     if size > 1 or not (lost > 1 or case["raised"]):
         return False
-    return record["departures"] <= lost or _beyond_chance(record, case, lost + 1)
+    calm = record["departures"] <= lost or _beyond_chance(record, case, lost + 1)
+    return calm or case["reprieved_at"] > 0
 
 
 def _beyond_chance(record: Record, case: Case, lost: int) -> bool:

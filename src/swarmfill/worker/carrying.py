@@ -111,7 +111,7 @@ class Ledger:
                     case["without"] = sorted({*case["without"], *banned})
                     cases.append(case)
                     masks += [[case["start"], case["stop"], f"{mask:x}"]] * bool(mask)
-        self._state["partial"] = sorted([*self._state["partial"], *masks])
+        self._state["partial"] = _joined(sorted([*self._state["partial"], *masks]))
         return cases
 
     def forget_before(self, position: int) -> None:
@@ -137,3 +137,14 @@ def _after(stretch: Stretch, skipped: int, count: int) -> Stretch:
     """So many batches, from `skipped` past its first."""
     serial, start = stretch["serial"] + skipped, stretch["start"] + skipped * stretch["size"]
     return {**stretch, "serial": serial, "start": start, "count": count}
+
+
+def _joined(partial: Iterable[list[Any]]) -> list[list[Any]]:
+    """Neighbors with one mask become one, since a restore lists every batch that was owed."""
+    joined: list[list[Any]] = []
+    for start, stop, mask in partial:
+        if joined and joined[-1][1:] == [start, mask]:
+            joined[-1][1] = stop
+        else:
+            joined.append([start, stop, mask])
+    return joined

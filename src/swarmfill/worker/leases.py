@@ -29,16 +29,16 @@ class Lease(NamedTuple):
 
     @classmethod
     def of(cls, entry: Entry) -> Lease:
-        return cls(entry["number"], entry["first"], tuple(_unpacked(entry["batches"])))
+        return cls(entry["number"], entry["first"], tuple(unpacked(entry["batches"])))
 
     def entry(self) -> Entry:
-        return Entry(number=self.number, first=self.first, batches=_packed(self.cases))
+        return Entry(number=self.number, first=self.first, batches=packed(self.cases))
 
     def case(self, serial: int) -> Case | None:
         return self.cases[at] if 0 <= (at := serial - self.first) < len(self.cases) else None
 
 
-def _unpacked(batches: Iterable[Case | Run]) -> Iterator[Case]:
+def unpacked(batches: Iterable[Case | Run]) -> Iterator[Case]:
     for each in batches:
         if isinstance(each, list):
             start, size, count = each
@@ -47,7 +47,7 @@ def _unpacked(batches: Iterable[Case | Run]) -> Iterator[Case]:
             yield each
 
 
-def _packed(cases: Iterable[Case]) -> list[Case | Run]:
+def packed(cases: Iterable[Case]) -> list[Case | Run]:
     batches: list[Case | Run] = []
     for case in cases:
         start, size = case["start"], case["stop"] - case["start"]

@@ -154,7 +154,8 @@ class Lender:
         """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
         record = self._sampler.state["record"]
         present = {*update.contributors, *update.nonfinite} - {*update.departed, *record["absent"]}
-        return present.intersection(record["proven"]) or {*update.contributors, *update.nonfinite}
+        likely = present.intersection(record["proven"]) or present.difference(record["unfit"])
+        return likely or {*update.contributors, *update.nonfinite}
 
     @contextlib.contextmanager
     def _changing(self) -> Iterator[dict[str, Lease]]:

@@ -11,7 +11,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 from swarmfill.worker import blame
 from swarmfill.worker.carrying import Ledger
-from swarmfill.worker.leases import Lease
+from swarmfill.worker.leases import Lease, unpacked
 
 log = logging.getLogger(__name__)
 
@@ -45,6 +45,7 @@ def migrated(saved: Mapping[str, Any], seed: int) -> dict[str, Any]:
         state["record"] = blame.new_record() | state["record"]
         for cases in (state["returned"], *(each["batches"] for each in state["leases"].values())):
             cases[:] = [blame.new_case(0, 0) | c if isinstance(c, dict) else c for c in cases]
+        state["returned"] = list(unpacked(state["returned"]))
         return state
     if "next_share" not in saved:
         raise ConfigError("What was saved in this sampler's place is not a Sampler's state.")

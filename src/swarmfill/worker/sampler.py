@@ -18,7 +18,7 @@ from swarmfill.state import restoring
 from swarmfill.worker import blame, resuming
 from swarmfill.worker.bans import Bans
 from swarmfill.worker.blame import Case, Note
-from swarmfill.worker.leases import Lease
+from swarmfill.worker.leases import Lease, packed
 from swarmfill.worker.results import Update
 from swarmfill.worker.shuffle import shuffled
 
@@ -144,7 +144,7 @@ class Sampler:
         return int(self._shown().state["skipped"])
 
     def state_dict(self) -> dict[str, Any]:
-        return copy.deepcopy(self.state)
+        return copy.deepcopy({**self.state, "returned": packed(self.state["returned"])})
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self._require_length(state_dict)
@@ -408,8 +408,8 @@ class Sampler:
         convicted = blame.is_convicted(self.state["record"], case)
         if self.state["open"] is None or case["among"] == 1:
             return self._halves(case) if hit and case["lost"] > 1 and not convicted else []
-        last_try: Case = {**case, "lost": case["lost"] - 1}
-        return self._halves(last_try) if convicted and not case["half"] else []
+        halves = self._halves(case) if convicted and not case["half"] else []
+        return [{**half, "reprieved_at": case["lost"]} for half in halves]
 
     def _is_fatal(self, case: Case, size: int) -> bool:
         state = self.state

@@ -82,12 +82,19 @@ class LocalTraining(Training, Generic[D]):
         self._poll = Poll()
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
+        self._left_versions: list[int] = []
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
-        if self._lender and self._left_at:
-            self._lender.adopt(*self._left_at)
         self.state.notes[_RATES] = self._inner.rates.read()
         return super()._found(config, size, step)
+
+    def _keep_own_work(self) -> None:
+        """For a founder whose weights are not the group's, unless the program has written them."""
+        if self._lender and self._left_at and self._left_versions == self._versions():
+            self._lender.adopt(*self._left_at)
+
+    def _versions(self) -> list[int]:
+        return [param._version for param in self._inner.params.values()]
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._joining = True
@@ -119,6 +126,7 @@ class LocalTraining(Training, Generic[D]):
             delegate.close()
             self._delegate = self.state.before_load = None
             self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
+            self._left_versions = self._versions()
             self._borrower.close()
 
     def save(self, core: api.Worker, path: Path | str) -> Path:

@@ -53,9 +53,10 @@ class SpreadLive(Live):
         self._move("read", part, name_of(out.dtype))
         out.copy_(self._team.window(out.shape, out.dtype))
 
-    def read_changed(self, part: int, out: torch.Tensor) -> None:
-        self._pass("read_changed", part, out)
+    def read_changed(self, part: int, out: torch.Tensor) -> bool:
+        changed = self._pass("read_changed", part, out)
         out.copy_(self._team.window(out.shape, out.dtype))
+        return any(changed)
 
     def write(self, part: int, values: torch.Tensor) -> None:
         self._pass("write", part, values)
@@ -63,10 +64,10 @@ class SpreadLive(Live):
     def add(self, part: int, values: torch.Tensor) -> None:
         self._pass("add", part, values)
 
-    def _pass(self, method: str, part: int, values: torch.Tensor) -> None:
+    def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
         self._team.window(values.shape, values.dtype).copy_(values)
-        self._move(method, part, name_of(values.dtype))
+        return self._move(method, part, name_of(values.dtype))
 
-    def _move_own(self, method: str, part: int, dtype: str) -> None:
+    def _move_own(self, method: str, part: int, dtype: str) -> Any:
         window = self._team.window([self.lengths[part]], getattr(torch, dtype))
-        getattr(super(), method)(part, window)
+        return getattr(super(), method)(part, window)

@@ -141,7 +141,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """`step` is the group's, as `swarmfill.restore` gives it."""
         self.state.require_values()
-        self._take_live()
+        if self._take_live():
+            self._keep_own_work()
         self._restart()
         return super()._found(config, size, step)
 
@@ -346,9 +347,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._wind(self._step)
         syncer.resume(self._step)
 
-    def _take_live(self) -> None:
-        for part in range(self._schedule.parts):
-            self._live.read_changed(part, self._synced.weights(part))
+    def _take_live(self) -> bool:
+        """Whether that has changed any synced weight."""
+        parts = range(self._schedule.parts)
+        return sum(self._live.read_changed(part, self._synced.weights(part)) for part in parts) > 0
 
     def _own_tensors(self) -> list[torch.Tensor]:
         return list(self._synced.tensors.values())

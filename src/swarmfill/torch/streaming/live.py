@@ -58,11 +58,13 @@ class Live:
         for _, param, own, flat in self._pieces(part) if self._reads else ():
             out[flat] = param.reshape(-1)[own]
 
-    def read_changed(self, part: int, out: torch.Tensor) -> None:
+    def read_changed(self, part: int, out: torch.Tensor) -> bool:
         """Leaves what the parameters were written from, which may have more precision."""
+        changed = False
         for _, param, own, flat in self._pieces(part) if self._reads else ():
             if not torch.equal(out[flat].to(param), values := param.reshape(-1)[own]):
-                out[flat] = values
+                out[flat], changed = values, True
+        return changed
 
     def write(self, part: int, values: torch.Tensor) -> None:
         for param, rows, own, flat in self._pieces(part):
