@@ -9,7 +9,9 @@ told from a hook that has changed the rate. The saved rate stays, and a warning 
 step that had no gradient. Their files say the same of the rate. A program that restores with 0.5 has changed the first, and must get 0.5, and has not changed
 the second, which must keep 0.01/16. Playing the hook from step 0 would tell them apart, but it would also log, evaluate and write to the weights again.
 
-That argument does not cover `ReduceLROnPlateau`, whose rate falls only by its known factor. No fix for it was tried.
+That argument does not cover `ReduceLROnPlateau`, whose rate falls only by its known factor. A rate from which no number of reductions leads to the
+saved one now applies (`tests/torch/test_restore.py::test_a_rate_that_no_plateau_leads_from_is_new_beside_an_old_checkpoint`). One from which some do, as
+ten times the old rate with a factor of 0.1, is still taken as unchanged.
 
 Test: `tests/known/test_training.py::test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint`, which is expected to
 fail.

@@ -133,8 +133,15 @@ def with_and_without_a_master(config, scheme, kind, master=Master):
     torch.testing.assert_close(jobs[0].weights(), jobs[1].weights(), atol=0.005, rtol=0)
 
 
+class Tabled(Listing):
+    """As TRAC does, it has one table of copies, by parameter."""
+
+    def master(self, param):
+        return self.state["masters"].setdefault(param, param.detach().clone())
+
+
 @both_dilocos
-@pytest.mark.parametrize("master", [Master, Listing, Choosy])
+@pytest.mark.parametrize("master", [Master, Listing, Choosy, Tabled])
 def test_an_optimizers_own_copy_of_the_weights_follows_each_sync(configs, scheme, master):
     with_and_without_a_master(configs[0], scheme, "plain", master)
 
@@ -157,6 +164,36 @@ def test_a_copy_that_was_made_before_a_restore_does_not_undo_it(configs, tmp_pat
     torch.testing.assert_close(second.weights(), first.weights())
 
 
+class Early(Listing):
+    def __init__(self, params, lr):
+        super().__init__(params, lr)
+        for param in self.params:
+            self.master(param)
+
+
+@both_dilocos
+@pytest.mark.parametrize("garbage", [0.0, math.nan, 1e38])
+def test_copies_of_an_empty_model_do_not_wipe_what_it_loads(configs, tmp_path, scheme, garbage):
+    def of_an_empty_model(params, lr):
+        params = list(params)
+        for param in params:
+            param.detach().fill_(garbage)
+        return Early(params, lr)
+
+    with Job(scheme).replica.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+    jobs = Job(scheme, of_an_empty_model), Job(scheme)
+    for job in jobs:
+        with job.replica.found(configs[0], step=swarmfill.restore(job.replica.state, path)) as w:
+            job.run(w, 8)
+    torch.testing.assert_close(jobs[0].weights(), jobs[1].weights(), atol=0.005, rtol=0)
+
+
+def FTRL(params, lr):
+    """It works the weights out from two sums, which resemble nothing."""
+    return pytest.importorskip("pytorch_optimizer").FTRL(params, lr, beta=1.0)
+
+
 class Hidden(Master):
     def master(self, param):
         return self.state[param].setdefault("masters", [param.detach().clone()])[0]
@@ -169,7 +206,7 @@ class Aside(Master):
 
 
 @both_dilocos
-@pytest.mark.parametrize("optimizer", [Hidden, Aside])
+@pytest.mark.parametrize("optimizer", [Hidden, Aside, FTRL])
 def test_an_optimizer_whose_copies_no_sync_can_reach_is_refused(scheme, optimizer):
     with pytest.raises(UnsupportedValue, match=optimizer.__name__):
         Job(scheme, optimizer)

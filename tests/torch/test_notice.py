@@ -61,7 +61,12 @@ def notice_to_one_rank(config, chosen):
             signal.raise_signal(signal.SIGTERM)
         heard = noticed.wait(30)
         job.step(worker)
-        return heard
+        noticed.clear()
+        job.step(worker)
+        dist.barrier()
+        if dist.get_rank() == chosen:  # The first was survived.
+            signal.raise_signal(signal.SIGTERM)
+        return heard and noticed.wait(30)
 
 
 @pytest.mark.parametrize("chosen", [0, 2])

@@ -1,7 +1,6 @@
 """What a training loop may do on each rank of a worker, and what is refused at the start."""
 
 import copy
-import time
 
 import pytest
 import torch
@@ -187,10 +186,14 @@ def test_weights_add_up_and_a_batch_with_fewer_samples_than_ranks_counts_once(la
 def steady(config, scheme):
     job = Job(scheme, "plain")
     with job.replica.found(config) as worker:
+        while not told("stands by"):
+            job.step(worker)
+            tell("founded")
+            if scheme == "replica":  # It would outrun the replay of a joiner on a busy core.
+                hear("stands by")
         while not told("counted"):
             job.step(worker)
-            tell("stepped past it" if told("stands by") else "founded")
-            time.sleep(0.1)  # At full speed it would outrun the replay of a joiner on a busy core.
+            tell("stepped past it")
     return job.weights()["frozen.weight"]
 
 
@@ -221,3 +224,22 @@ def standing_by(config, scheme, other):
 def test_a_refusal_reaches_every_rank_and_any_rank_promotes_a_standby(lab, scheme, other):
     founder = lab.start(1, steady, lab.config("a"), scheme)
     assert lab.run(2, standing_by, lab.config("b", "a"), scheme, other) == lab.results(founder) * 2
+
+
+def with_sparse_rows(config):
+    """Row 0 has gradients that cancel between the ranks, and row 1 is never looked up."""
+    table = torch.nn.Embedding.from_pretrained(torch.ones(3, 2), False, sparse=True)
+    model = torch.nn.parallel.DistributedDataParallel(table)
+    optimizer = torch.optim.SparseAdam(table.parameters(), 0.1)
+    moves = []
+    with Replica(model, optimizer).found(config) as worker:
+        for factors in (1.0, 1.0), (1.0, -1.0), (0.0, 0.0):
+            before = table.weight.detach().clone()
+            (model(torch.tensor([0])).sum() * factors[dist.get_rank()]).backward()
+            worker.commit()
+            moves.append((table.weight != before).any(1).tolist())
+    return moves
+
+
+def test_sparse_adam_steps_a_row_whose_gradient_is_zero_among_ranks(lab):
+    assert lab.run(2, with_sparse_rows, lab.config("a")) == [[[True, False, False]] * 3] * 2

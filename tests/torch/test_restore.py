@@ -180,6 +180,14 @@ def test_a_joiners_own_rate_does_not_get_into_the_checkpoint():
     assert Run(by_hand).restore(joiner)["lr"] == first["lr"]
 
 
+@pytest.mark.parametrize(("given", "reduced"), [(0.01, True), (0.5, False), (1e-9, False)])
+def test_a_rate_that_no_plateau_leads_from_is_new_beside_an_old_checkpoint(given, reduced):
+    first = Run(plateau).train(6)
+    first.state._began = b""  # As in checkpoints of versions 1 and 2.
+    assert first["lr"] < 0.01
+    assert Run(plateau, lr=given).restore(first)["lr"] == (first["lr"] if reduced else given)
+
+
 def test_a_plateau_keeps_its_reductions_under_a_new_patience():
     first = Run(plateau).train(6)
     second = Run(plateau, wait=50).restore(first)

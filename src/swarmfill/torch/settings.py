@@ -38,6 +38,7 @@ _OF_PHASES = ("_schedulers", "_milestones", "_schedule_phases")
 """A scheduler's lists that do not go by group."""
 _CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
 _SCHEDULED = ("lr", "betas", "momentum")
+_ROUNDING = 1.001
 
 
 class Settings:
@@ -119,10 +120,29 @@ class Settings:
                 ]
                 for group, first in zip(groups, probed.get(name, ()), strict=False):
                     group.update(first)
+                if steady:
+                    self._infer_plateau(name, groups, saved)
                 began[name] = _choices(target, {"param_groups": groups})
             elif stock and isinstance(target, LRScheduler | GradScaler):
                 began[name] = _choices(target, {k: v for k, v in state.items() if k != "scale"})
         return tensors.pack((began, trained if self._steady else b""))
+
+    def _infer_plateau(
+        self, name: str, groups: list[dict[str, Any]], saved: Mapping[str, Any]
+    ) -> None:
+        """If no number of reductions leads from the program's rate to the saved one, it is new."""
+        schedulers = self._schedulers_of(self._optimizers[name])
+        if len(schedulers) != 1 or "factor" not in (state := saved.get(min(schedulers), {})):
+            return
+        if not isinstance(schedulers[min(schedulers)], ReduceLROnPlateau):
+            return
+        each = groups, saved[name]["param_groups"], self._rates[name], state["min_lrs"]
+        for group, theirs, ours, least in zip(*each, strict=False):
+            rate, reached = float(ours["lr"]), float(theirs["lr"])
+            while reached > 0 and rate > max(reached * _ROUNDING, least):
+                rate = max(rate * state["factor"], least)
+            if rate * _ROUNDING < reached:
+                group["lr"] = theirs["lr"]
 
     def try_out(self, changes: Changes) -> None:
         """Some settings, such as `amsgrad`, need state that the saved optimizer never made."""

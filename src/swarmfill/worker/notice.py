@@ -31,7 +31,7 @@ class Notice:
 
     def __init__(self) -> None:
         self.came_at = self._held_at = math.inf
-        self.holds = self.held = False
+        self.holds = self.held = self._knows = False
         self.tell_others: Callable[[], object] = bool
         """Runs when it can be held no longer, so that every other rank `hears` of it."""
         self._timer: threading.Timer | None = None
@@ -60,9 +60,13 @@ class Notice:
 
     def hears(self) -> None:
         """From any thread. Another rank's handler is about to run, and so must this one's."""
-        if self.came_at == math.inf and isinstance(signal.getsignal(signal.SIGTERM), _Handler):
-            self.came_at, self._held_at, self.held = time.monotonic(), -math.inf, True
+        if not self._knows and isinstance(signal.getsignal(signal.SIGTERM), _Handler):
+            self._knows, self._held_at, self.held = True, -math.inf, True
             os.kill(os.getpid(), signal.SIGTERM)
+
+    def meet(self) -> None:
+        """All ranks have been in one call, so whatever one `hears` from now on is a new notice."""
+        self._knows = self.held
 
     def close(self) -> None:
         try:
@@ -98,7 +102,7 @@ class _Handler:
         """A fork inherits it, and a later handler of the program's may call it."""
         notices = list(_open) if os.getpid() == self._pid else []
         for each in notices:
-            each.came_at = min(each.came_at, time.monotonic())
+            each.came_at, each._knows = min(each.came_at, time.monotonic()), True
         in_front = signal.getsignal(number) is self
         if not any(in_front and each.holds and each._hold() for each in notices):
             self.own(number, frame)

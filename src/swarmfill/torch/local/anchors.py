@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import logging
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -46,7 +46,9 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
             still = _Trial(optimizer, 0)
             keys = still.keys()
             there, moved = _Trial(optimizer, 1), _Trial(optimizer, 0)
-            moved.move(keys)
+            for each in (still, there, moved):  # A sum may follow the weights only at first.
+                each.end()
+            moved.move(keys, there)
             ends = [each.end() for each in (still, there, moved)]
     except Exception:  # It may need real shapes, a process group or a closure.
         log.debug("The inner optimizer cannot be tried on tiny parameters.", exc_info=True)
@@ -64,13 +66,25 @@ def keys_seen(optimizer: Optimizer) -> frozenset[Key]:
     """Those under which its real state is close to the weights, taking all parameters together."""
     norms: dict[Key, tuple[float, float]] = {}
     for at, layer in enumerate(layers(optimizer)):
-        for param in stepping.params_of(optimizer):
-            state = layer.state.get(param)
-            for key, value in state.items() if isinstance(state, dict) else ():
-                if pair := _distance_and_size(value, param):
-                    distance, size = norms.get((at, key), (0.0, 0.0))
-                    norms[at, key] = math.hypot(distance, pair[0]), math.hypot(size, pair[1])
+        for key, value, param in _entries(layer, stepping.params_of(optimizer)):
+            if pair := _distance_and_size(value, param):
+                distance, size = norms.get((at, key), (0.0, 0.0))
+                norms[at, key] = math.hypot(distance, pair[0]), math.hypot(size, pair[1])
     return frozenset(key for key, (distance, size) in norms.items() if distance < size * _CLOSE)
+
+
+def keys_in_doubt(optimizer: Optimizer) -> frozenset[Key]:
+    """Those whose tensors are the same as weights that were never set, as after `to_empty`.
+
+    They may be copies, or moments that start from the zeros that such weights often are.
+    """
+    alike: dict[Key, bool] = {}
+    for at, layer in enumerate(layers(optimizer)):
+        for key, value, param in _entries(layer, stepping.params_of(optimizer)):
+            if pair := _comparable(value, param):
+                same = torch.allclose(*pair, rtol=0, atol=0, equal_nan=True)
+                alike[at, key] = same and alike.get((at, key), True)
+    return frozenset(key for key, same in alike.items() if same)
 
 
 def copies_in(
@@ -79,8 +93,9 @@ def copies_in(
     """This rank's rows of each. Most are made in the optimizer's first step."""
     if not keys:
         return []
-    states, rows = [layer.state.get(param, {}) for layer in layers(optimizer)], local(param)
-    found = {id(each): each for at, key in keys if torch.is_tensor(each := states[at].get(key))}
+    held, rows = layers(optimizer), local(param)
+    entries = (_entry(held[at], key, param) for at, key in keys)
+    found = {id(each): each for each in entries if torch.is_tensor(each)}
     owns = (local(each) for each in found.values() if local(each).numel() == rows.numel())
     return [each.view(rows.shape) for each in owns if each.data_ptr() != rows.data_ptr()]
 
@@ -90,13 +105,12 @@ class _Trial:
 
     def __init__(self, optimizer: Optimizer, far: int) -> None:
         self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
-        self._params, self._shifts = list[torch.Tensor](), list[torch.Tensor]()
+        self._params: list[torch.Tensor] = []
         for group, real in zip(groups, optimizer.param_groups, strict=True):
             for like in real["params"][:1]:
                 values, shift = (self._noise(like) * 64 for _ in range(2))
                 group["params"] = [trial.parameter(values + far * shift, like)]
                 self._params += group["params"]
-                self._shifts.append(shift)
         self._optimizer = trial.copy_of(optimizer, groups)
         self._step()
 
@@ -104,13 +118,14 @@ class _Trial:
         return frozenset(
             (at, key)
             for at, layer in enumerate(layers(self._optimizer))
-            for param in self._params
-            for key, value in layer.state.get(param, {}).items()
+            for key, value, param in _entries(layer, self._params)
             if _resembles(value, param)
         )
 
-    def move(self, keys: frozenset[Key]) -> None:
-        for param, shift in zip(self._params, self._shifts, strict=True):
+    def move(self, keys: frozenset[Key], to: _Trial) -> None:
+        """As a sync does, to weights that the optimizer could have reached."""
+        for param, theirs in zip(self._params, to._params, strict=True):
+            shift = (theirs - param).detach()
             for each in (param.detach(), *copies_in(self._optimizer, keys, param)):
                 each.add_(shift.to(each.device))
 
@@ -129,12 +144,34 @@ class _Trial:
         return trial.noise(self._bits, [4] * max(like.ndim, 1), like.dtype, like.device)
 
 
+def _entries(layer: Any, params: Iterable[torch.Tensor]) -> Iterator[tuple[Any, Any, torch.Tensor]]:
+    """Each key with its value for each of the parameters."""
+    tables = [key for key in layer.state if isinstance(key, str)]
+    for param in params:
+        own = layer.state.get(param)
+        for key in [*tables, *(own if isinstance(own, dict) else ())]:
+            yield key, _entry(layer, key, param), param
+
+
+def _entry(layer: Any, key: Any, param: torch.Tensor) -> Any:
+    """Most have `state[param][key]`, and a wrapper such as TRAC has `state[key][param]`."""
+    own, table = layer.state.get(param), layer.state.get(key)
+    if isinstance(own, dict) and key in own:
+        return own[key]
+    return table.get(param) if isinstance(table, dict) else None
+
+
 def _resembles(value: object, param: torch.Tensor) -> bool:
     pair = _distance_and_size(value, param)
     return pair is not None and pair[0] <= pair[1] * _CLOSE
 
 
 def _distance_and_size(value: object, param: torch.Tensor) -> tuple[float, float] | None:
+    pair = _comparable(value, param)
+    return pair and (float((pair[0] - pair[1]).norm()), float(pair[0].norm()))
+
+
+def _comparable(value: object, param: torch.Tensor) -> tuple[torch.Tensor, torch.Tensor] | None:
     """None unless the value could be a copy of the parameter."""
     if not (torch.is_tensor(value) and value.is_floating_point()) or value.is_sparse:
         return None
@@ -142,7 +179,7 @@ def _distance_and_size(value: object, param: torch.Tensor) -> tuple[float, float
     if ours.numel() != theirs.numel() or ours.data_ptr() == theirs.data_ptr():
         return None
     ours, theirs = (each.flatten().float().cpu() for each in (ours, theirs))
-    return float((ours - theirs).norm()), float(ours.norm())
+    return ours, theirs
 
 
 def _aside(optimizer: Optimizer) -> Iterator[tuple[str, Any]]:

@@ -10,7 +10,7 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
-from swarmfill.torch.local.anchors import copies_in, keys_of_copies, keys_seen
+from swarmfill.torch.local.anchors import copies_in, keys_in_doubt, keys_of_copies, keys_seen
 from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import within
@@ -44,12 +44,33 @@ class InnerOptimizer:
         self._keys = keys_seen(optimizer) if tried is None else tried
         self._untried = tried is None
         """Its first real step has to show which copies it makes."""
+        self._in_doubt = keys_in_doubt(optimizer) - self._keys if self._untried else frozenset()
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
         self._counters: dict[tuple[int, str], Any] = {}
         """By group and key, the first value of each number that a step has changed, or None."""
 
     def step(self) -> None:
+        if self._in_doubt:
+            self._step_in_doubt()
+        else:
+            self._step()
+
+    def _step_in_doubt(self) -> None:
+        """If it writes copies of an empty model to the weights, the step is taken again."""
+        rows = [local(param) for param in stepping.params_of(self.optimizer)]
+        before = [each.to("cpu", copy=True) for each in rows]
+        self._step()
+        stale = self._in_doubt & (self._keys | keys_in_doubt(self.optimizer))
+        self._in_doubt = frozenset()
+        if stale:
+            self._keys |= stale
+            for each, values in zip(rows, before, strict=True):
+                each.copy_(values)
+            self.reset()
+            self._step()
+
+    def _step(self) -> None:
         groups = [] if self._is_ours else self.optimizer.param_groups
         before = [self._numbers_in(group) for group in groups]
         firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]

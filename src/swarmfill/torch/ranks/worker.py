@@ -199,6 +199,7 @@ class RankWorker(Worker):
         self._view = view if self._team.node.leads else msgspec.convert(view, _View)
         if self._view.noticed:
             self._notice.deliver()
+        self._notice.meet()
         return result if self._team.node.leads else msgspec.convert(result, kind)
 
 
