@@ -12,13 +12,10 @@ import pytest
 
 import swarmfill
 from swarmfill import transfer
-from swarmfill.group.events import TURN, Spot
 from swarmfill.lab import scenario
 from swarmfill.net.authority import throwaway_run
-from swarmfill.state import arrays
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch.wall import Wall
-from swarmfill.worker.hasher import Hasher
 from tests.faults.playing import Played
 from tests.net.test_tuning import eventually, followers, host  # noqa: F401
 from tests.transfer import test_stays as stays
@@ -89,14 +86,15 @@ def test_small_arrays_are_pulled_at_a_pace_of_200_000_in_2_s(tmp_path):
         assert time.monotonic() - began < 0.2
 
 
-@known("every read transposes whole arrays, and cannot give way to a step")
-def test_a_narrow_spot_does_not_copy_a_whole_state_of_transposed_arrays(monkeypatch):
-    state, copied, bytes_of = {"w": np.ones((512, 512)).T}, [], arrays.bytes_of
-    monkeypatch.setattr(
-        arrays, "bytes_of", lambda each: copied.append(each.nbytes) or bytes_of(each)
-    )
-    Hasher().root(Tree(state), Spot(0, TURN // 64))
-    assert sum(copied) < state["w"].nbytes / 2
+@known("every read transposes the arrays on one thread", strict=False)
+def test_a_transposed_state_is_hashed_about_as_fast_as_any_other():
+    def cost_s(array):
+        began = time.process_time()
+        transfer.root_of(Tree({"w": array}).capture())
+        return time.process_time() - began
+
+    array = np.ones((2048, 2048), np.float32)
+    assert min(cost_s(array.T) for _ in range(3)) < 2 * min(cost_s(array) for _ in range(3))
 
 
 @known("on one thread a sync of 7B parameters in 25 parts takes over its 1.6 s", strict=False)

@@ -2,13 +2,61 @@
 
 from __future__ import annotations
 
+import bisect
 import functools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from swarmfill import _native
 from swarmfill.bulk.blocks import Span, thread_count
+from swarmfill.state.buffers import Gradual, Lazy
 from swarmfill.state.layout import Capture, Load
 from swarmfill.state.store import Cutter, Range, Scan, Store, own_store
+
+
+class _Laid:
+    """Some of the buffers, end to end."""
+
+    def __init__(self, buffers: Sequence[memoryview], places: Sequence[int]) -> None:
+        self._places = places  # Their id is not given to others while this is kept.
+        self._graduals: list[Gradual] = []
+        self._ends: list[int] = []
+        if not isinstance(buffers, Lazy):
+            self.memory = _native.Memory(list(map(buffers.__getitem__, places)))
+            return
+        views, end = list[memoryview](), 0
+        for each in map(buffers.unfilled, places):
+            views.append(each.buffer if isinstance(each, Gradual) else each)
+            end += views[-1].nbytes
+            if isinstance(each, Gradual):
+                self._graduals.append(each)
+                self._ends.append(end)
+        self.memory = _native.Memory(views)
+
+    def slabs(self, start: int, size: int) -> Iterator[tuple[Gradual, int]]:
+        """What has to be filled before these bytes are read."""
+        for at in range(bisect.bisect(self._ends, start), len(self._ends)):
+            gradual = self._graduals[at]
+            inner = start - self._ends[at] + len(gradual.buffer)
+            if inner + size <= 0:
+                return
+            yield from ((gradual, slab) for slab in gradual.slabs(inner, inner + size))
+
+
+class _FillingScan:
+    def __init__(self, scan: Scan, wanted: Sequence[tuple[_Laid, int, int]]) -> None:
+        self._scan, self._wanted, self._cancelled = scan, wanted, False
+
+    def run(self, threads: int, /) -> list[bytes] | None:
+        for laid, start, size in self._wanted:
+            for gradual, slab in laid.slabs(start, size):
+                if self._cancelled:
+                    return None
+                gradual.fill(slab)
+        return self._scan.run(threads)
+
+    def cancel(self) -> None:
+        self._cancelled = True
+        self._scan.cancel()
 
 
 class HostStore:
@@ -16,17 +64,18 @@ class HostStore:
 
     def __init__(self, buffers: Sequence[memoryview]) -> None:
         self._buffers = buffers
-        self._memories: dict[int, tuple[Sequence[int], _native.Memory]] = {}
+        self._memories: dict[int, _Laid] = {}
 
-    def _span(self, wanted: Range) -> Span:
-        places, start, size = wanted
+    def _laid(self, places: Sequence[int]) -> _Laid:
         if id(places) not in self._memories:
-            self._memories[id(places)] = places, _native.Memory(self.memory(places))
-        return self._memories[id(places)][1], start, size
+            self._memories[id(places)] = _Laid(self._buffers, places)
+        return self._memories[id(places)]
 
     def scan(self, ranges: Sequence[Range], copies: Sequence[memoryview] | None = None) -> Scan:
-        spans = list(map(self._span, ranges))
-        return _native.Scan(spans) if copies is None else _native.Scan(spans, list(copies))
+        wanted = [(self._laid(places), start, size) for places, start, size in ranges]
+        spans = [(laid.memory, start, size) for laid, start, size in wanted]
+        scan = _native.Scan(spans) if copies is None else _native.Scan(spans, list(copies))
+        return _FillingScan(scan, wanted) if isinstance(self._buffers, Lazy) else scan
 
     def write(self, ranges: Sequence[Range], contents: Sequence[memoryview]) -> None:
         spans, targets = list[Span](), list[memoryview]()
