@@ -8,8 +8,10 @@ behind or was outvoted, `poll` repairs it, and tries for as long as the pull is 
 **Cause.** A pull writes into the caller's arrays, so it runs on the caller's thread, and the
 retries are one loop.
 
-**Tried.** Leaving the pull to the next `commit` was considered. The worker would then compute a
-whole step, which is minutes where `poll` is used, on a state that is known to be useless. Putting
+**Tried.** Leaving the pull to the next `commit` was built. The test below passed. But the worker then
+computes a whole step, which is minutes where `poll` is used, on a state that is known to be useless.
+And one that only polls is never repaired: after 20 polls it had pulled 0 times and was still at its old
+step, where today the first poll repairs it. It was not kept. Putting
 the repair aside after a refusal was studied, and not built. One try alone waits for up to `founder_wait_s`,
 each `poll` would copy the state aside again, and between tries the worker has no rank and may have no step.
 A `poll` that never waits needs a pull into a second copy of the state.

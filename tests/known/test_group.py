@@ -4,8 +4,6 @@ import pytest
 
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
-from swarmfill.lab.simulator import story
-from swarmfill.lab.simulator.violation import Violation
 from swarmfill.worker import effects
 from tests.simulator.staging import group
 from tests.worker.test_life import RUN, member, standing, stepped
@@ -49,8 +47,3 @@ def test_two_operators_on_two_sides_of_a_partition_start_one_run():
     world.heal()
     world.timeline.run(15)
     assert len({each.life.run for each in world.live()}) == 1
-
-
-@pytest.mark.xfail(reason="only voters try a newcomer", raises=Violation, strict=False)
-def test_a_newcomer_that_only_its_own_lab_can_dial_costs_no_gradient():
-    story.play(320601000)

@@ -10,6 +10,7 @@ from swarmfill.group.membership.eviction import Inquiry
 from swarmfill.group.membership.heartbeats import Beats
 from swarmfill.group.membership.reachability import Knocker, Reports
 from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.world import World
 from swarmfill.transfer.fetch.roster import Roster
 from swarmfill.transfer.fetch.wall import Wall
@@ -112,7 +113,31 @@ def test_the_first_outsider_stalls_no_sum_in_stripes_twice():
     assert_all_train(world)
 
 
-def test_an_owner_that_only_its_own_lab_can_dial_loses_its_stripes_and_no_gradient():
+def test_a_newcomer_that_only_its_own_lab_can_dial_costs_no_gradient():
+    assert_needs_its_rule(lambda: play(320601000), Knocker, "_newcomers", lambda self: [])
+
+
+def test_a_newcomer_behind_the_only_voters_nat_is_found_hidden():
+    def story():
+        world = labs("AABBB")
+        assert view(world).voters == ("w0",)
+        world.join(Host("near", "a", nat="A"))
+        world.timeline.run(5)
+        assert {*view(world).members} - {*view(world).hidden} == {"w0"}
+        assert "near" in view(world).hidden
+        world.join(Host("open", "c"))
+        world.timeline.run(5)
+        assert {*view(world).members} - {*view(world).hidden} == {"w0", "open"}
+
+    assert_needs_its_rule(story, Knocker, "_newcomers", lambda self: [])
+
+
+@pytest.mark.parametrize("tried", [True, False])
+def test_an_owner_that_only_its_own_lab_can_dial_loses_its_stripes_and_no_gradient(
+    tried, monkeypatch
+):
+    if not tried:
+        monkeypatch.setattr(Knocker, "_newcomers", lambda self: [])
     world = labs("AABBB", striped=True)
     assert view(world).voters == ("w0",)
     joiner = world.join(Host("near", "a", nat="A"))

@@ -8,7 +8,7 @@ Until a knock fails, a member is taken to be reachable, and a wrong guess costs 
 from __future__ import annotations
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from swarmfill.group.context import Context
@@ -38,12 +38,14 @@ class Knocker:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._doors: dict[Member, _Door] = {}
+        self._known: Mapping[str, Member] = {}
 
     def poll(self) -> None:
         context, view, now = self._context, self._context.view, self._context.clock.now
         doors = {m: door for m, door in self._doors.items() if view.has(m.name, m.incarnation)}
         first_s = _FIRST_S if view.started else 0.0
-        for name in view.members if context.voter else view.voters:
+        newcomers = self._newcomers()
+        for name in view.members if context.voter else (*view.voters, *newcomers):
             if name != context.me.name and view.members[name] not in doors:
                 doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
         self._doors, hidden, healed_at = doors, {*view.hidden}, context.peers.returned_at
@@ -59,6 +61,14 @@ class Knocker:
         for member, door in due[:_AT_ONCE]:
             door.since, door.knocked_at = math.inf, now
             context.outputs.append(Knock(member))
+
+    def _newcomers(self) -> list[str]:
+        """A hidden member tries them too, since the voters may all be behind a newcomer's NAT."""
+        view = self._context.view
+        known, self._known = self._known, view.members
+        if known is view.members or not known or self._context.me.name not in view.hidden:
+            return []
+        return [name for name, member in view.members.items() if known.get(name) != member]
 
     def relinked(self, address: str) -> None:
         """Its link was replaced, perhaps because its address has lapsed."""
