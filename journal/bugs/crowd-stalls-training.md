@@ -12,6 +12,11 @@ Only four cores that others shared were at hand, and the lab reported that the m
 in every run that gave a report. Steps took up to 5 s and 1.5 s, which says nothing of the cause. It
 needs an idle machine of 32 cores, and a bisection from 8fad8a0.
 
+The test's scenario (12 MB, three donors, steps of 0.4 s) was later played at df6785d, on four cores
+of a host with a load of 35 to 96. The longest gap between steps was 0.42 s with 2 joiners, 0.68 and
+0.72 s with 8, and 1.30 and 1.20 s with 25. So the test's eight joiners do not always show the stall.
+With 25, 28 workers shared those cores, so the gap could not be laid to the links. No fix was tried.
+
 **Test.**
 `tests/known/test_views.py::test_a_crowd_on_the_same_donors_costs_the_group_under_a_second`, which a
 busy machine fails too.
