@@ -11,7 +11,7 @@ from torch.distributed.fsdp import fully_shard
 
 import swarmfill
 from swarmfill import Sampler, checkpoint
-from swarmfill.torch import DiLoCo, StreamingDiLoCo
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from tests.torch.support import replicated, together
 from tests.torch.test_bad_data import LENGTH, Samples
 from tests.torch.test_streaming import PATIENCE_S, wait_for
@@ -245,3 +245,48 @@ def test_a_process_that_founds_the_run_again_repeats_no_sample(configs, streams,
             model[0].data.copy_(synced)
     weights = replica.synced()["0"] if streams else model[0]
     assert sampler.done and weights.round().unique().tolist() == [-1]
+
+
+@pytest.mark.parametrize("scheme", [Replica, DiLoCo, StreamingDiLoCo])
+def test_a_gradient_that_was_never_committed_is_not_taken_into_the_next_run(configs, scheme):
+    model, steps = torch.nn.Linear(4, 4), {} if scheme is Replica else {"inner_steps": 4}
+    optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+    replica = scheme(model, optimizer, sampler=Sampler(60, **steps), **steps)
+    with pytest.raises(OSError, match="away"), replica.found(configs[0]) as worker:
+        for _ in worker.batches(range(60)):
+            model.weight.sum().backward()
+            raise OSError("the metrics server is away")
+    with replica.found(configs[0], step=worker.core.step):
+        assert model.weight.grad is None
+
+
+def founded_again(configs, lives, last_line):
+    """The workers leave at a step at which a sync is due, and the first then goes on alone."""
+
+    def train(index, worker, last=None):
+        with worker:
+            for batch in worker.batches(range(lives[0].length)):
+                lives[index].model[0][:, batch].sum().backward()
+                worker.commit()
+                if last and worker.step >= last:
+                    last_line(lives[index])
+                    break
+        return worker.core.step
+
+    step = together(configs, [each.replica for each in lives], lambda *a: train(*a, 35))[0]
+    train(0, lives[0].replica.found(configs[0], step=step))
+    return (lives[0].weights() > -0.1).sum(1).tolist()
+
+
+def test_weights_that_a_program_loads_before_it_leaves_are_not_taken_for_its_own_work(configs):
+    def load(trainer):
+        trainer.model.load_state_dict(trainer.replica.synced())
+
+    missed = founded_again(configs, [Trainer(240, inner_steps=20, parts=4, overlap=3)], load)
+    assert sum(map(bool, missed)) <= 1  # At most one sync is late: see the next test.
+
+
+@pytest.mark.xfail(strict=False, reason="`found` takes the model's weights, which lack that sync.")
+def test_a_sync_that_lands_while_a_worker_leaves_is_in_the_run_that_it_founds_again(configs):
+    lives = [Trainer(240, inner_steps=20, parts=4) for _ in range(2)]
+    assert founded_again(configs, lives, lambda _: None) == [0] * 4

@@ -79,6 +79,7 @@ class DiLoCo(LocalTraining[Caller]):
         self._inner_steps = inner_steps = require_whole("inner_steps", inner_steps, 1)
         samplers, settings = sampler_entries(sampler, inner_steps)
         super().__init__(sampler, after_load)
+        self._model = model
         weights, self.team = open_model(model, constant_buffers, local_buffers, device)
         self._inner = self._spread(
             weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm, inner_steps)

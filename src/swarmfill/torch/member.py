@@ -53,6 +53,8 @@ class GaveUp(WorkerClosed):
 class Training(ABC):
     """A model and the rule by which the group changes it."""
 
+    _model: torch.nn.Module
+    _has_entered = False
     state: TorchState
     division: Division
     seeded: SeededGuard
@@ -68,18 +70,27 @@ class Training(ABC):
 
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
+        self._drop_gradients()
         enter = functools.partial(self._found, config, size, step)
         return self.team.found(enter) if self.team else enter()
 
     def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
         """Overwrites this model with the group's, and returns once this worker is a member."""
+        self._drop_gradients()
         enter = functools.partial(self._join, config, on_progress)
         return self.team.join(enter, config.reuse_state) if self.team else enter()
 
     def standby(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Standby:
         """Like `join`, but stops short of membership. Call `wait` next."""
+        self._drop_gradients()
         enter = functools.partial(self._standby, config, on_progress)
         return self.team.standby(enter, config.reuse_state) if self.team else enter()
+
+    def _drop_gradients(self) -> None:
+        """One that an earlier worker never committed is of a batch that is dealt again."""
+        if self._has_entered:
+            self._model.zero_grad()
+        self._has_entered = True
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         self.state.begin_run()

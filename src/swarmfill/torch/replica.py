@@ -99,6 +99,7 @@ class Replica(Training):
         objects |= samplers
         settings: dict[str, Any] = {**of_sampler, **self.further_settings}
         self._scaler = scaler if scaler and scaler.is_enabled() else None
+        self._model = model
         self._weights, self.team = open_model(model, constant_buffers, local_buffers, device)
         if team := self.team:
             team.step_whole(self._optimizers.values(), self._schedulers, self._scaler, extra or {})

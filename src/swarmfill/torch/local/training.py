@@ -83,6 +83,7 @@ class LocalTraining(Training, Generic[D]):
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
         self._left_versions: list[int] = []
+        """The parameters', at the end of its last commit."""
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         self.state.notes[_RATES] = self._inner.rates.read()
@@ -126,7 +127,6 @@ class LocalTraining(Training, Generic[D]):
             delegate.close()
             self._delegate = self.state.before_load = None
             self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
-            self._left_versions = self._versions()
             self._borrower.close()
 
     def save(self, core: api.Worker, path: Path | str) -> Path:
@@ -192,6 +192,7 @@ class LocalTraining(Training, Generic[D]):
         self.state.schedules = self._inner.shared_schedules()
         if self._delegate:
             self._delegate.rates = self._inner.rates.read()
+            self._left_versions = self._versions()
 
     def _hear_rates(self, update: Update, said: Mapping[str, Rates | None]) -> None:
         notes = self.state.notes

@@ -88,6 +88,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._named = {name: float(value) for name, value in given.items() if value is not None}
         rule = Rule(bits, self._named.get("outer_rate", 1.0), self._named.get("outer_momentum", 0))
         inner_steps = require_whole("inner_steps", inner_steps, 1)
+        self._model = model
         weights, team = open_model(model, constant_buffers, local_buffers, device)
         self.team = team
         self._inner = self._spread(
