@@ -186,3 +186,15 @@ def test_a_voter_that_has_skipped_the_last_update_does_not_stand_in_for_its_hold
         world.leave(name)
     world.timeline.run(30)
     assert world.workers[slow].step >= step
+
+
+@pytest.mark.parametrize("after_s", [3.0, 3.4, 3.8, 4.2, 4.6, 5.0])
+def test_a_busy_voter_does_not_resign_in_favor_of_a_member_that_has_just_died(after_s):
+    world = group("aa")
+    take_steps(world, 20)
+    world.pause("w0", 12, trainer_only=True)
+    world.timeline.run(after_s)
+    assert view(world).voters == ("w0",)
+    world.kill("w1", silent=True)
+    world.timeline.run(15)
+    take_steps(world, 5)
