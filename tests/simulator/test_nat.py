@@ -349,3 +349,14 @@ def test_a_run_is_recovered_from_a_survivor_that_can_be_dialled():
     world.recover(world.live())
     world.timeline.run(20)
     assert world.whole()
+
+
+def test_a_paused_member_of_a_lab_comes_back_while_the_only_open_member_hangs():
+    world = one_open("xxx")
+    world.pause("w0", 1000, trainer_only=True)
+    world.timeline.run(10)
+    world.pause("h2", 6)
+    world.timeline.run(5.9)
+    assert "h2" not in view(world).members
+    world.timeline.run(20)
+    assert "h2" in view(world).ranked
