@@ -15,6 +15,7 @@ if none is a juror. Its sidecar votes and relays, and steps go without its gradi
 waited 30 s for a juror's word.
 
 **Cost.** If it sleeps for longer than the log lasts, it cannot pull from the hidden members, and only relays from then on. Joins wait
-while its trainer hangs.
+while its trainer hangs. The fix caused two bugs, of [its vote](hung-open-member-keeps-the-only-vote.md) and of
+[witnesses](kept-open-member-locks-out-the-paused.md). [One cause is left](dropped-open-member-cannot-return.md).
 
 **Tests.** `tests/simulator/test_nat.py::test_the_last_member_that_can_be_dialled_stays_while_its_trainer_is_busy` and the one after it.

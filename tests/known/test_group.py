@@ -6,6 +6,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.worker import effects
 from tests.simulator.staging import group
+from tests.simulator.test_nat import one_open
 from tests.worker.test_life import RUN, member, standing, stepped
 
 
@@ -47,3 +48,13 @@ def test_two_operators_on_two_sides_of_a_partition_start_one_run():
     world.heal()
     world.timeline.run(15)
     assert len({each.life.run for each in world.live()}) == 1
+
+
+@known("a dropped worker has to dial a juror")
+def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it():
+    world = one_open("xxx")
+    world.pause("w0", 16, trainer_only=True)
+    world.timeline.run(8)
+    world.pause("w0", 6)
+    world.timeline.run(40)
+    assert world.whole()

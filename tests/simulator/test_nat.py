@@ -360,3 +360,23 @@ def test_a_paused_member_of_a_lab_comes_back_while_the_only_open_member_hangs():
     assert "h2" not in view(world).members
     world.timeline.run(20)
     assert "h2" in view(world).ranked
+
+
+@pytest.mark.parametrize("job", [{}, {"striped": True}])
+@pytest.mark.parametrize("nats", ["x", "xx", "xxx", "xxxxxx"])
+def test_a_lab_goes_on_if_the_only_open_member_hangs_and_is_then_killed(nats, job):
+    world = one_open(nats, **job)
+    world.pause("w0", 1000, trainer_only=True)
+    world.timeline.run(12)
+    world.kill("w0")
+    world.timeline.run(15)
+    take_steps(world, 5)
+
+
+def test_a_member_of_a_lab_that_has_just_come_back_does_not_pass_for_the_open_one():
+    world = one_open("xxx")
+    world.pause("w0", 16, trainer_only=True)
+    world.timeline.run(8)
+    world.pause("h0", 6)
+    world.timeline.run(38)
+    assert world.whole()

@@ -22,6 +22,7 @@ def choose(
     untried: Collection[str] = (),
     shrinking: bool = False,
     overdue: Collection[str] = (),
+    hung: Collection[str] = (),
 ) -> tuple[str, ...]:
     """An odd number of seasoned members, spread over the regions, and as before if possible.
 
@@ -40,8 +41,15 @@ def choose(
         spares = [name for name in pool if name in hidden and name not in suspects]
         pool = _sound(eligible(reachable, seasoned, current, suspects), suspects)
         # Two hidden voters might have no link, but one has a link to every other voter.
+        spares.sort(key=lambda name: name not in current)
         if len(pool) % 2 == 0 and len(pool) < MAX_VOTERS:
-            pool += sorted(spares, key=lambda name: name not in current)[:1]
+            pool += spares[:1]
+        elif len(pool) == 1 and pool[0] in hung:
+            # It may be killed next. While it lives, it links two that cannot reach each other.
+            if len(spares) > 1:
+                pool += spares[:2]
+            elif len(members) == 2:
+                pool = spares or pool
     count = seats(len(pool))
     sizes = Counter(member.region for member in members.values() if member.stable or not stable)
     taken: Counter[str] = Counter()
