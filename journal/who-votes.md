@@ -18,7 +18,7 @@ has accepted is proposed again unchanged, as Paxos requires.
 
 The call or its answer may be [queued behind a gradient](bugs/leave-behind-a-slow-gradient-ends-run.md).
 Its bytes are [no answer](bugs/leaver-hands-the-vote-to-a-frozen-sender.md), so the old voters wait for one,
-unless another candidate can have the seat.
+unless another candidate can have the seat. [A new connection](bugs/leavers-outstay-their-notice.md) gets one past the queue.
 
 One that is silent is watched, so it is a suspect within 0.7 s and others are chosen. When seats
 are given up, most of the next voters are never suspects. If only suspects are left they get the run

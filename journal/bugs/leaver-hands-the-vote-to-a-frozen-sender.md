@@ -22,8 +22,8 @@ none after.
 leave left one voter among four, and one death then stopped the run in 4 of 10 tries. If all were overdue it seated any
 of them, the frozen one included.
 
-**Cost.** If most of the possible next voters are behind a payload, a voter's leave or eviction waits until that has
-crossed, where it took 0.7 s. Sums of 5 MB and more have streams of their own, and delay no answer.
+**Cost.** If most of the possible next voters are behind a payload, a voter's leave or eviction waited until that had
+crossed, [until they were also knocked at](leavers-outstay-their-notice.md). Sums of 5 MB and more have streams of their own, and delay no answer.
 
 **Tests.** `tests/simulator/test_last_step.py::test_a_member_whose_last_bytes_are_still_arriving_is_not_made_the_only_voter`
 and the three after it.

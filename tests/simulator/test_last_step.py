@@ -198,3 +198,18 @@ def test_a_busy_voter_does_not_resign_in_favor_of_a_member_that_has_just_died(af
     world.kill("w1", silent=True)
     world.timeline.run(15)
     take_steps(world, 5)
+
+
+@pytest.mark.parametrize("frozen", [None, "w3", "w4"])
+def test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_full(frozen):
+    world = group("abcde", update_bytes=4_000_000)
+    next_step(world)
+    slow_down(world, ["w3", "w4"], 0.002)
+    world.fault("two links", "are slow")
+    world.timeline.run(1.5)
+    if frozen:
+        world.pause(frozen, 100)
+    for name in ("w0", "w1", "w2"):
+        world.leave(name)
+    world.timeline.run(LEAVE_S)
+    assert {*view(world).voters} <= {"w3", "w4"} - {frozen}

@@ -403,6 +403,8 @@ class Knock(msgspec.Struct, frozen=True):
     """Asks the driver whether a new connection gets through to this member."""
 
     member: Member
+    call: int = 0
+    """The number of the roll call that asks, if one does."""
 
 
 class Examine(msgspec.Struct, frozen=True):

@@ -317,7 +317,9 @@ class GroupService:
             elif isinstance(output, Disconnect):
                 self._links.release(output.address)
             elif isinstance(output, Knock):
-                self._knocks.add(task := asyncio.create_task(self._knock(output.member)))
+                self._knocks.add(
+                    task := asyncio.create_task(self._knock(output.member, output.call))
+                )
                 task.add_done_callback(self._knocks.discard)
             elif isinstance(output, Examine):
                 self.examine(functools.partial(self._attest, output), output.step)
@@ -331,9 +333,9 @@ class GroupService:
     def _attest(self, asked: Examine, held: tuple[int, bytes] | None) -> None:
         self._tell(lambda _: seconds.answer(self._node.context, asked, held))
 
-    async def _knock(self, member: Member) -> None:
+    async def _knock(self, member: Member, call: int) -> None:
         reached = await knock(member.name, member.address, self._credentials)
-        self._tell(lambda _: self._node.knocked(member, reached))
+        self._tell(lambda _: self._node.knocked(member, reached, call))
 
     def _take_touched(self, size_bytes: int) -> memoryview:
         """Other threads fault its pages in, since fresh ones can cost more than their bytes."""

@@ -133,7 +133,7 @@ class Sidecar:
             elif isinstance(output, Disconnect):
                 self._network.disconnect(self, output.address)
             elif isinstance(output, Knock):
-                done = functools.partial(self.node.knocked, output.member)
+                done = functools.partial(self.node.knocked, output.member, call=output.call)
                 self._network.knock(self, output.member.address, done)
             elif isinstance(output, Examine):
                 self.donor.attest(output)
