@@ -12,6 +12,7 @@ with no lock daemon. Neither real file system was tried.
 **Fix.** There a draft has a random name, a pull's too, and needs no lock. One that nobody has written for an hour is a dead
 writer's.
 
-**Cost.** There `--resume` begins from `FILE`, and never from an interrupted pull. Writers do not take turns.
+**Cost.** There `--resume` begins from `FILE`, and never from an interrupted pull.
+At first writers took no turns there, which [lost a file](lockless-saves-overwrite-the-confirmed.md).
 
 **Test.** `tests/worker/test_checkpoint_writers.py::test_a_file_system_with_no_locks_takes_checkpoints`

@@ -12,6 +12,7 @@ refusal any news started the next pull.
 
 **Fix.** An overdue notice refuses the repair, wherever it waits. The old state then comes back as after any refusal, and
 the call returns before it takes more news. A copy that was outvoted cannot be saved, so its repair goes on.
+So does [that of a former run's copy](abandoned-repair-saves-rejected-bytes.md).
 
 **Cost.** A repair that would have ended a moment later is given up. That happens once, or a program that trains on after
 its notice would never finish a repair of over 5 s. Under DiLoCo another thread repairs, and a save still waits for it.

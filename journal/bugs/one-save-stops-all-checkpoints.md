@@ -1,6 +1,6 @@
 # With room for two checkpoints, one `worker.save` ends all saving
 
-Subject: Operators. Rank 2. Fixed.
+Subject: Operators. Rank 2. Open.
 
 **Found by.** An independent test of the fixes, by a model.
 
@@ -14,9 +14,10 @@ spared, and only a new confirmed file, for which there is no room, would free ei
 | --- | --- |
 | Write over the unconfirmed `FILE` | If the run dies during the pull, a step that was reported as saved is lost. |
 | Delete the confirmed file once the run has answered | If the pull fails, or one worker vouches for it, no confirmed file is left. |
-| **Pull into memory, and delete the confirmed file for a better confirmed state in hand** | Chosen. `FILE` is never touched, and the next pull finds room as usual. |
+| Pull into memory, and delete the confirmed file for a better confirmed state in hand | Built in de96da7, and undone: [a deletion may free nothing](confirmed-file-deleted-in-vain.md). |
 
-**Cost.** That one pull holds the state in memory, and only if twice as much is free. If it is killed while it copies
-that to the disk, only the unconfirmed `FILE` is left. See [what is left](room-for-two-is-full.md).
+**Why it stays.** Three different states must exist at once, in room for two: `FILE` until its successor is on the disk, the last
+confirmed one until another is, and the new one. Each of these ways can lose one of the first two. The writer refuses by name and
+deletes nothing.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_confirmed_state_in_hand_replaces_the_last_confirmed_file`
+**Test.** `tests/worker/test_checkpoint_writers.py::test_a_pull_follows_a_save_on_a_disk_with_room_for_two`

@@ -9,10 +9,9 @@ with status 0, some after 30 s, and none saved the real run.
 
 **Cause.** The addresses of every run that trained went to one puller, which took the highest step and mixed their votes.
 
-**Fix.** `pull` takes the run that a worker entered last, and names it to the puller. It then saves the other beside `FILE`,
-and warns. Saving only the later run lost: one that was founded by mistake would end the real run's checkpoints. So if the
-later run is behind `FILE`, the other is placed as usual.
+**Fix.** `pull` chooses one run, names it to the puller, and warns of the other. The first fix saved both, the later one first,
+and [let a stray run end the checkpoints](stray-run-ends-the-real-runs-checkpoints.md). That file has the present rule.
 
-**Cost.** Two pulls each time, for as long as both train.
+**Cost.** One run is not saved, and [it can be the real one](two-live-runs-look-alike.md).
 
-**Test.** `tests/worker/test_checkpoint_salvage.py::test_of_two_runs_that_train_both_are_saved`
+**Test.** `tests/worker/test_checkpoint_salvage.py::test_of_two_runs_that_train_one_is_saved_and_the_other_named`

@@ -96,39 +96,59 @@ def training(run, name, step):  # noqa: F811
 
 
 @pytest.mark.parametrize("saved_before", [False, True])
-def test_of_two_runs_that_train_both_are_saved(run, saved_before):  # noqa: F811
-    """The later one takes the name, unless it is behind the file, as when founded by mistake."""
+def test_of_two_runs_that_train_one_is_saved_and_the_other_named(run, saved_before, caplog):  # noqa: F811
+    """The later one is saved, unless it is behind the file, as when founded by mistake."""
     with training(run, "a", 90_000) as former:
         if saved_before:
             checkpoint.pull(run.config("timer", former), run.file)
         with training(run, "b", 7) as later:
-            pulled, _ = checkpoint.pull(run.config("timer", former, later), run.file)
-    assert pulled.step < 90_000
+            _, placed = checkpoint.pull(run.config("timer", former, later), run.file)
+            assert f"apart, at {(later if saved_before else former).address}," in caplog.text
+    assert placed.path == run.file
 
     def began_at(path):
         swarmfill.restore(state := {"w": np.full(4, 0)}, path)
         return state["w"][0]
 
-    assert began_at(run.file) == (90_000 if saved_before else 7)
-    assert {*map(began_at, run.file.parent.glob("step.*"))} == {7, 90_000}
+    assert {*map(began_at, run.file.parent.glob("step.*"))} == {90_000 if saved_before else 7}
 
 
-def test_a_later_run_that_cannot_be_pulled_does_not_cost_the_other_its_file(run, monkeypatch):  # noqa: F811
-    def refused_by_b(saver, draft, reuse, neighbors, *rest):
-        if later.address in neighbors:
-            raise swarmfill.JoinRefused("it has no step to give")
-        return fetch(saver, draft, reuse, neighbors, *rest)
+def chosen(monkeypatch, last, **runs):
+    """Each run is its step and its number of members. They were entered in this order."""
+    given = {
+        name: SimpleNamespace(
+            name=name,
+            unit="step",
+            trainer={"entered_at_s": float(at)},
+            group=GroupStatus(name, Traffic(), name.encode().hex(), True, step, 0, (None,) * size),
+        )
+        for at, (name, (step, size)) in enumerate(runs.items())
+    }
 
-    fetch = saving._Saver._fetch
-    monkeypatch.setattr(saving._Saver, "_fetch", refused_by_b)
-    with (
-        training(run, "a", 90_000) as former,
-        training(run, "b", 7) as later,
-        pytest.raises(swarmfill.JoinRefused),
-    ):
-        checkpoint.pull(run.config("timer", former, later), run.file)
-    (saved,) = run.file.parent.glob("step.*")
-    assert saved != run.file and checkpoint.read(saved, "read")[0].step >= 90_000
+    async def ask_all(*_):
+        return given, {}
+
+    monkeypatch.setattr(salvage, "ask_all", ask_all)
+    return asyncio.run(salvage.plan(list(given), SimpleNamespace(name="timer"), None, last)).run
+
+
+@pytest.mark.parametrize(
+    ("last", "runs"),
+    [
+        ((b"real", 50), {"real": (60, 1), "stray": (4, 3)}),
+        ((b"real", 50), {"real": (60, 3), "stray": (55, 1)}),
+        ((b"real", 50), {"real": (60, 1), "stray": (70, 1)}),
+        ((b"woken", 50), {"woken": (900, 1), "real": (60, 3)}),
+        ((b"real", 50), {"woken": (900, 1), "real": (60, 1)}),
+        pytest.param(
+            (b"woken", 50),
+            {"woken": (60, 1), "real": (70, 1)},
+            marks=pytest.mark.xfail(reason="It looks just like the third.", strict=True),
+        ),
+    ],
+)
+def test_of_two_runs_that_train_the_real_one_is_chosen(monkeypatch, last, runs):
+    assert chosen(monkeypatch, last, **runs) == b"real"
 
 
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):

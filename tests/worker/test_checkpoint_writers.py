@@ -77,6 +77,45 @@ def test_a_file_system_with_no_locks_takes_checkpoints(site, monkeypatch, code):
     assert steps_in(site.folder) == [1, 2, 3]
 
 
+@pytest.fixture
+def no_locks(monkeypatch):
+    def unsupported(*_):
+        raise OSError(errno.ENOSYS, "Function not implemented")
+
+    monkeypatch.setattr(fcntl, "flock", unsupported)
+
+
+def test_with_no_locks_writers_still_take_turns(site, monkeypatch, no_locks):
+    site.save(1)
+    with monkeypatch.context() as patch, writers.turn(site.path):
+        patch.setattr(writers, "TURN_S", 0.1)
+        assert site.save(2) != site.path
+    assert site.save(3) == site.path
+
+
+def test_with_no_locks_a_dead_writers_turn_costs_the_name_once(site, monkeypatch, no_locks):
+    site.path.with_name(f".{site.path.name}.held").mkdir()
+    with monkeypatch.context() as patch:
+        patch.setattr(writers, "TURN_S", 0.1)
+        assert site.save(1) != site.path
+    assert site.save(2) == site.path
+
+
+def test_a_writer_that_ignores_the_turn_does_not_cost_the_old_file(site, monkeypatch):
+    def overtaken(*given):
+        monkeypatch.setattr(retention, "_objection", objection)
+        site.save(2)
+        return objection(*given)
+
+    site.save(1)
+    objection = retention._objection
+    monkeypatch.setattr(writers, "turn", lambda _: contextlib.nullcontext(True))
+    monkeypatch.setattr(retention, "_objection", overtaken)
+    with contextlib.suppress(swarmfill.SwarmfillError):
+        site.save(3)
+    assert steps_in(site.folder) == [1, 2, 3]
+
+
 def test_a_writer_that_hangs_in_its_turn_costs_only_the_name(site, monkeypatch):
     with writers.turn(site.path):
         monkeypatch.setattr(writers, "TURN_S", 0.1)
@@ -214,22 +253,22 @@ def vouched_by_two(monkeypatch):
     )
 
 
-@pytest.mark.parametrize("quota", [False, True])
-@pytest.mark.parametrize("lack", ["", "memory", "a second witness", "a sound state"])
-def test_a_confirmed_state_in_hand_replaces_the_last_confirmed_file(site, monkeypatch, lack, quota):
+def test_the_last_confirmed_file_stays_if_deleting_it_would_free_nothing(site, monkeypatch):
+    """As when a backup has it open, or the file system has snapshots."""
+
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space")
+
     state = {"w": np.ones(1 << 17)}
-    with monkeypatch.context() as patch:
-        vouched_by_two(patch)
-        site.pull(1, state)
+    vouched_by_two(monkeypatch)
+    site.pull(1, state)
     site.save(2, state=state)
-    limit(monkeypatch, site.folder, 2.5, quota)
-    if lack != "a second witness":
-        vouched_by_two(monkeypatch)
-    state["w"][7] = np.nan if lack == "a sound state" else 3
-    with pytest.raises(swarmfill.SwarmfillError) if lack else contextlib.nullcontext():
-        site.pull(3, state, resume=True, free_memory=lambda: 0 if lack == "memory" else 1 << 40)
-    assert steps_in(site.folder) == ([1, 2] if lack else [2, 3])
-    assert swarmfill.restore(state, site.path) == (2 if lack else 3)
+    limit(monkeypatch, site.folder, 2.5)
+    monkeypatch.setattr(os, "posix_fallocate", full)
+    site.server.publish(3, Tree(state))
+    given = [str(site.path), *site.config.neighbors, "--credentials", str(site.config.credentials)]
+    assert "No space" in CliRunner().invoke(main, ["pull", *given]).output
+    assert steps_in(site.folder) == [1, 2]
 
 
 @pytest.mark.parametrize("killed", [False, True])

@@ -117,6 +117,44 @@ def test_a_notice_ends_a_repair_once(group, tmp_path, noticed, parted, moment): 
 
 
 @pytest.mark.timeout(60)
+def test_a_notice_does_not_bring_back_a_state_from_before_a_recovery(group, noticed):  # noqa: F811
+    group.start("ab")
+    with group.enter("x", Trainer(seed=9)) as worker:
+        commit_until_used(worker)
+        engine, custody, step = worker._engine, worker._engine.life._custody, worker.step
+        custody.offered = custody.offered._replace(run=b"a former run")
+        receive = engine.sidecar.receive
+        behind = [[events.Behind("it was rejected", engine.life.run, ())]]
+        engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
+        engine.notice.is_overdue = lambda _: engine._repairing
+        engine.on_revert = lambda: pytest.fail("The repair was given up.")
+        commit_until_used(worker)
+        assert not behind and worker.step > step
+
+
+@pytest.mark.timeout(60)
+def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypatch, noticed):  # noqa: F811
+    group.start("ab")
+    with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:
+        engine, first = spare._engine, spare._engine.life.step
+        apply = engine._apply
+
+        def slowly(update):
+            assert update.step < first + 4, "It went on through its backlog."
+            group.pass_steps(2)
+            apply(update)
+
+        group.pass_steps(6)
+        engine._apply = slowly
+        signal.raise_signal(signal.SIGTERM)
+        worker = spare.wait()
+        assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+        engine._apply = apply
+        monkeypatch.setattr(notice, "WAIT_S", 60.0)
+        group.assert_trains_alike(worker, trainer)
+
+
+@pytest.mark.timeout(60)
 def test_a_notice_ends_a_standbys_wait_and_it_can_go_on(group, tmp_path, monkeypatch, noticed):  # noqa: F811
     group.start("ab")
     with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import errno
-import io
 import itertools
 import logging
 import os
@@ -16,7 +15,6 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
-from swarmfill import _native
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import file_store, history, retention, writers
 from swarmfill.checkpoint.copies import EARLIER, LONGEST_LABEL_BYTES, Copy, named
@@ -27,7 +25,6 @@ from swarmfill.state.layout import Description
 log = logging.getLogger(__name__)
 
 _PAGE_BYTES = 4096
-_SPARE_MEMORY_BYTES = 256 << 20
 
 
 class _Saved(Exception):
@@ -39,18 +36,11 @@ class Draft:
 
     A worker's `own` has another name, so that any number can save at once, and beside a pull.
     No file is deleted for a draft before `load`, when a state is known to be there.
-
-    The last confirmed file makes way only for a confirmed state that is whole. If nothing else
-    can make way, the pull fills memory first, provided that `free_memory` is ample.
     """
 
-    def __init__(
-        self, path: Path, resume: bool, own: bool = False, free_memory: Callable[[], int] = int
-    ) -> None:
-        self._resume, self._own, self._free_memory = resume, own, free_memory
+    def __init__(self, path: Path, resume: bool, own: bool = False) -> None:
+        self._resume, self._own = resume, own
         self.description = Description((), b"", b"")
-        self._memory: IO[Any] | None = None
-        self._in_hand: Copy | None = None
         self._path: Path | None = None
         self._file: IO[Any]
         self._worthless = self._resumable = False
@@ -79,7 +69,7 @@ class Draft:
 
     def load(self, description: Description) -> Draft:
         self._begin(description)
-        room, size = file_store.room_in(self._filled), os.fstat(self._filled.fileno()).st_size
+        room, size = file_store.room_in(self._file), self._size()
         spare = size - form.LENGTH.size - room - description.nbytes
         fits = 0 < room <= form.MAX_HEADER_BYTES and (
             spare >= 0 if form.tail(description) else spare == 0
@@ -87,18 +77,18 @@ class Draft:
         if not (self._resume and fits):
             room = _room_for(form.header(form.Contents(description, 0, b"", b"")))
         self._resume = True  # A retry at a newer step keeps what has arrived.
-        self._resize(form.LENGTH.size + room + description.nbytes, may_hold=not self._own)
+        self._reserve(form.LENGTH.size + room + description.nbytes)
         with self._writing():
-            file_store.write_at(self._filled, 0, form.LENGTH.pack(room) + b"\0")  # None opens this.
+            file_store.write_at(self._file, 0, form.LENGTH.pack(room) + b"\0")  # None opens this.
         return self
 
     def buffers(self) -> NoReturn:
         raise TypeError("a checkpoint that is being pulled is written through its store")
 
     def store(self) -> file_store.FileStore:
-        head = memoryview(form.LENGTH.pack(file_store.room_in(self._filled)))
+        head = memoryview(form.LENGTH.pack(file_store.room_in(self._file)))
         places = form.places(head, self.description.tensors)
-        return file_store.FileStore(self._filled, places, self._unwritable)
+        return file_store.FileStore(self._file, places, self._unwritable)
 
     def finish(self, description: Description) -> None:
         self.description = description
@@ -106,17 +96,12 @@ class Draft:
     def publish(self, contents: form.Contents, keep: int | None = None, doubt: str = "") -> Placed:
         """With no `keep`, it deletes no more than the last writer of this name was told to."""
         text = form.header(contents := self._noted(contents, keep))
-        room, description = file_store.room_in(self._filled), self.description
+        room, description = file_store.room_in(self._file), self.description
         if len(text) > room:  # The values have grown since the room was set aside.
             room = _room_for(text)
-        self._resize(size := _size_of(description, room))
+        self._reserve(_size_of(description, room))
         with self._writing():
-            file_store.seal(self._filled, room, text, description)
-        if self._memory:
-            self._in_hand = None if doubt else Copy(file_store.path_of(self._memory))
-            self._reserve(size)
-            with self._writing():
-                self._copy_from(self._memory)
+            file_store.seal(self._file, room, text, description)
         return self.place(contents, doubt)
 
     def write(self, contents: form.Contents, tensors: Iterable[memoryview]) -> form.Contents:
@@ -182,10 +167,6 @@ class Draft:
         linked_as = self._target.name if self._through_link else ""
         return dataclasses.replace(contents, keep=keep, linked_as=linked_as)
 
-    @property
-    def _filled(self) -> IO[Any]:
-        return self._memory or self._file
-
     def _claim(self) -> None:
         try:
             self._path, self._file, self._resumable = writers.claim(self._target, not self._own)
@@ -216,35 +197,17 @@ class Draft:
 
     def _release(self) -> None:
         self._beating.close()
-        self._in_hand = None
-        if self._memory:
-            self._memory.close()
         if self._path and not self._file.closed:
             writers.release(self._file)
 
     def _size(self) -> int:
         return os.fstat(self._file.fileno()).st_size
 
-    def _resize(self, size: int, may_hold: bool = False) -> None:
-        if not self._memory:
-            self._reserve(size, may_hold)
-        if self._memory:
-            with self._writing():
-                self._memory.truncate(size)
-
-    def _reserve(self, size: int, may_hold: bool = False) -> None:
+    def _reserve(self, size: int) -> None:
         try:
             self._make_room(size - self._size(), lambda: self._allocate(size))
         except OSError as error:
-            if not (may_hold and error.errno in history.FULL and self._should_hold(size)):
-                self._give_up(f"Cannot set aside {size:,} bytes in {self._target.parent}", error)
-            self._memory = io.FileIO(_native.memory_file(), "r+")
-
-    def _should_hold(self, size: int) -> bool:
-        """It leaves as much again, since a trainer on this machine may need more at any time."""
-        spared = retention.spared_bytes(self._target)
-        fits = spared > 0 and history.has_room(self._target.parent, size - self._size() - spared)
-        return fits and self._free_memory() >= 2 * size + _SPARE_MEMORY_BYTES
+            self._give_up(f"Cannot set aside {size:,} bytes in {self._target.parent}", error)
 
     def _allocate(self, size: int) -> None:
         self._file.truncate(before := min(size, self._size()))
@@ -276,7 +239,7 @@ class Draft:
             writers.tidy(target, short_of_room=True)
             try:
                 if not fits():
-                    found = retention.expendable(target, self._in_hand)
+                    found = retention.expendable(target)
                     found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, folder, size, take)
             except OSError as error:

@@ -66,7 +66,7 @@ def _claim_shared(target: Path) -> tuple[Path, IO[Any]]:
 
 @contextlib.contextmanager
 def turn(target: Path) -> Iterator[bool]:
-    """False if another writer kept its turn too long. Where nothing can be locked, all go on."""
+    """False if another writer kept its turn too long."""
     path, give_up_at = target.with_name(f".{target.name}.turn"), time.monotonic() + TURN_S
     with contextlib.ExitStack() as stack:
         while ours := time.monotonic() < give_up_at:
@@ -75,7 +75,9 @@ def turn(target: Path) -> Iterator[bool]:
             except BlockingIOError:
                 time.sleep(LOOK_EVERY_S)
                 continue
-            except OSError:
+            except OSError as error:
+                if error.errno in _NO_LOCKS:
+                    ours = stack.enter_context(_turn_without_locks(path.with_suffix(".held")))
                 break
             stack.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A fork would keep it alive.
             stack.callback(history.delete, path)
@@ -83,6 +85,41 @@ def turn(target: Path) -> Iterator[bool]:
                 os.fchmod(file.fileno(), 0o666)  # For other users' writers.
             break
         yield ours
+
+
+@contextlib.contextmanager
+def _turn_without_locks(folder: Path) -> Iterator[bool]:
+    """Only one writer can make a folder. One that shows no beat for a whole wait is a dead one's.
+
+    Whoever removes that does not take the turn, since several may find it dead at once.
+    """
+    first, give_up_at = _modified_ns(folder), time.monotonic() + TURN_S
+    with contextlib.ExitStack() as stack:
+        while ours := time.monotonic() < give_up_at:
+            try:
+                folder.mkdir()
+            except FileExistsError:
+                time.sleep(LOOK_EVERY_S)
+                continue
+            except OSError:  # A full disk must still be cleared.
+                break
+            stack.callback(_remove, folder)
+            stack.enter_context(beating(folder))
+            break
+        if not ours and first and _modified_ns(folder) == first:
+            _remove(folder)
+        yield ours
+
+
+def _modified_ns(path: Path) -> int:
+    with contextlib.suppress(OSError):
+        return path.stat().st_mtime_ns
+    return 0
+
+
+def _remove(folder: Path) -> None:
+    with contextlib.suppress(OSError):
+        folder.rmdir()
 
 
 class Others:
@@ -157,8 +194,7 @@ def _last_beat_ns(path: Path) -> int:
         if path.stat().st_size:
             _lock(path, os.O_RDONLY).close()
     except BlockingIOError:
-        with contextlib.suppress(OSError):
-            return path.stat().st_mtime_ns
+        return _modified_ns(path)
     except OSError:
         pass
     return 0

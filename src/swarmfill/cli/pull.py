@@ -18,7 +18,6 @@ from swarmfill.checkpoint.history import KEEP
 from swarmfill.cli.options import json_option, talks_to_group
 from swarmfill.config import Config
 from swarmfill.transfer import Progress
-from swarmfill.worker.headroom import free_memory_bytes
 
 SAVED_BESIDE = 4
 
@@ -80,13 +79,7 @@ def pull(
             bar.update(task, completed=now.verified_bytes, total=now.total_bytes)
 
         pulled, placed = checkpoint.pull(
-            config,
-            file,
-            resume=resume,
-            keep=keep,
-            wanted=wanted,
-            on_progress=show,
-            free_memory=free_memory_bytes,
+            config, file, resume=resume, keep=keep, wanted=wanted, on_progress=show
         )
     took_s = time.monotonic() - started
     if as_json:

@@ -31,7 +31,7 @@ class Custody:
             yield from self.discard()
         if not self._keeping and (trusted or self.offered):
             self._keeping, self.kept = True, self.offered
-            yield effects.Keep(offered=self.offered is not None)
+            yield effects.Keep(self.offered.run if self.offered else None)
 
     def discard(self) -> _Flow:
         if self._keeping:

@@ -45,8 +45,8 @@ class Keep:
     through any number of pulls and updates, until `Revert` or `Discard`.
     """
 
-    offered: bool = False
-    """It is verified, and is published again if the repair is refused."""
+    run: bytes | None = None
+    """Whose it is, if it is verified, and so is published again if the repair is refused."""
 
 
 @dataclass(frozen=True)

@@ -93,7 +93,8 @@ class Engine:
         self._backup, self._cadence = Backup(), Cadence()
         self.means = Means()
         self._published_step = self._kept_step = 0
-        self._kept_outvoted = self._kept_offered = False
+        self._kept_outvoted = False
+        self._kept_run: bytes | None = None
         self._repairing = False
         """From the start of a pull until its state is verified, and so published."""
         self.on_revert: Callable[[], None] | None = None
@@ -158,7 +159,9 @@ class Engine:
                 except StopIteration as stray:
                     raise RuntimeError("a callback raised StopIteration") from stray
                 else:
-                    effect = flow.send(result)
+                    published, effect = isinstance(effect, effects.Publish), flow.send(result)
+                    if published and since is not None and self._standby_must_save(since):
+                        raise Paused
         except StopIteration as end:
             self._release_puller()
             self._release_dialer()
@@ -260,19 +263,19 @@ class Engine:
                 self._withdraw()
             case effects.Pull():
                 return self._pull(effect)
-            case effects.Keep(offered=offered):
+            case effects.Keep(run=run):
                 self._backup.keep()
-                self._kept_offered = offered
+                self._kept_run = run
                 self._kept_step, self._repairing = self._published_step, True
                 self._kept_outvoted = self.life.credence.strikes > 0
             case effects.Revert():
                 self._has_abandoned |= self._abandoning
                 if (whole := self._revert()) and self.on_revert:
                     self.on_revert()
-                self._kept_offered &= not whole
+                self._kept_run = None if whole else self._kept_run
                 return whole
             case effects.Discard():
-                self._kept_offered = False
+                self._kept_run = None
                 self._backup.discard()
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
@@ -309,12 +312,19 @@ class Engine:
             if due:
                 raise Paused
 
+    def _standby_must_save(self, since: float) -> bool:
+        """One that lags always has news, so it would never come to wait."""
+        settled = self.life.standing_by and self._saver.ready and not self._abandoning
+        return settled and self.notice.is_overdue(since)
+
     def _heed_notice(self) -> None:
         """Gives up a repair, so that the state from before it comes back and can be saved.
 
         It does so only once, or a program that trains on after its notice would never be repaired.
+        A state from before a recovery may be one that the operator has rejected.
         """
-        may = self._repairing and self._kept_offered and not self._has_abandoned
+        present = self._kept_run is not None and self._kept_run == self.life.run
+        may = self._repairing and present and not self._has_abandoned
         if may and self._waiting_since is not None and self.notice.is_overdue(self._waiting_since):
             self._abandoning = True
             raise JoinRefused("a notice of preemption has come")

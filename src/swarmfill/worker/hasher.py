@@ -22,6 +22,7 @@ _ROW_BYTES = 32 << 20
 _MOST_ROWS = 512
 _THREAD_BYTES = 1 << 20
 _WIDE = TURN // 16
+_PIECE_BYTES = 1 << 16
 
 
 class Hasher:
@@ -34,7 +35,7 @@ class Hasher:
         self._wide_costs_s: deque[float] = deque(maxlen=3)
         """A narrow spot that waits for a core looks very dear, and the next would be narrower."""
         self._published_at, self._step_s = time.monotonic(), 0.0
-        self._glanced = b"", 0
+        self._glanced: tuple[bytes, int, list[bytes]] = b"", 0, []
 
     @property
     def cost_s(self) -> float:
@@ -73,8 +74,15 @@ class Hasher:
         return self._hash(capture, EVERYTHING)
 
     def differs_in_one_bit(self, state: State) -> bool:
-        (values, parity), (before, parity_before) = _fold(state.capture()), self._glanced
-        return values == before and (parity ^ parity_before).bit_count() == 1
+        """Changes cancel in the parity, so it only tells which bit of a word to try."""
+        values, parity, hashes = _fold(capture := state.capture())
+        before, parity_before, hashes_before = self._glanced
+        bit = parity ^ parity_before
+        if values != before or bit.bit_count() != 1 or len(hashes) != len(hashes_before):
+            return False
+        pieces = zip(_pieces(capture), hashes, hashes_before, strict=True)
+        changed = [(piece, former) for piece, now, former in pieces if now != former]
+        return len(changed) == 1 and _is_one_flip(*changed[0], bit.bit_length() - 1)
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
@@ -131,13 +139,30 @@ class _Taken:
         return xxhash.xxh3_128_digest(b"".join((self._layout, self._description.values, *hashes)))
 
 
-def _fold(capture: Capture) -> tuple[bytes, int]:
-    """The plain values, and the exclusive or of all the tensors' words."""
+def _fold(capture: Capture) -> tuple[bytes, int, list[bytes]]:
+    """The plain values, the exclusive or of all the tensors' words, and each piece's hash."""
     parity = 0
     for buffer in (each.cast("B") for each in capture.buffers() if each.nbytes):
-        words = np.frombuffer(buffer, np.uint64, len(buffer) // 8)
-        parity ^= int(np.bitwise_xor.reduce(words)) ^ int.from_bytes(buffer[words.nbytes :])
-    return capture.describe().values, parity
+        words = np.frombuffer(buffer, "<u8", len(buffer) // 8)
+        tail = int.from_bytes(buffer[words.nbytes :], "little")
+        parity ^= int(np.bitwise_xor.reduce(words)) ^ tail
+    return capture.describe().values, parity, [*map(xxhash.xxh3_128_digest, _pieces(capture))]
+
+
+def _pieces(capture: Capture) -> Iterator[memoryview]:
+    for buffer in (each.cast("B") for each in capture.buffers() if each.nbytes):
+        yield from (buffer[at : at + _PIECE_BYTES] for at in range(0, len(buffer), _PIECE_BYTES))
+
+
+def _is_one_flip(piece: memoryview, former: bytes, bit: int) -> bool:
+    """Whether flipping that bit of one word gives the piece its `former` hash back."""
+    data, mask = bytearray(piece), 1 << bit % 8
+    for at in range(bit // 8, len(data), 8):
+        data[at] ^= mask
+        if xxhash.xxh3_128_digest(data) == former:
+            return True
+        data[at] ^= mask
+    return False
 
 
 def ranges(spot: Spot, size_bytes: int) -> Iterator[tuple[int, int]]:

@@ -1,0 +1,23 @@
+"""Only a change of exactly one bit passes for a fault of the memory."""
+
+import contextlib
+
+import numpy as np
+import pytest
+
+from swarmfill.state.tree import Tree
+from swarmfill.worker.hasher import Hasher
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 3, 5])
+@pytest.mark.parametrize("size", [45, 200_003])
+def test_equal_changes_do_not_cancel(count, size):
+    dice = np.random.default_rng(count)
+    for _ in range(8):
+        data = dice.integers(0, 256, size, np.uint8)
+        state = Tree({"other": np.ones(3), "data": data})
+        with contextlib.closing(Hasher()) as hasher:
+            hasher.glance(state)
+            column = data[dice.integers(8) :: 8]
+            column[dice.choice(len(column), count, replace=False)] ^= 1 << int(dice.integers(8))
+            assert hasher.differs_in_one_bit(state) == (count == 1)
