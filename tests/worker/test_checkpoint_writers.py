@@ -609,3 +609,19 @@ def test_a_folder_of_028297a_opens_whole_and_is_saved_on(site):
         assert [each.name for each in checkpoint.read(path, "read")[0].revocations] == ["thief"]
     assert site.save(5) == site.path
     assert steps_in(site.folder) == [1, 2, 3, 4, 5]
+
+
+@pytest.mark.xfail(reason="It seems freed in vain.", raises=swarmfill.SwarmfillError, strict=True)
+def test_a_save_outlasts_a_writer_that_briefly_takes_the_room_it_has_freed(site, monkeypatch):
+    def taken_once(*given):
+        if not taken and len(steps_in(site.folder)) < 4:
+            taken.append(given)
+            raise OSError(errno.ENOSPC, "No space")
+        allocate(*given)
+
+    for step in range(4):
+        site.save(step)
+    limit(monkeypatch, site.folder, 4.5)
+    taken, allocate = [], os.posix_fallocate
+    monkeypatch.setattr(os, "posix_fallocate", taken_once)
+    assert site.save(4) == site.path
