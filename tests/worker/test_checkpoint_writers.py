@@ -614,7 +614,7 @@ def test_a_folder_of_028297a_opens_whole_and_is_saved_on(site):
 @pytest.mark.xfail(reason="It seems freed in vain.", raises=swarmfill.SwarmfillError, strict=True)
 def test_a_save_outlasts_a_writer_that_briefly_takes_the_room_it_has_freed(site, monkeypatch):
     def taken_once(*given):
-        if not taken and len(steps_in(site.folder)) < 4:
+        if not taken and len([*site.folder.glob("*-earlier.*")]) < 3:
             taken.append(given)
             raise OSError(errno.ENOSPC, "No space")
         allocate(*given)
