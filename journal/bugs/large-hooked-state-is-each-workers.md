@@ -5,8 +5,7 @@ Subject: Connectors. Rank 2. Open.
 **Found by.** The fix for [small states](own-callbacks-state-is-each-workers.md), by a model.
 
 **How it showed.** A registered object with a tensor of 4 KB counts fewer steps on a joiner. An average of the weights that the
-loop keeps would begin there from the joiner's first weights. A warning names the object. A small state also lacks the steps
-that its worker has sat out since its last batch, so a checkpoint that this worker writes just then may be a step behind.
+loop keeps would begin there from the joiner's first weights. A warning names the object.
 
 **Cause.** A commit's note has 4 KiB. Hooks do not run for a step without a batch, and the state after a step's hooks is told
 only with the next step.

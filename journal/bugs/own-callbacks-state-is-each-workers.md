@@ -10,9 +10,9 @@ writes hold that. By reading, Lightning's callbacks and Accelerate's `register_f
 **Cause.** A joiner replays steps without the loop, so no hook runs for them.
 
 **Fix.** Each worker counts the steps that its hooks have run for. The first three ranks put that count and the states in the
-note of each commit, and all do once those have fallen silent. The state with the most steps is replicated. A worker with fewer
-loads it just after its commit, where the teller was when it read it, so the step's remaining hooks run once on both. That
-also mends a member that has sat a step out. An entry that changes during a commit is a clock, or wraps the group's own
+note of each commit, and all do once those have fallen silent. The state with the most steps is replicated. A joiner
+loads it just after its first commit, where the teller was when it read it, so the step's remaining hooks run once on both. To
+mend running members in the same way [was undone](slow-writer-forgets-its-best.md). An entry that changes during a commit is a clock, or wraps the group's own
 state, and is left alone. So are the tools' own callbacks.
 
 **Options that lost.** Seeded state is copied at the join, and would miss the replayed steps. A state that is told only when a

@@ -8,10 +8,10 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** It [loaded a state](own-callbacks-state-is-each-workers.md) that had been through that end, and then ran the end's hooks itself.
 
-**Fix.** A state from a later epoch than the loop's is not loaded. One that is loaded after passing steps is not told on, and is
-loaded again after the next commit, since the worker may make up an evaluation too.
+**Fix.** A state from a later epoch than the loop's is not loaded. A worker may make up an evaluation too, and a second
+load [did not mend that](paused-worker-counts-an-evaluation-twice.md). Now only a joiner loads at all.
 
 **Cost.** None.
 
 **Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once` and
-`test_a_worker_that_has_passed_steps_loads_again_after_what_it_makes_up`
+`test_a_joiner_that_has_passed_steps_loads_only_after_what_it_makes_up`

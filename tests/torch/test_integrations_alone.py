@@ -385,6 +385,62 @@ def test_a_loader_that_chooses_or_changes_its_samples_is_refused(group, loader, 
         fit(group(), loader=loader)
 
 
+class Collator:
+    length = 1
+
+    def __call__(self, samples):
+        return torch.utils.data.default_collate(samples)
+
+    def grow(self):
+        self.length += 1
+
+
+def collating(change, collate=lambda loader: loader.collator):
+    class Collating(torch.utils.data.DataLoader):
+        length = 1
+
+        def __iter__(self):
+            change(self)
+            return super().__iter__()
+
+        def collate(self, samples):
+            return self.collator(samples)
+
+    loader = Collating(DATA, 2)
+    loader.collator, loader.length = Collator(), 1
+    loader.collate_fn = collate(loader)
+    return loader
+
+
+@pytest.mark.parametrize(
+    "loader",
+    [
+        collating(lambda self: setattr(self.collate_fn, "length", 2)),
+        collating(lambda self: setattr(self, "collate_fn", Collator())),
+        collating(lambda self: hasattr(self.collate_fn, "grow") and self.collate_fn.grow()),
+        collating(lambda self: self.collator.grow(), lambda self: self.collator.__call__),
+        collating(lambda self: setattr(self, "length", 2), lambda self: self.collate),
+    ],
+)
+def test_a_loader_that_changes_its_collator_is_refused_and_leaves_it_as_it_was(group, loader):
+    with pytest.raises(ConfigError, match=r"Collating.*Nothing was started"):
+        fit(group(), loader=loader)
+    assert loader.length == loader.collator.length == 1
+
+
+@pytest.mark.parametrize("collate", ["collator", "collate"])
+def test_a_loader_that_only_reads_its_collator_trains(group, collate):
+    loader = collating(lambda self: self.collator.length, lambda self: getattr(self, collate))
+    assert_near(fit(group(), loader=loader), fit(None, loader=loader))
+
+
+@pytest.mark.xfail(reason="The trial cannot see what an __iter__ reaches outside its loader.")
+def test_a_loader_that_changes_its_collator_from_outside_is_refused(group):
+    loader = collating(lambda _: loader.collator.grow())
+    with pytest.raises(ConfigError):
+        fit(group(), loader=loader)
+
+
 def test_a_loader_that_leaves_out_a_later_batch_is_refused_before_its_step(group):
     def without_one(batches):
         return (each for each in batches if not each["input_ids"][0].equal(DATA[16]["input_ids"]))
@@ -716,6 +772,25 @@ def test_a_schedulers_count_may_jump_where_the_worker_has_missed_steps(group):
 
     (loop := Loop(group())).run(turn, epochs=1)
     assert loop.group.step == 7
+
+
+@pytest.mark.parametrize("skipped", [0, 2])
+def test_a_schedulers_count_may_lack_a_skipped_batch_also_after_a_resume(group, skipped):
+    def run(steps, resume):
+        loop, counted = Loop(group()), Steps()
+        loop.accelerator.register_for_checkpointing(counted)
+        if resume:
+            loop.accelerator.load_state("saved")
+        for _ in loop.accelerator.epochs(steps=steps):
+            for batch in loop.loader:
+                if loop.group.step != skipped:
+                    steps_no_scheduler(loop, batch)
+                    counted.count += 1
+                    loop.scheduler.step(counted.count)
+        loop.accelerator.save_state("saved")
+        return counted.count
+
+    assert [run(4, False), run(6, True)] == [3, 5]
 
 
 def test_a_break_in_the_last_epoch_ends_the_run(group):

@@ -109,11 +109,11 @@ def test_a_joiner_has_a_large_state_of_a_registered_object(together):  # noqa: F
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_a_worker_that_commits_beside_a_teller_has_counted_every_step(seed):
-    def worker():
-        return (steps := Steps()), Hooked([Kept.of(steps)], 0)
+def test_a_joiner_takes_the_tellers_count_and_then_keeps_its_own(seed):
+    def worker(steps=None):
+        return (counted := Steps()), Hooked([Kept.of(counted)], steps)
 
-    dice, workers, told = random.Random(seed), [worker() for _ in range(6)], (0, b"")
+    dice, workers, told = random.Random(seed), [worker(0), *(worker() for _ in range(5))], (0, b"")
     for step in range(1, 60):
         if dice.random() < 0.2:
             workers[dice.randrange(1, 6)] = worker()
@@ -123,9 +123,57 @@ def test_a_worker_that_commits_beside_a_teller_has_counted_every_step(seed):
         tellings = [hooked.before_commit(rank, told) for rank, _, hooked in busy]
         told = max([told, *filter(None, tellings)])
         for _, steps, hooked in busy:
+            due = steps.count + 1 if steps.count else step
             hooked.after_commit(step, told)
             steps.count += 1
-            assert steps.count == step
+            assert steps.count == due
+
+
+def test_a_worker_that_falls_behind_keeps_what_only_it_has_noted(alone):  # noqa: F811
+    """While it writes the third step's checkpoint, another worker goes on, and tells."""
+    loop, steps = Loop(group := alone()), Steps()
+    loop.accelerator.register_for_checkpointing(steps)
+    for _ in loop.accelerator.epochs(1):
+        for batch in loop.loader:
+            loop.usual(batch)
+            if group.step == 3:
+                steps.count = -1
+                (theirs := Steps()).count = 5
+                (teller := Hooked([Kept.of(theirs)], 5)).after_commit(5, (0, b""))
+                group.replica.state.notes["hooked"] = teller.before_commit(0, (0, b""))
+    assert steps.count == -1
+
+
+@pytest.mark.xfail(reason="Its hooks do not run, and its state is its own.", strict=False)
+def test_a_worker_that_sits_a_step_out_has_counted_it(together):  # noqa: F811
+    def work(group, _):
+        loop, steps = Loop(own := group(), list(torch.ones(5, 2))), Steps()
+        loop.accelerator.register_for_checkpointing(steps)
+        for _ in loop.accelerator.epochs(4):
+            for batch in loop.loader:
+                loop.usual(batch)
+                steps.count += 1
+        return own.step - steps.count
+
+    assert together(work) == [0, 0]
+
+
+@pytest.mark.parametrize("data", [200, 100], ids=["a resume", "a new stage"])
+def test_all_workers_begin_with_the_state_that_the_founder_restored(together, alone, data):  # noqa: F811
+    def run(group, data, resume, steps):
+        loop, counted, counts = Loop(group, list(torch.ones(data, 2))), Steps(), []
+        loop.accelerator.register_for_checkpointing(counted)
+        if resume:
+            loop.accelerator.load_state("saved")
+        for _ in loop.accelerator.epochs(steps=steps):
+            for batch in loop.loader:
+                counts.append(counted.count)
+                loop.usual(batch)
+                counted.count += 1
+        return loop, counts[0]
+
+    run(alone(), 200, False, 3)[0].accelerator.save_state("saved")
+    assert together(lambda group, index: run(group(), data, not index, 6)[1]) == [3, 3]
 
 
 def test_every_worker_tells_once_the_first_have_fallen_silent():
@@ -136,7 +184,7 @@ def test_every_worker_tells_once_the_first_have_fallen_silent():
 
 def test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared():
     ours, theirs = {"steps": 1, "seconds": 0.0}, {"steps": 0, "seconds": 9.0}
-    hooked, other = (Hooked([Kept(each, each.copy, each.update)], 0) for each in (ours, theirs))
+    hooked, other = (Hooked([Kept(each, each.copy, each.update)], None) for each in (ours, theirs))
     hooked.before_commit(0, (0, b""))
     ours["seconds"] += 1
     hooked.after_commit(1, (0, b""))
@@ -144,10 +192,11 @@ def test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared():
     assert theirs == {"steps": 1, "seconds": 9.0}
 
 
-def test_a_worker_that_has_passed_steps_loads_again_after_what_it_makes_up():
-    teller, late = Hooked([Kept.of(Steps())], 7), Hooked([Kept.of(steps := Steps())], 2)
+def test_a_joiner_that_has_passed_steps_loads_only_after_what_it_makes_up():
+    teller, late = Hooked([Kept.of(Steps())], 7), Hooked([Kept.of(steps := Steps())], None)
     teller.after_commit(8, (0, b""))
     late.after_commit(9, told := teller.before_commit(0, (0, b"")), passed=True)
+    assert late.loads == 0
     steps.count += 1
     teller.after_commit(9, told)
     assert not late.before_commit(1, told)
@@ -184,7 +233,7 @@ def test_a_state_that_cannot_be_told_is_named_and_costs_no_other(state, caplog):
     hooked = Hooked([Kept(odd := Large(), lambda: state, id), Kept.of(steps := Steps())], 0)
     hooked.after_commit(1, (0, b""))
     steps.count = 1
-    Hooked([Kept.of(odd), Kept.of(theirs := Steps())], 0).catch_up(
+    Hooked([Kept.of(odd), Kept.of(theirs := Steps())], None).catch_up(
         hooked.before_commit(0, (0, b""))
     )
     assert theirs.count == 1

@@ -63,7 +63,7 @@ class Accelerator(accelerate.Accelerator):
             )
         group, models, accumulate = self.group, self._models, self.gradient_accumulation_steps
         saved, self._progress.saved = self._progress.saved, None
-        self._accumulate = accumulate
+        self._accumulate, self._begins_anew = accumulate, group.founds and not saved
         group.start(
             models[0] if len(models) == 1 else torch.nn.ModuleList(models),
             self._optimizers,
@@ -367,7 +367,7 @@ class Accelerator(accelerate.Accelerator):
 
     def _require_count(self, scheduler: int, place: Any, step: int) -> None:
         """An argument must only count the steps. It may jump where this worker has missed some."""
-        first = step, 0, step if self.group.founds else place
+        first = step, 0, step if self._begins_anew and step == 1 else place
         due_step, loads, due = self._places.get(scheduler, first)
         if (due_step, loads) == (step, self.group.loads) and place not in (step, due):
             raise ConfigError(

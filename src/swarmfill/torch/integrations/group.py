@@ -150,18 +150,19 @@ class Group:
         plan = Plan(steps, epochs, micro * accumulate, tuple(paces), dropped)
         options = {"clip_norm": clip_norm or None, **self.options, **(further or {})}
         self.replica = PlannedReplica(plan, sampler, model, optimizer, schedulers, scaler, options)
+        given = set(map(id, self._objects().values()))
+        own = [each for each in hooked if id(each.target) not in given]
         if self.founds:
-            self._found(saved, new_stage, tally)
+            self._found(saved, new_stage, tally, own)
         else:
             stages.wait_out(self.config)
             self.worker = self.replica.join(self.config)
+            self._hooked = Hooked(own, None)
+            self._hooked.begin_with(self.replica.state.notes.get("restored"), self.step)
         self._devices = {each.device for each in model.parameters()}
         self.running = self.began = True
         self._tally, self._tally_step, self._looked_at = tally, -1, self.step
         self.follow_tally()
-        given = set(map(id, self._objects().values()))
-        own = (each for each in hooked if id(each.target) not in given)
-        self._hooked = Hooked(own, self.step if self.founds else 0)
 
     def begin_epoch(self) -> None:
         """`next_share` then gives what is left of the group's epoch."""
@@ -279,7 +280,9 @@ class Group:
             seed = xxhash.xxh64_intdigest(own.encode())
             self._own_draws.enter_context(seeded(seed, self._devices))
 
-    def _found(self, saved: Saved | None, new_stage: bool, tally: Tally | None) -> None:
+    def _found(
+        self, saved: Saved | None, new_stage: bool, tally: Tally | None, hooked: Sequence[Kept]
+    ) -> None:
         notes = self.replica.state.notes
         notes["founded_ns"] = time.time_ns()
         if saved:
@@ -287,6 +290,9 @@ class Group:
         if tally:
             notes["tally"] = 0, codec.encode(tally.read())
         step = self.replica.sampler.state["steps"]
+        self._hooked = Hooked(hooked, step)
+        if saved:
+            notes["restored"] = self._hooked.founding()
         self.worker = self.replica.found(self.config, size=self.size, step=step)
 
     def _objects(self) -> dict[str, Any]:

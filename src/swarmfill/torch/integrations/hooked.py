@@ -1,7 +1,8 @@
 """The state of a program's own callbacks and registered objects, which only its loop changes.
 
-A worker's hooks do not run for the steps that it replays or sits out. So a few workers tell their
-state with each commit, and one that has missed steps loads it at the same point of its own step.
+A worker's hooks do not run for the steps that it replays. So a few workers tell their state with
+each commit, and a joiner loads it at the same point of its own first step. After that a worker's
+state is never replaced, since it may hold what only this worker knows, such as its best checkpoint.
 """
 
 from __future__ import annotations
@@ -36,18 +37,28 @@ class Kept(NamedTuple):
 
 
 class Hooked:
-    def __init__(self, objects: Iterable[Kept], steps: int) -> None:
+    def __init__(self, objects: Iterable[Kept], steps: int | None) -> None:
+        """A joiner has no `steps`."""
         self._objects: dict[str, Kept] = {}
         counts = Counter[str]()
         for each in objects:
             counts[kind := type(each.target).__name__] += 1
             self._objects[f"{kind} {counts[kind]}"] = each
-        self._steps = steps
+        self._steps, self._joining = steps or 0, steps is None
         self._before: dict[str, bytes] = {}
         self._own_keys = defaultdict[str, set[Any]](set)
         """Of each state, the entries that every worker keeps to itself."""
         self._tried = False
         self.loads = 0
+
+    def founding(self) -> Told:
+        """What a founder has restored, before any hook of this run."""
+        return self._steps, codec.encode(self._read())
+
+    def begin_with(self, founding: Told | None, step: int) -> None:
+        """For a joiner that is there before the first step."""
+        if founding and founding[0] == step:
+            self._load(founding)
 
     def before_commit(self, rank: int, told: Told) -> Told | None:
         """What to tell. The first ranks do, and every worker once they have fallen silent."""
@@ -58,20 +69,24 @@ class Hooked:
         return self._steps, codec.encode(self._before)
 
     def after_commit(self, step: int, told: Told, passed: bool = False) -> None:
-        """A worker that has `passed` steps may make up an evaluation that the teller has counted.
+        """A joiner that has `passed` steps may make up an evaluation that the teller has counted.
 
-        So it stays a step behind, and loads once more.
+        So it loads nothing before its next batch.
         """
         for name, content in self._read().items():
             if self._before.get(name, content) != content:
                 self._leave_alone(name, *map(tensors.unpack, (self._before[name], content)))
         self._tried = True
-        if not (self.catch_up(told) and passed):
-            self._steps = min(self._steps + 1, step)
+        if not passed:
+            self.catch_up(told)
+            self._joining = False
+        self._steps = min(self._steps + 1, step)
 
-    def catch_up(self, told: Told) -> bool:
-        if told[0] <= self._steps:
-            return False
+    def catch_up(self, told: Told) -> None:
+        if self._joining and told[0] > self._steps:
+            self._load(told)
+
+    def _load(self, told: Told) -> None:
         self._steps, self.loads = told[0], self.loads + 1
         for name, content in codec.decode(told[1]).items():
             if each := self._objects.get(name):
@@ -82,7 +97,6 @@ class Hooked:
                     each.write(state)
                 except Exception as error:
                     self._give_up(name, f"loading it raised {error!r}")
-        return True
 
     def _leave_alone(self, name: str, before: Any, after: Any) -> None:
         """What a commit changes is a clock, or is the group's already."""

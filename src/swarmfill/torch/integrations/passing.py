@@ -20,6 +20,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch.reading import seeded
 
 _TRIED_BATCHES, _LOADED_BATCHES, _TRIED_EPOCHS = 256, 8, 100
+_REPLACED = "dataset", "batch_sampler", "persistent_workers"
 
 
 def is_own(source: Any) -> bool:
@@ -66,12 +67,39 @@ def try_loader(loader: Any, options: Mapping[str, Any], epochs: float | None) ->
 def require_passed(loader: Any, epochs: Sequence[Sequence[Any]], done: str) -> None:
     """A twin of the loader gets copies of each epoch's batches, and has no other data to read."""
     try:
-        twin = copy.copy(loader)
-        passed = all(_passes(twin, batches) for batches in epochs)
+        twin, owner = copy.copy(loader), getattr(loader.collate_fn, "__self__", loader.collate_fn)
+        # The group collates the batches, so an `__iter__` must leave that as it is.
+        kept = {
+            name: _ReadOnly(value)
+            for name, value in vars(loader).items()
+            if value is loader.collate_fn or value is owner
+        }
+        vars(twin).update(kept)
+        if owner is loader:
+            kept = {name: value for name, value in vars(twin).items() if name not in _REPLACED}
+        passed = all(
+            _passes(twin, batches) and all(vars(twin)[name] is kept[name] for name in kept)
+            for batches in epochs
+        )
     except Exception as error:
         raise _refusal(loader, done) from error
     if not passed:
         raise _refusal(loader, done)
+
+
+class _ReadOnly:
+    """Gives an object's plain settings, and nothing through which the object could be changed."""
+
+    def __init__(self, target: Any) -> None:
+        vars(self)["_target"] = target
+
+    def __getattr__(self, name: str) -> Any:
+        if isinstance(value := getattr(self._target, name), int | float | str | None):
+            return value
+        raise TypeError(f"__iter__ uses {name} of the collate_fn")
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        raise TypeError(f"__iter__ sets {name} of the collate_fn")
 
 
 def _passes(twin: Any, batches: Sequence[Any]) -> bool:
