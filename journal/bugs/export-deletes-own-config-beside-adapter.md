@@ -9,7 +9,8 @@ Hugging Face model.
 
 **Cause.** [The earlier fix](export-deletes-own-config.md) went by the model, and never looked at the file.
 
-**Fix.** Only a file with a `model_type` and a `transformers_version` is taken for another model's.
+**Fix.** Only a file with a `model_type` and either a `transformers_version` or [`architectures`](export-leaves-an-older-models-config.md)
+is taken for another model's.
 
 **Cost.** None.
 

@@ -9,9 +9,11 @@ returned from `train()` at step 44 of 120.
 
 **Cause.** It loaded a state that held the evaluation, and then made the evaluation up. A second load mended the count, but too late.
 
-**Fix.** [A running worker loads nothing](slow-writer-forgets-its-best.md). A joiner whose commit has passed steps loads only with its
-next batch, after what it makes up.
+**Fix.** [A running worker loads nothing](slow-writer-forgets-its-best.md). A `Trainer` that has just loaded a state makes up no evaluation.
+[Lightning's joiners still do](lightning-joiner-counts-a-validation-twice.md).
 
-**Cost.** That joiner's state lacks the passed steps until then.
+**Options that lost.** To load nothing after a commit that has passed steps left joiners' counts 2 short, since a first commit usually does.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_that_has_passed_steps_loads_only_after_what_it_makes_up`
+**Cost.** None.
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds`

@@ -205,6 +205,15 @@ def test_a_programs_own_config_file_stays_beside_a_hugging_face_model(name, own,
     assert (tmp_path / "config.json").read_text() == own
 
 
+def test_a_models_config_with_no_version_does_not_stay_beside_an_adapter(tmp_path):
+    pytest.importorskip("transformers")
+    config, path = tmp_path / "config.json", DATA / "028297a/exports/lora.safetensors"
+    config.write_text('{"model_type": "llama", "architectures": ["LlamaForCausalLM"]}')
+    assert export(path, tmp_path).exit_code != 0
+    assert export(path, tmp_path, "--force").exit_code == 0
+    assert not config.exists()
+
+
 @pytest.mark.parametrize(("name", "loads"), [("llama", True), ("holder", False), ("lora", False)])
 def test_a_config_of_028297a_is_written_only_if_it_fits_the_weights(name, loads, tmp_path, caplog):
     pytest.importorskip("transformers")

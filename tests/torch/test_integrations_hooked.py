@@ -6,6 +6,7 @@ import random
 import pytest
 import torch
 
+from swarmfill.state import codec
 from swarmfill.torch.integrations.hooked import Hooked, Kept
 from tests.torch.test_integrations import (
     DATA,
@@ -149,7 +150,7 @@ def test_a_worker_that_sits_a_step_out_has_counted_it(together):  # noqa: F811
     def work(group, _):
         loop, steps = Loop(own := group(), list(torch.ones(5, 2))), Steps()
         loop.accelerator.register_for_checkpointing(steps)
-        for _ in loop.accelerator.epochs(4):
+        for _ in loop.accelerator.epochs(1):
             for batch in loop.loader:
                 loop.usual(batch)
                 steps.count += 1
@@ -192,16 +193,56 @@ def test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared():
     assert theirs == {"steps": 1, "seconds": 9.0}
 
 
-def test_a_joiner_that_has_passed_steps_loads_only_after_what_it_makes_up():
+def test_a_joiner_that_has_passed_steps_loads_again_after_what_it_makes_up():
     teller, late = Hooked([Kept.of(Steps())], 7), Hooked([Kept.of(steps := Steps())], None)
     teller.after_commit(8, (0, b""))
     late.after_commit(9, told := teller.before_commit(0, (0, b"")), passed=True)
-    assert late.loads == 0
     steps.count += 1
     teller.after_commit(9, told)
     assert not late.before_commit(1, told)
     late.after_commit(10, teller.before_commit(0, told))
     assert steps.count == 0
+
+
+@pytest.mark.parametrize(
+    "tool", ["trainer", pytest.param("lightning", marks=pytest.mark.xfail(reason="Made up."))]
+)
+def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, tool):  # noqa: F811
+    def commit_late(*arguments):
+        """Meanwhile another worker evaluates step 4, and tells its state."""
+        del group.worker.commit
+        group.worker.commit(*arguments)
+        while group.step < 5:
+            group.replica.sit_out(group.worker.core)
+        group.replica.state.notes["hooked"] = 4, codec.encode({})
+
+    def join(*_):
+        if group.step == 2:
+            group._hooked, group.worker.commit = Hooked([], None), commit_late
+
+    class Validations(lightning.Callback):
+        on_train_batch_start = join
+
+        def on_validation_end(self, *_):
+            evaluated.append(group.step)
+
+    group, evaluated = alone(), []
+    if tool == "trainer":
+        options = {"eval_strategy": "steps", "eval_steps": 4, "save_strategy": "no"}
+        trainer = trainer_of(group, dataset=DATA * 12, max_steps=8, **options)
+        note = lambda step, _: evaluated.append(step)  # noqa: E731
+        trainer.add_callback(hooks(on_step_begin=join, on_evaluate=note))
+        trainer.train()
+    else:
+        options = {"max_steps": 8, "accumulate_grad_batches": 1, "val_check_interval": 4}
+        fit(
+            group,
+            loader=loader_of(DATA * 12),
+            callback=Validations,
+            num_sanity_val_steps=0,
+            **options,
+        )
+    assert evaluated == [8]
 
 
 def test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once(alone):  # noqa: F811

@@ -119,7 +119,8 @@ def _describes_a_model(config: Path) -> bool:
         settings = json.loads(config.read_bytes())
     except (OSError, ValueError):
         return False
-    return isinstance(settings, dict) and {"model_type", "transformers_version"} <= settings.keys()
+    keys = settings.keys() if isinstance(settings, dict) else set()
+    return "model_type" in keys and bool(keys & {"architectures", "transformers_version"})
 
 
 def _view(spec: Tensor, content: memoryview) -> torch.Tensor:

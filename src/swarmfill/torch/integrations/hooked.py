@@ -71,20 +71,20 @@ class Hooked:
     def after_commit(self, step: int, told: Told, passed: bool = False) -> None:
         """A joiner that has `passed` steps may make up an evaluation that the teller has counted.
 
-        So it loads nothing before its next batch.
+        So it stays a step behind, and loads once more.
         """
         for name, content in self._read().items():
             if self._before.get(name, content) != content:
                 self._leave_alone(name, *map(tensors.unpack, (self._before[name], content)))
         self._tried = True
-        if not passed:
-            self.catch_up(told)
-            self._joining = False
-        self._steps = min(self._steps + 1, step)
+        if not (self.catch_up(told) and passed):
+            self._steps = min(self._steps + 1, step)
+        self._joining &= passed
 
-    def catch_up(self, told: Told) -> None:
-        if self._joining and told[0] > self._steps:
+    def catch_up(self, told: Told) -> bool:
+        if behind := self._joining and told[0] > self._steps:
             self._load(told)
+        return behind
 
     def _load(self, told: Told) -> None:
         self._steps, self.loads = told[0], self.loads + 1

@@ -219,7 +219,7 @@ class _Flow(transformers.TrainerCallback):
     """Gives the loop the group's counts."""
 
     def __init__(self, trainer: Trainer) -> None:
-        self._trainer, self._step = trainer, 0
+        self._trainer, self._step, self._loads = trainer, 0, 0
         self.idle = self.stops = False
         """Whether this worker has had no batch in the epoch, and was asked to stop before one."""
         self.ran_out = self._broken_off = False
@@ -230,6 +230,7 @@ class _Flow(transformers.TrainerCallback):
     def on_train_begin(self, args: Any, state: Any, control: Any, **given: Any) -> None:
         self._trainer.enter(given["train_dataloader"])
         self._broken_off, self.opening = False, not self._trainer.group.founds
+        self._loads = self._trainer.group.loads
         self._follow(state)
 
     def on_epoch_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
@@ -261,6 +262,8 @@ class _Flow(transformers.TrainerCallback):
         if args.save_strategy == "steps":  # `Saving` makes up one that was passed.
             every = state.save_steps
             control.should_save |= ended or (every > 0 and not self._step % every)
+        if group.loads != self._loads:  # The callbacks' state holds the passed evaluations.
+            before, self._loads = max(before, self._step - 1), group.loads
         if self._step >= args.eval_delay:
             last = ended and args.eval_strategy == "steps"
             control.should_evaluate |= last or passed(args.eval_strategy, state.eval_steps)
