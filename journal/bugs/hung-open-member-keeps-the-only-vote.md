@@ -19,8 +19,9 @@ it dies. Of a pair, the hidden member gets the vote, as in any pair whose voter 
 | Keep it with the only vote | 5 | 4 | 36 |
 | Keep it, and share the votes | 6 | 2 | 37 |
 
-The last row is nowhere worse than the first. It was chosen over the second since a hang is often followed by a kill, and the hidden
-voters' deaths have nothing to do with it. It also has the later half of [another fix](kept-open-member-locks-out-the-paused.md), which mends three cases.
+The last row is worse than the first in two cases: the open member dies between two labs, of which one used to evict the other
+and go on. It was chosen over the second since a hang is often followed by a kill, and the hidden
+voters' deaths have nothing to do with it. It also has the later half of [another fix](kept-open-member-locks-out-the-paused.md), which mends four cases.
 
 **Cost.** During the hang, the run stops if both hidden voters die, or the hidden member of a pair. If the open member's host is paused
 too, a lab [can evict it](dropped-open-member-cannot-return.md). Hidden members with no link between them still need it alive.

@@ -4,9 +4,10 @@ import pytest
 
 from swarmfill.group.stalls import Stalls
 from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
-from tests.simulator.staging import group, view
+from tests.simulator.staging import group, run_briskly_until, take_steps, view
 
 
 def test_a_long_founding_is_reported_now_and_then_and_is_no_overdue_step(monkeypatch):
@@ -40,3 +41,22 @@ def test_the_founder_may_die_before_two_other_founders_are_found_hidden(rejects)
     step = view(world).step
     world.timeline.run(10)
     assert view(world).step > step + 3
+
+
+MOSTLY_HIDDEN = pytest.mark.xfail(reason="The untried get seats.", raises=Violation, strict=True)
+
+
+@pytest.mark.parametrize("hidden", ["h", "hi", pytest.param("hijklmnop", marks=MOSTLY_HIDDEN)])
+def test_the_founder_may_die_while_the_last_founders_are_being_tried(hidden):
+    world, size = World(0, Job()), 3 + len(hidden)
+    world.network.hosts["w0"] = Host("w0")
+    world.workers["w0"] = Worker(world, Host("w0"), (), founding_size=size)
+    for name in ("w1", "w2"):
+        world.join(Host(name), ("w0",))
+    world.timeline.run(6)
+    for name in hidden:
+        world.join(Host(name, name, nat=name), ("w0",))
+    run_briskly_until(world, lambda: len(view(world).members) == size)
+    world.timeline.run(0.7)
+    world.kill("w0")
+    take_steps(world, 5)

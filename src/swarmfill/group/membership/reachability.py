@@ -112,13 +112,21 @@ class Reports:
         return (new | self._admitted_within(_TRIAL_S)) - {*seated}
 
     def awaited(self, founders: Collection[Member]) -> bool:
-        """Whether the run's first seats have to wait for a knock. Of two, only the first votes."""
+        """Whether the run's first seats have to wait for a knock. Of two, only the first votes,
+        and three that can be dialled survive more than the first does alone."""
+        pending = self._pending(founders)
+        reached = {each.name for each in founders} - pending - {*self._context.view.hidden}
+        return len(founders) > 2 and bool(pending) and len(reached) < 3
+
+    def _pending(self, founders: Iterable[Member]) -> set[str]:
+        """Those whose first knock has yet to tell."""
         view, recent = self._context.view, self._admitted_within(_VERDICT_S)
-        return len(founders) > 2 and any(
-            view.members.get(each.name) != each
-            or (each.name in recent and each not in self._reached and each.name not in view.hidden)
+        return {
+            each.name
             for each in founders
-        )
+            if view.members.get(each.name) != each
+            or (each.name in recent and each not in self._reached and each.name not in view.hidden)
+        }
 
     def held_back(self) -> set[str]:
         """Newcomers that are to wait for their knocks, in a run that has hidden members already.
