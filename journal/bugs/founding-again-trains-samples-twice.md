@@ -10,6 +10,7 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** `found` marks those batches as used, if the model still holds them: no state was loaded, its weights are not the synced ones, and no parameter's version has changed.
 The first attempt checked only the first, and so lost 31 samples after the manual's `model.load_state_dict(replica.synced())`. A program that edits its weights by hand can still repeat that round.
+It also left those batches' banned samples out of `skipped`, which a later test showed.
 
 Going back to the synced weights lost: it would undo what the program wrote to the model between the two runs, and a write through `.data` shows only in a hash of the whole model.
 

@@ -10,7 +10,8 @@ left out of every epoch from then on. 028297a trained on it.
 **Cause.** [Sparing the last worker](fatal-sample-outlasts-checkpoints.md) used the ban that is meant for proven killers.
 
 **Fix.** Such samples are `spared`, in `worker/bans.py`. Fresh batches hold them again while two workers are present. A sample that
-is then used is cleared, and one whose batch loses a worker is banned for good.
+is then used is cleared, and one whose batch loses a worker is banned for good. At first that asked whether the trial was still on, but a worker is absent before it departs, which ends the trial. A test then lost
+a worker in every epoch.
 
 **Options that lost.**
 

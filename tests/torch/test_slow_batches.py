@@ -11,6 +11,7 @@ from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from swarmfill.torch.streaming import dealer
 from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.synced import Outcome
+from swarmfill.worker import blame
 from tests.torch.support import together
 
 LENGTH = 60
@@ -68,3 +69,10 @@ def test_a_member_that_has_long_been_absent_loses_its_batches_to_one_that_has_no
     for now in [lags_s * each / 20 for each in range(20)]:  # noqa: B007
         play("a", {"b": 1})
     assert ("b" in replica._lender.holders) == (lags_s == 1)
+
+
+def test_diloco_counts_the_death_of_a_worker_whose_lease_had_ended():
+    replica = build(DiLoCo, sampler := Sampler(LENGTH, inner_steps=4))[1]
+    sampler.state.update(next=1, returned=[{**blame.new_case(0, 1), "missing": ["b"]}])
+    replica._call_roll(Update(1, (), 0, b"", size=2, absent={"b": 1}, departed=("b",)), {})
+    assert sampler.state["returned"][0]["lost"] == 1

@@ -329,3 +329,45 @@ def test_the_leases_that_a_restore_takes_back_take_little_room():
     joiner.load_state_dict(sent := restored.state_dict())
     assert len(restored.state["returned"]) == 20_000 and joiner.state == restored.state
     assert len(repr(sent)) < 20_000
+
+
+def play_stalls(group, sample, steps):
+    """A trainer that gets the sample hangs for some steps, and then dies. Gives how many did."""
+    dies_at = {}
+    for _ in range(steps):
+        for name in group.names:
+            if sample in group.in_hand(name):
+                dies_at.setdefault(name, group.step + 3)
+        assert dies_at.keys() < {*dies_at, *group.names}, "the last worker has it"
+        dying = {name: None for name in group.names if dies_at.get(name) == group.step}
+        group.play(dying, lambda batch: sample in batch)
+    return len(dies_at)
+
+
+@pytest.mark.parametrize("held", [3, 8, 15])
+def test_a_death_counts_although_its_batch_is_in_another_lease_by_then(held):
+    group = Leases(Sampler(1200, 4, shuffle=False), "abc", held)
+    assert play_stalls(group, 400, 600) == 2 and group.sampler.done
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_spared_sample_that_stalls_before_it_kills_is_tried_only_once_more(seed):
+    group, batch = after_a_batch_was_spared(seed)
+    for name in "cdef":
+        group.names += [name] * (len(group.names) == 1)
+        while not group.sampler.done and len(group.names) == 2:
+            holder = next((n for n in group.names if batch[0] in group.in_hand(n)), None)
+            if holder:
+                group.play(hangs=lambda each: batch[0] in each)
+                group.play({holder: None})
+                assert batch[0] in group.sampler.state["fatal"]
+            group.play()
+    assert batch[0] in group.sampler.state["fatal"]
+
+
+def test_a_founders_own_batches_count_the_samples_that_they_left_out():
+    group = Leases(Sampler(400, 4, shuffle=False), "a")
+    group.sampler.state["fatal"] = [1, 5, 30]
+    group.play()
+    group.lender.adopt("a", group.lender.lease("a").number, 3, ())
+    assert group.sampler.skipped == 2

@@ -181,7 +181,7 @@ class DiLoCo(LocalTraining[Caller]):
         self._tally = self._tally._replace(closing=closing)
         if lender := self._lender:
             hung = {name for name, answer in answers.items() if answer.hung}
-            if lender.lapsed(update):
+            if update.departed or lender.lapsed(update):
                 lender.settle(update, {}, hung=hung)
             if new := [n for n in answers if n not in hung and n not in lender.holders]:
                 lender.lend(update, new, self._inner_steps, self._inner_steps)

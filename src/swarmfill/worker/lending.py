@@ -115,7 +115,8 @@ class Lender:
                 departed=update.departed,
                 farewells=update.farewells,
             )
-            self._sampler.account(outcome, shares, rest, hung=hung)
+            leased = [case for each in leases.values() for case in each.cases if case["missing"]]
+            self._sampler.account(outcome, shares, rest, hung=hung, leased=leased)
 
     def adopt(self, name: str, lease: int, reached: int, unused: Collection[int]) -> None:
         """That worker's own weights become the group's, with all that it had trained on.
@@ -125,8 +126,12 @@ class Lender:
         if (held := self.lease(name)).number != lease or lease < 0:
             return
         with self._changing() as leases:
-            cases = enumerate(held.cases, held.first)
-            rest = [case for at, case in cases if at >= reached or at in unused]
+            rest = []
+            for at, case in enumerate(held.cases, held.first):
+                if at >= reached or at in unused:
+                    rest.append(case)
+                else:
+                    self._sampler.count_banned(case)
             state = self._sampler.state
             state["returned"] = sorted([*state["returned"], *rest], key=lambda case: case["start"])
             state["owed"].pop(name, None)

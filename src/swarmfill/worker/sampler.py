@@ -189,8 +189,12 @@ class Sampler:
         untouched: Iterable[Case] = (),
         applied: bool = True,
         hung: Collection[str] = (),
+        leased: Sequence[Case] = (),
     ) -> int:
-        """For each rank's share, by inner step, takes back what was not used. Like `advance`."""
+        """For each rank's share, by inner step, takes back what was not used. Like `advance`.
+
+        A batch that is `leased` again may still be blamed for the death of its earlier holder.
+        """
         state, outcomes, overflows = self.state, _outcomes(update, applied), 0
         cases = {case["start"]: case for case in (*state["returned"], *untouched)}
         for rank, share in enumerate(shares):
@@ -198,7 +202,7 @@ class Sampler:
                 rest = self._convict(case, convicting) if convicting else [case]
                 overflows = overflows if rest else max(overflows, case["doubts"])
                 cases |= {each["start"]: each for each in rest}
-        self._settle(cases, update, sum(map(len, shares)), hung)
+        self._settle(cases, update, sum(map(len, shares)), hung, leased)
         state["steps"] += 1
         return overflows
 
@@ -345,7 +349,7 @@ class Sampler:
                 failed.append((case, note))
             else:
                 used.append(case)
-                self._count_banned(case)
+                self.count_banned(case)
                 # A batch from before the trial must still be counted without them.
                 if self.state["spared"] and Bans(self.state).on_trial(self.first_open()):
                     Bans(self.state).acquit(self._on_trial(case))
@@ -357,13 +361,19 @@ class Sampler:
             yield case, note if convicted else None
 
     def _settle(
-        self, cases: dict[int, Case], update: Update, dealt: int, hung: Collection[str]
+        self,
+        cases: dict[int, Case],
+        update: Update,
+        dealt: int,
+        hung: Collection[str],
+        leased: Sequence[Case],
     ) -> None:
         """Keeps the batches that are still out, unless workers have been dying on them."""
         state, record = self.state, self.state["record"]
         terms = update, state["steps"], dealt, hung, self._seed
-        for case in (hit := blame.note_departures(record, cases.values(), *terms)):
-            if again := self._on_trial(case):
+        for case in (hit := blame.note_departures(record, [*cases.values(), *leased], *terms)):
+            # Its worker's absence has ended the trial by now.
+            if again := state["spared"] and sorted({*state["spared"]} & {*self._order(case)}):
                 log.warning("Another worker died on these samples, so they stay out: %s", again)
                 Bans(state).ban(again)
         for case in list(cases.values()):
@@ -389,7 +399,7 @@ class Sampler:
         if not named and self.length % self.state["batch_size"] and (halves := self._halves(case)):
             return halves
         self._skip(indices, f"whose batch failed on {where}")
-        self._count_banned(case)
+        self.count_banned(case)
         return []
 
     def _halves(self, case: Case) -> list[Case]:
@@ -420,7 +430,7 @@ class Sampler:
         indices, bans = self._indices(case), Bans(self.state)
         convicted = blame.is_convicted(self.state["record"], case)
         until = "for the rest of the run" + ("" if convicted else " unless a worker joins")
-        self._count_banned(case)
+        self.count_banned(case)
         self._skip(indices, f"{until}, since {case['lost']} workers died on them")
         (bans.ban if convicted else bans.spare)(indices)
 
@@ -428,7 +438,7 @@ class Sampler:
         tried = Bans(self.state).on_trial(case["start"])
         return sorted(tried.intersection(self._indices(case))) if tried else []
 
-    def _count_banned(self, case: Case) -> None:
+    def count_banned(self, case: Case) -> None:
         if banned := self._left_out(case).difference(case["without"]):
             self.state["skipped"] += len(banned.intersection(self._order(case)))
 
