@@ -12,13 +12,18 @@ by their size. It caused five bugs, and left a sixth open, because a large offer
 | Refuse a joiner with any other rate | Not built. A run could no longer change its rate by restarting its workers in turn. |
 | Give every joiner the group's rate, as `Replica` does | Not built. A worker with a larger batch may rightly have a few times the rate. |
 | Compare the rates, and lower one that is over eight times the group's | [A sound worker was held to a wrong one's rate](bugs/low-rate-survivor-holds-back-the-sound.md), and did 2% of its work. |
-| Compare the rates, and refuse a worker that is over eight times the run's | Chosen. A wrong verdict is then an error with both rates, and cuts nothing in silence. |
+| Compare the rates, and refuse a worker that is over eight times the run's | Two low workers of five [threw out the three sound ones](bugs/low-minority-throws-out-the-sound.md) after a pause of 4 s. A worker with [the same program](bugs/same-program-refused-at-schedules-restart.md) was refused, and so was one with [another optimizer](bugs/other-optimizer-refused-by-its-name.md). |
+| No guard, as at 028297a | Chosen. The bug is open. |
 
-Each worker's notes carry its rates, and the state holds the median's, so a joiner knows them before its first step. No weight and no rate is
-lowered. A run can still raise its rate up to eightfold by restarting its workers in turn.
+So there were three attempts: by size, by lowering a rate (6e458db), and by refusing a worker (afcd018). The first was undone because a size does
+not tell a wrong rate from a rare sample. The second was undone because a wrong verdict cut a sound worker in silence. The third made the verdict
+loud, but no more often right, and it was undone because it ended sound workers after an ordinary fault. A wrong rate takes a user's mistake, and
+two of the last guard's harms took none.
 
-Workers that run one program build their optimizers with one rate, and so are never touched, whatever their data and wherever they are in a
-schedule. The present rate alone would not do, since in a warm-up from 0 a worker that is a few steps ahead has many times another's. The first
-rate alone would not either, since a program may build its optimizer with 1.0 and let a `LambdaLR` give the real rate.
+For the last two, each worker's notes carried the rate that its optimizer was built with and its present one, and the state held the median's. Both
+had to be eight times as high. The present rate alone would not do, since in a warm-up a worker that is a few steps ahead has many times another's.
+The first rate alone would not either, since a `LambdaLR` may give the real one. Three guesses were wrong: that workers of one program are built with
+one rate, that the name of a class says what a rate means, and that the majority of one step is the run's.
 
-It is late for [the founder](bugs/founders-wrong-rate-passes.md). It does not see a wrong rate in an optimizer of a class that no other worker has, or [wild gradients](bugs/wild-gradients-pass.md).
+Both were also late for [the founder](bugs/founders-wrong-rate-passes.md), and blind to [wild gradients](bugs/wild-gradients-pass.md). It was not tried
+to check only a worker's first step against the highest rate that the run has had, or only to log the rates.

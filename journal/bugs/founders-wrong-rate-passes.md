@@ -4,12 +4,12 @@ Subject: Training. Rank 2. Open.
 
 **Found by** an independent test of the fixes to training, by a model.
 
-**How it shows.** The founder of three has a rate 100 times too high. The weights go about 40% off before it is refused. In a pair it is never refused,
-and the log names the other worker as far below the run's rate.
+**How it showed.** While rates were compared, a founder of three with a rate 100 times too high moved the weights about 40% off before it was refused.
+In a pair it was never refused.
 
-**Cause.** The run's rate is the founder's until a majority has told another, and the rates travel with the offers.
+**Cause.** The run's rate was the founder's until a majority had told another, and the rates traveled with the offers. An exchange of rates before
+the first step was not tried.
 
-**Not tried.** Founders could exchange their rates in a step of their own before they train. A pair has no majority, so it would have to refuse any two
-rates that are so far apart.
+It is now a part of [one wrong rate](one-wrong-rate-ruins-streaming.md), since [every guard was undone](../wrong-rates.md).
 
-**Test.** `tests/torch/test_rates.py::test_a_founder_with_a_wrong_rate_is_refused_before_it_moves_the_group`, which is expected to fail.
+**Test.** `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`, which is expected to fail.

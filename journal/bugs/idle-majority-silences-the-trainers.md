@@ -8,6 +8,6 @@ it. An idle worker offers its shrinking rounding error, and the median was then 
 Workers whose last commit had no gradient now count with a size of 0, and nobody is held back while that is usual. A majority that sends gradients of exact zeros would still
 do the same.
 
-That guard was later [replaced by a comparison of rates](../wrong-rates.md), in which gradients play no part.
+That guard was later [removed](../wrong-rates.md), so no worker is held back at all.
 
-Test: `tests/torch/test_rates.py::test_a_sound_workers_rate_is_left_alone`.
+Test: `tests/torch/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.

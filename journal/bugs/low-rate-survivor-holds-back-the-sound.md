@@ -8,9 +8,8 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** A lone survivor's rate became the group's, and every higher one was lowered to it.
 
-**Fix.** No rate is lowered any more: a worker that is far above the run's [is refused by name](../wrong-rates.md). Only two or more workers can change
-the run's rate, and one that is far below it is named in the log.
+**Fix.** Rates are [no longer compared](../wrong-rates.md). The first fix refused the higher worker, and [threw sound ones out](low-minority-throws-out-the-sound.md).
 
-**Cost.** If the founder's rate is the one that is far too low, sound joiners are refused until it is corrected. The error gives both rates.
+**Cost.** [A wrong rate](one-wrong-rate-ruins-streaming.md) counts in full, as at 028297a.
 
-**Test.** `tests/torch/test_rates.py::test_only_a_majority_changes_the_usual_rate`.
+**Test.** `tests/torch/test_rates.py::test_a_sound_worker_trains_on_where_most_have_a_far_too_low_rate`.

@@ -1,11 +1,11 @@
 # One worker with a wrong learning rate ruined the group's model
 
-Subject: Training. Rank 1. Fixed.
+Subject: Training. Rank 1. Open.
 
 Found by an independent test of the adapter, by a model. A fourth worker with a rate 100 times too high joined a converged run. Nothing
-limited an offer below 1e18, and nothing named the worker.
+limits an offer below 1e18, and nothing names the worker.
 
-A worker whose rate is over eight times the group's is now refused by name. The first fix lowered the weight of
-large offers, and threw sound samples away. [The decision](../wrong-rates.md) has each rule that was tried.
+Three guards were built, and each was undone because it harmed sound workers: less weight for large offers, a lowered rate, and a refusal of
+the worker. [The decision](../wrong-rates.md) has each with its numbers. There is no guard now, as at 028297a.
 
-Test: `tests/torch/test_rates.py::test_a_wrong_rate_moves_the_group_no_further_than_a_sound_one`.
+Test: `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`, which is expected to fail.

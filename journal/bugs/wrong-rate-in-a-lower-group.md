@@ -1,6 +1,6 @@
 # A wrong rate passed in a parameter group that did not have the highest
 
-Subject: Training. Rank 2. Fixed.
+Subject: Training. Rank 2. Open.
 
 **Found by** an independent test of the fixes to training, by a model.
 
@@ -8,8 +8,8 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** An optimizer was known by its highest rate alone.
 
-**Fix.** The four largest groups are compared one by one. More would lengthen every note, and a model may have a group for each layer.
+**Tried.** The four largest groups were compared one by one, which found it.
 
-**Cost.** A worker whose parameters are grouped in another way is not compared.
+It is now a part of [one wrong rate](one-wrong-rate-ruins-streaming.md), since [every guard was undone](../wrong-rates.md).
 
-**Test.** `tests/torch/test_rates.py::test_a_wrong_rate_moves_the_group_no_further_than_a_sound_one`.
+**Test.** `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`, which is expected to fail.

@@ -188,7 +188,6 @@ class Caller(Delegate):
                 weight=offer.weight,
                 spoiled=offer.spoiled,
                 report=offer.report._replace(stuck_on=stuck_on),
-                rates=self.rates,
             )
         values = offer.values
         if closing and values is None and not offer.spoiled:

@@ -155,7 +155,6 @@ class DiLoCo(LocalTraining[Caller]):
         if not update.partial:
             self.state.complete()
         answers, self._group_step = notes_of(update, Answer), update.step
-        self._hear_rates(update, {name: each.rates for name, each in answers.items()})
         self._sets_length &= not update.contributors
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)

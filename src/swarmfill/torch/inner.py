@@ -17,7 +17,6 @@ from swarmfill.torch import stepping
 from swarmfill.torch.finite import all_finite
 from swarmfill.torch.gradients import GradientWatch
 from swarmfill.torch.local.optimizer import InnerOptimizer
-from swarmfill.torch.local.rates import OwnRates
 from swarmfill.torch.local.schedules import Schedules
 from swarmfill.torch.member import named, require_clip_norm
 from swarmfill.torch.ranks.sharding import local
@@ -58,7 +57,6 @@ class Inner:
         self._watch = GradientWatch()
         self._own = [InnerOptimizer(each, bool(schedulers)) for each in self._optimizers]
         self._schedules = Schedules(schedulers, inner_steps)
-        self.rates = OwnRates(self._optimizers)
         self._stepping = self._stepped = False
         self.agree: Callable[[bool], bool] = bool
         """Whether a verdict holds on all of the worker's ranks."""

@@ -12,7 +12,6 @@ import statistics
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from swarmfill.torch.local.rates import Rates
 from swarmfill.torch.local.stopwatch import NOISE_S, SLOWER, Stopwatch
 from swarmfill.worker.lending import Report
 
@@ -43,7 +42,6 @@ class Answer(NamedTuple):
     spoiled: bool = False
     """It has no offer because its training was not finite."""
     report: Report = Report()
-    rates: Rates | None = None
 
 
 def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:

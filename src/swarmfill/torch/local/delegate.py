@@ -18,7 +18,6 @@ import msgspec
 
 from swarmfill.errors import ProtocolError, WorkerClosed
 from swarmfill.net import forks
-from swarmfill.torch.local.rates import Rates
 from swarmfill.torch.member import GaveUp
 from swarmfill.worker import api, notice
 from swarmfill.worker.results import Update
@@ -40,8 +39,6 @@ class Delegate(ABC):
         self._changed = threading.Condition()
         self.share = self._share()
         """The rank and the group's size."""
-        self.rates: Rates = {}
-        """The trainer's, which go with each of its notes."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False
         self._reverted = False
         """A repair has failed and the old state is back. No load begins until the trainer rests."""

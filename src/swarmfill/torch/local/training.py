@@ -7,7 +7,7 @@ import contextlib
 import math
 import time
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Generic, TypeVar
 
@@ -18,7 +18,6 @@ from swarmfill.config import Config
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
-from swarmfill.torch.local.rates import Poll, Rates
 from swarmfill.torch.member import Training, Worker
 from swarmfill.torch.memory import kept_from_children
 from swarmfill.torch.numbers import as_number
@@ -28,12 +27,10 @@ from swarmfill.torch.state import TorchState
 from swarmfill.torch.weights import Weights
 from swarmfill.worker import api
 from swarmfill.worker.lending import Borrower, Lender
-from swarmfill.worker.results import Commit, Update
+from swarmfill.worker.results import Commit
 from swarmfill.worker.sampler import Sampler
 
 D = TypeVar("D", bound=Delegate)
-
-_RATES = "the usual inner rates"
 
 
 class LocalState(TorchState):
@@ -79,15 +76,10 @@ class LocalTraining(Training, Generic[D]):
         self._step = 0
         self._share = 0, 1
         self._retry_backoffs = self._skipped = 0
-        self._poll = Poll()
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
         self._left_versions: list[int] = []
         """The parameters', at the end of its last commit."""
-
-    def _found(self, config: Config, size: int, step: int) -> Worker:
-        self.state.notes[_RATES] = self._inner.rates.read()
-        return super()._found(config, size, step)
 
     def _keep_own_work(self) -> None:
         """For a founder whose weights are not the group's, unless the program has written them."""
@@ -115,7 +107,7 @@ class LocalTraining(Training, Generic[D]):
         self.state.keep_seeded()
         self._finished = False
         self._delegate = delegate = self._new_delegate(self._core)
-        self.state.before_load, delegate.rates = delegate.before_reload, self._inner.rates.read()
+        self.state.before_load = delegate.before_reload
         delegate.start()
         atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
@@ -177,7 +169,6 @@ class LocalTraining(Training, Generic[D]):
         inner, case = self._inner, self._borrower.in_hand
         overflows, retried = may_be_overflow(inner.scaler, loss), bool(case and case["workers"])
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
-        inner.rates.require_usual(core.name, self.state.notes.get(_RATES, {}))
         if not (used := inner.step(self._step, core.name, idle, backs_off, muted)):
             self.put_back(core, faulty=not overflows)
             self._retry_backoffs += backs_off and retried
@@ -191,12 +182,7 @@ class LocalTraining(Training, Generic[D]):
         self._inner.wind_schedulers(step)
         self.state.schedules = self._inner.shared_schedules()
         if self._delegate:
-            self._delegate.rates = self._inner.rates.read()
             self._left_versions = self._versions()
-
-    def _hear_rates(self, update: Update, said: Mapping[str, Rates | None]) -> None:
-        notes = self.state.notes
-        notes[_RATES] = self._poll.count(notes.get(_RATES, {}), said, update.size)
 
     def _spread(self, weights: Weights, inner: Callable[[Weights], Inner]) -> Inner:
         """With several ranks, each has an inner optimizer for its own rows."""

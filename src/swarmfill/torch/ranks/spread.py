@@ -22,7 +22,7 @@ _ON_EVERY_RANK = (
 
 class _SpreadInner:
     def __init__(self, team: Team, inner: Inner) -> None:
-        self.params, self.scaler, self.rates = inner.params, inner.scaler, inner.rates
+        self.params, self.scaler = inner.params, inner.scaler
         self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
         self.guarded = contextlib.nullcontext
         team.guard, inner.agree = inner.guarded, team.node.all

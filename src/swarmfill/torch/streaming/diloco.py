@@ -227,7 +227,6 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             lambda name: bool(self.division.names(update, [name])),
             self._core.name if self._dealer and self._delegate else None,
         )
-        self._hear_rates(update, {name: each.rates for name, each in outcome.headers.items()})
         finished = self._dealer is not None and self._dealer.deal(update, outcome)
         if self._delegate:
             self._delegate.applied(outcome, finished)

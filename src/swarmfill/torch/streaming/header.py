@@ -5,7 +5,6 @@ from __future__ import annotations
 import math
 from typing import NamedTuple
 
-from swarmfill.torch.local.rates import Rates
 from swarmfill.worker.lending import Report
 
 
@@ -25,7 +24,6 @@ class Header(NamedTuple):
     pending: bool = False
     """It has steps that some part has yet to send."""
     report: Report = Report()
-    rates: Rates | None = None
     still: bool = False
     """It has not moved the part's rows for padding."""
     offered: int = 0

@@ -250,7 +250,6 @@ class Syncer(Delegate):
                 pending=self._header.pending or bool(self._staged),
                 offered=staged.reached if staged else 0,
                 lead=self._schedule.lead,
-                rates=self.rates,
             )
         offer = None
         if staged and self._core.ranked:
