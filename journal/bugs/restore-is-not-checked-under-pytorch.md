@@ -1,18 +1,19 @@
-# A restore of a PyTorch state did not check what the program then held
+# A restore accepts an `extra` object that leaves out a part of its state
 
-Subject: Training. Rank 2. Fixed.
+Subject: Training. Rank 2. Open.
 
 **Found by** a reading of the code, by a model.
 
 **How it showed.** An `extra` object whose `load_state_dict` left out a counter or a tensor was restored with no error. A join compares roots, and so
 finds that. A restore ends with the program's new settings, and compared nothing.
 
-**Fix.** Before those settings apply, each tensor that the program holds is hashed and compared with the file's, and so are the plain values of the
-program's own objects. A difference raises `Misloaded`.
+**Tried.** Before those settings apply, each tensor that the program holds is hashed and compared with the file's, and so are the plain values of the
+program's own objects. A difference in the model or an optimizer raises `Misloaded`. Raising for the program's objects too was undone, since it
+[refused those that keep a new setting](restore-refuses-an-objects-new-setting.md). They are now named in a warning.
 
 **Options that lost.** Comparing whole roots would refuse checkpoints that open today: a later PyTorch adds settings to what an optimizer loads, and
 a later version of an object may convert its state. So an object that has other keys than it saved is not compared.
 
 **Cost.** A restore reads the file and the state once more.
 
-**Test.** `tests/torch/test_restore.py::test_a_restore_that_does_not_reach_the_programs_state_raises`.
+**Test.** `tests/torch/test_restore.py::test_a_restore_that_does_not_reach_the_programs_state_raises`, which is expected to fail.

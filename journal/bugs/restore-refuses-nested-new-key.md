@@ -8,7 +8,7 @@ Subject: Training. Rank 3. Fixed.
 
 **Cause.** [The check of a restore](restore-is-not-checked-under-pytorch.md) knew a later version only by its top-level keys.
 
-**Fix.** An object with other keys or a longer list, at any depth, is not compared. A nested dict that comes back empty still raises.
+**Fix.** An object with other keys or a longer list, at any depth, is not compared. A nested dict that comes back empty is logged.
 
 **Cost.** An object that loads only some keys of a nested dict passes, as at 028297a.
 

@@ -171,6 +171,24 @@ class Early(Listing):
             self.master(param)
 
 
+@pytest.mark.xfail(reason="Only the first step is watched.", strict=True, raises=AssertionError)
+def test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads(configs, tmp_path):
+    lookahead = pytest.importorskip("pytorch_optimizer").Lookahead
+
+    def of_an_empty_model(params, lr):
+        inner = torch.optim.SGD([nn.init.zeros_(each) for each in params], lr)
+        inner.params = list(inner.param_groups[0]["params"])  # So it cannot be tried.
+        return lookahead(inner)
+
+    saved, job = Job("diloco"), Job("diloco", of_an_empty_model)
+    with saved.replica.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+    with job.replica.found(configs[0], step=swarmfill.restore(job.replica.state, path)) as worker:
+        for _ in range(8):
+            job.step(worker, 0.0)
+    torch.testing.assert_close(job.weights(), saved.weights())
+
+
 @both_dilocos
 @pytest.mark.parametrize("garbage", [0.0, math.nan, 1e38])
 def test_copies_of_an_empty_model_do_not_wipe_what_it_loads(configs, tmp_path, scheme, garbage):
@@ -210,6 +228,15 @@ class Aside(Master):
 def test_an_optimizer_whose_copies_no_sync_can_reach_is_refused(scheme, optimizer):
     with pytest.raises(UnsupportedValue, match=optimizer.__name__):
         Job(scheme, optimizer)
+
+
+@both_dilocos
+def test_decay_in_an_optimizers_moments_is_not_taken_for_a_copy(configs, scheme):
+    came = pytest.importorskip("pytorch_optimizer").CAME
+    job = Job(scheme, lambda params, lr: came(params, lr, weight_decay=0.1, weight_decouple=False))
+    before = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        assert (job.run(worker, 8).weights() < before).all()
 
 
 def adagrad(params, lr):

@@ -74,6 +74,24 @@ def test_a_notice_to_one_rank_in_a_long_step_reaches_them_all(lab, chosen):
     assert lab.run(3, notice_to_one_rank, lab.config("a"), chosen) == [True] * 3
 
 
+def notice_to_a_waiting_rank(config, path):
+    job, calls, notice.HOLD_S = Job("replica", "ddp"), [], 1.0
+    signal.signal(signal.SIGTERM, lambda *_: calls.append(None))
+    with job.replica.found(config) as worker:
+        job.step(worker)
+        dist.barrier()
+        if dist.get_rank():
+            signal.raise_signal(signal.SIGTERM)
+        while not (dist.get_rank() or calls):
+            time.sleep(0.02)
+        worker.save(path)
+    return len(calls)
+
+
+def test_one_notice_runs_each_handler_once_though_a_rank_waited_with_it(lab):
+    assert lab.run(2, notice_to_a_waiting_rank, lab.config("a"), lab.folder / "saved") == [1, 1]
+
+
 def save_twice(config, path):
     job = Job("replica", "ddp")
     with job.replica.found(config) as worker:
@@ -116,6 +134,8 @@ def survivor(config, scheme, folder, length):
             job.step(worker)
             if worker.step > 8:
                 tell(folder / "trained")
+        if scheme == "streaming":
+            job.replica._delegate._another_sync = lambda: pytest.fail("It waits again to leave.")
         return worker.save(folder / "saved")
 
 

@@ -250,6 +250,28 @@ class Forgetful:
 
 
 @pytest.mark.parametrize("forgets", ["count", "seen", "sums"])
+def test_an_object_may_keep_a_setting_of_its_own_and_is_named(forgets, caplog):
+    own = Forgetful(1, forgets)
+    Run(by_hand, extra={"own": own}).restore(Run(by_hand, extra={"own": Forgetful(2)}))
+    assert str(own.state[forgets]) == str(Forgetful(1).state[forgets])
+    (said,) = [each for each in caplog.messages if "differs from the checkpoint's" in each]
+    assert forgets in said
+
+
+def test_a_restore_that_does_not_reach_the_model_raises():
+    run = Run(by_hand)
+    first = next(run.model.parameters())
+
+    def spoil(*_):
+        first.detach().add_(1)
+
+    run.optimizer.register_load_state_dict_post_hook(spoil)
+    with pytest.raises(Misloaded, match="has other bytes"):
+        run.restore(Run(by_hand))
+
+
+@pytest.mark.parametrize("forgets", ["count", "seen", "sums"])
+@pytest.mark.xfail(reason="It looks like an object that keeps a new setting.", strict=True)
 def test_a_restore_that_does_not_reach_the_programs_state_raises(forgets):
     saved = Run(by_hand, extra={"own": Forgetful(2)})
     Run(by_hand, extra={"own": Forgetful(1)}).restore(saved)

@@ -100,7 +100,8 @@ class Restore:
     def require_loaded(self, saved: Saved, held: tensors.Flat) -> None:
         """Compares what the program really holds with the `rewritten` checkpoint.
 
-        An object with other keys than it saved is of a later version, which may convert its state.
+        An object of its own is only named, since it may rightly keep a setting. One with other keys
+        than it saved is of a later version, which may convert its state.
         """
         theirs = values_of(saved.description)
         ours = values_of(Description(held.specs, held.values, b""))
@@ -110,13 +111,17 @@ class Restore:
             before, now = _leaves(theirs[name]), _leaves(ours[name])
             for path in before | now:
                 if not (path in before and path in now and same(before[path], now[path])):
-                    raise Misloaded(f"{name}{path} has another value after its load_state_dict")
+                    _log_not_taken(f"{name}{path}")
+                    break
         skipped, specs = self._tensors_of(theirs, converted), set(held.specs)
+        programs = self._tensors_of(theirs, plain)
         for spec, content in zip(saved.description.tensors, saved.contents, strict=True):
             if content.nbytes and spec in specs and spec.name not in skipped:
                 own = HostViews([on_host(held.tensors[spec.name])]).buffers[0]
                 if xxh3_128_digest(own) != xxh3_128_digest(content):
-                    raise Misloaded(f"{spec.name!r} has other bytes")
+                    if spec.name not in programs:
+                        raise Misloaded(f"{spec.name!r} has other bytes")
+                    _log_not_taken(spec.name)
 
     def finish(self) -> None:
         """Once the rewritten checkpoint has been loaded."""
@@ -223,6 +228,14 @@ def require_settings(
         if ours.get(name) != theirs.get(name):
             absent = "not tied" if name.startswith("model.") else "missing"
             raise LayoutMismatch(name, ours.get(name, absent), theirs.get(name, absent))
+
+
+def _log_not_taken(name: str) -> None:
+    log.warning(
+        "%s differs from the checkpoint's after its load_state_dict. Unless it is a new setting, "
+        "that method has left it out.",
+        name,
+    )
 
 
 def _is_the_programs(target: object) -> bool:

@@ -52,6 +52,8 @@ class Notice:
 
     def deliver(self) -> None:
         """Runs the program's handler, also on a rank that the signal has yet to reach."""
+        if self._knows and not self.held:  # It has run since the ranks last met.
+            return
         self.held = False
         if self._timer:
             self._timer.cancel()

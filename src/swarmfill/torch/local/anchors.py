@@ -43,23 +43,28 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
         return None
     try:
         with torch.enable_grad():
-            still = _Trial(optimizer, 0)
-            keys = still.keys()
-            there, moved = _Trial(optimizer, 1), _Trial(optimizer, 0)
-            for each in (still, there, moved):  # A sum may follow the weights only at first.
-                each.end()
-            moved.move(keys, there)
-            ends = [each.end() for each in (still, there, moved)]
+            keys = _Trial(optimizer, 0).keys()
+            # Moments that decay has entered also remember the old weights, though only for a while.
+            undoes = all(_undoes(optimizer, keys, decays) for decays in (True, False))
     except Exception:  # It may need real shapes, a process group or a closure.
         log.debug("The inner optimizer cannot be tried on tiny parameters.", exc_info=True)
         return None
-    undone, followed = (float((ends[2] - each).norm()) for each in ends[:2])
-    if 2 * undone < 3 * followed and undone < float((ends[1] - ends[0]).norm()) * 0.75:
+    if undoes:
         reason = (
             f"it moves the weights back to values of its own, and so undoes each sync. {_REMEDY}"
         )
         raise UnsupportedValue(type(optimizer).__name__, reason)
     return keys
+
+
+def _undoes(optimizer: Optimizer, keys: frozenset[Key], decays: bool) -> bool:
+    still, there, moved = (_Trial(optimizer, far, decays) for far in (0, 1, 0))
+    for each in (still, there, moved):  # A sum may follow the weights only at first.
+        each.end()
+    moved.move(keys, there)
+    ends = [each.end() for each in (still, there, moved)]
+    undone, followed = (float((ends[2] - each).norm()) for each in ends[:2])
+    return 2 * undone < 3 * followed and undone < float((ends[1] - ends[0]).norm()) * 0.75
 
 
 def keys_seen(optimizer: Optimizer) -> frozenset[Key]:
@@ -103,10 +108,12 @@ def copies_in(
 class _Trial:
     """A copy of the optimizer, after one step from weights that are so `far` from the usual."""
 
-    def __init__(self, optimizer: Optimizer, far: int) -> None:
+    def __init__(self, optimizer: Optimizer, far: int, decays: bool = True) -> None:
         self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
         self._params: list[torch.Tensor] = []
         for group, real in zip(groups, optimizer.param_groups, strict=True):
+            if not decays and group.get("weight_decay"):
+                group["weight_decay"] = 0.0
             for like in real["params"][:1]:
                 values, shift = (self._noise(like) * 64 for _ in range(2))
                 group["params"] = [trial.parameter(values + far * shift, like)]

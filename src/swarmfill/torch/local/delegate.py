@@ -44,6 +44,8 @@ class Delegate(ABC):
         """A repair has failed and the old state is back. No load begins until the trainer rests."""
         self._went_on = False
         """The trainer has left `resting` in the middle of a repair."""
+        self._gave_up = False
+        """Its last wait ended on a notice, so the worker leaves without another."""
         self._failure: BaseException | None = None
         self._last_note = b""
         self._thread = threading.Thread(target=self._run, name="swarmfill-sync", daemon=True)
@@ -114,7 +116,7 @@ class Delegate(ABC):
 
     def _wait(self, free: Callable[[], object]) -> None:
         """Called with the lock. Only a trainer that is in here lets a reload begin."""
-        self._waiting = True
+        self._waiting, self._gave_up = True, False
         self._changed.notify_all()
         since = time.monotonic()
         try:
@@ -123,6 +125,7 @@ class Delegate(ABC):
             ):
                 gives_up = self._core._is_overdue if self._reverted else self._core._gives_up
                 if not self._is_loading and gives_up(since):
+                    self._gave_up = True
                     raise GaveUp
         finally:
             self._waiting = False

@@ -170,8 +170,9 @@ class Syncer(Delegate):
 
     def _flush(self) -> None:
         """Sees through the syncs that are due, so that workers who stop together agree."""
-        while self._steps_left() <= 0 and not self._reverted and self._another_sync():
-            pass
+        while self._steps_left() <= 0 and not (self._reverted or self._gave_up):
+            if not self._another_sync():
+                break
         self.fell_short = (self._steps_left() <= 0 or self._reloading) and not self._raised
 
     def _another_sync(self) -> bool:
