@@ -1,5 +1,7 @@
 """Under either DiLoCo, no sound worker is cut or refused for its rate. Nor is a wild one yet."""
 
+import threading
+
 import pytest
 import torch
 from torch import nn
@@ -30,14 +32,21 @@ def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None):
     optimizers = [make(m.parameters()) for m, make in zip(models, makers, strict=True)]
     replicas = list(map(MAKERS[scheme], models, optimizers))
     before, counted, last = models[0].weight.detach().clone(), [], len(makers) - 1
+    ended = threading.Event()
 
-    def loop(index, worker):
-        while len(counted) < 8:
+    def train(index, worker):
+        while len(counted) < 8 and not ended.is_set():
             if rate:
                 optimizers[index].param_groups[0]["lr"] = rate(worker.step)
             models[index].weight.grad = torch.full((1, 64), factor if index == last else 1.0)
             if f"w{last}" in worker.commit().contributors and not index:
                 counted.append((before - models[0].weight).abs().max().item() / worker.step)
+
+    def loop(index, worker):
+        try:
+            train(index, worker)
+        finally:
+            ended.set()
 
     together(configs, replicas, loop)
     return max(counted)
