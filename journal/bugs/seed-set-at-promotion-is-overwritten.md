@@ -11,7 +11,7 @@ a member's. The release before kept it, since it never loaded a member's seeded 
 **Mended.** It compares its seeded state before and after every `apply`, and at the promotion. A change outside `apply` is the
 program's.
 
-**Left, with no possible fix.** A write by another thread while `apply` runs leaves the same bytes as one by `apply`. Taking a change in just one `apply`
+**Left.** `promote` could take the seed, which was not tried. A write by another thread while `apply` runs leaves the same bytes as one by `apply`. Taking a change in just one `apply`
 of several for a thread's was tried. An independent test showed that a reset, or a copy of the model's buffers, changes a standby's seeded state exactly once. Such
 standbys were then promoted with their first buffers, so that rule was removed.
 
