@@ -16,7 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | --- | --- | --- |
 | 1 | [A flipped bit in one owner's sum ruined every state](flipped-bit-in-owner-ruins-all.md) | Fixed |
 | 1 | [A leave just after a silent death gave the votes to the dead](leaver-hands-the-run-to-the-dead.md) | Fixed |
-| 1 | [A leaver can give the only vote to a frozen worker whose bytes are still arriving](leaver-hands-the-vote-to-a-frozen-sender.md) | Open |
+| 1 | [A leaver could give the only vote to a frozen worker whose bytes were still arriving](leaver-hands-the-vote-to-a-frozen-sender.md) | Fixed |
 | 1 | [A leaver gave up after 5 s while its last update was still moving](last-update-never-arrives.md) | Fixed |
 | 1 | [A leaver that was once evicted did not wait for the last step to arrive](once-evicted-leaver-drops-last-step.md) | Fixed |
 | 1 | [A member whose address stopped working was never found hidden](lapsed-address-goes-unnoticed.md) | Fixed |
@@ -25,11 +25,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A survivor that woke after `recover` stayed in the old run for good](late-waker-never-joins.md) | Fixed |
 | 1 | [A voter that came back from a short pause threw its vote away](returning-voter-gives-up-vote.md) | Fixed |
 | 1 | [An orderly leave stopped the run while the heir was sending a gradient](leave-behind-a-slow-gradient-ends-run.md) | Fixed |
+| 1 | [Behind NAT, an evaluation on the only open member stopped the run for good](busy-open-member-ends-the-run.md) | Fixed |
 | 1 | [Beside stable standbys, a change of the gradients' length was refused for ever](length-change-beside-stable-standbys.md) | Fixed |
+| 1 | [Dead voters are not replaced while the other voters' uplinks are full](vote-waits-behind-a-gradient.md) | Open |
+| 1 | [Leavers kept their votes until slow gradients had crossed, so the end of their notice stopped the run](leavers-outstay-their-notice.md) | Fixed |
+| 1 | [Of two members, a busy voter resigned in favor of one that had just died](busy-voter-hands-the-run-to-the-dead.md) | Fixed |
 | 1 | [One failed link to the proposer stopped a lone worker](one-link-stops-a-lone-worker.md) | Fixed |
 | 1 | [Restarted workers counted as the dead voters whose addresses they had](restarted-workers-block-recover.md) | Fixed |
 | 1 | [Stable members got their votes only with the next step](stable-members-wait-for-a-step-to-vote.md) | Fixed |
 | 1 | [Stable standbys that fell behind together all threw their votes away](busy-stable-standbys-end-the-run.md) | Fixed |
+| 1 | [The last open member kept the only vote while its trainer hung, so killing it stopped the run](hung-open-member-keeps-the-only-vote.md) | Fixed |
+| 1 | [The last step was lost if a voter had skipped it, and another was still receiving it](voter-that-jumped-counts-as-a-holder.md) | Fixed |
 | 1 | [Two labs with one private subnet stopped the run for good](two-labs-one-subnet-stop-the-run.md) | Fixed |
 | 1 | [Under DiLoCo a joiner had no vote until its first round ended](diloco-joiners-get-no-vote.md) | Fixed |
 | 1 | [Votes went to newcomers that nobody could dial](proposer-dies-beside-hidden-voters.md) | Fixed |
@@ -39,14 +45,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Workers advertised temporary IPv6 addresses, which lapse](temporary-ipv6-address-ends-run.md) | Fixed |
 | 1 | [Workers in containers with one private address could not train together](containers-share-an-address.md) | Fixed |
 | 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
-| 2 | [A lone worker that is restarted under its name is never in `departed`](restarted-lone-worker-never-departs.md) | Open |
+| 2 | [A lone worker that was restarted under its name was never in `departed`](restarted-lone-worker-never-departs.md) | Fixed |
 | 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Open |
 | 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
 | 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
+| 2 | [`recover` split the run although it had reached every member](recover-with-nobody-missing-splits-the-run.md) | Fixed |
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
-| 3 | [A founder that nobody can dial may vote for a run's first two seconds](hidden-founders-take-seats.md) | Open |
+| 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
@@ -54,17 +61,24 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
+| 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
+| 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
 | 3 | [One expired certificate made every step of the group take 5 s](one-expired-member-slows-all.md) | Fixed |
 | 3 | [SIGUSR2 to a job's processes ended the sidecar](sigusr2-ends-the-sidecar.md) | Fixed |
 | 3 | [Starting the metrics server froze the sidecar for a lookup](metrics-wait-for-name-server.md) | Fixed |
 | 3 | [Streams were dialled at an address that did not work](dual-stack-names-stall-sums.md) | Fixed |
+| 3 | [The founder's death in a run's first seconds stops it, if most other founders are hidden](founder-is-the-only-voter-for-longer.md) | Open |
+| 3 | [The only open member cannot come back once hidden members have evicted it](dropped-open-member-cannot-return.md) | Open |
 | 3 | [Two workers with one certificate evicted each other for ever](twins-never-told.md) | Fixed |
+| 3 | [While the last open member hung, a paused member of a lab never came back](kept-open-member-locks-out-the-paused.md) | Fixed |
 | 3 | [`close` returned while the sidecar still held the port](close-returns-with-port-held.md) | Fixed |
 | 3 | [`interrupt` did not end a whole pull](interrupt-waits-for-the-pull.md) | Fixed |
 | 3 | [`poll` waited without limit once its worker had been dropped](poll-waits.md) | Fixed |
 | 3 | [`poll` waits while its worker has to pull the state](poll-waits-for-a-pull.md) | Open |
+| 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
+| 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
@@ -92,24 +106,31 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Just after a recovery, the origin's flipped bit beat a standby with the right state](flip-after-recover-wins.md) | Fixed |
 | 1 | [Two copies of a flipped bit outvoted the root that their donor had given](two-copies-of-a-flip-win.md) | Fixed |
 | 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
-| 2 | [A checkpoint from outside a NAT can hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Open |
+| 2 | [A checkpoint from outside a NAT could hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
+| 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
+| 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
-| 2 | [A sound donor is shunned if the third juror is late](sound-donor-is-shunned.md) | Open |
+| 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
 | 2 | [A standby whose `apply` moves a seeded value was promoted with its first buffers](promotion-beside-an-average-keeps-first-buffers.md) | Fixed |
+| 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
-| 2 | [One donor's damaged seeded state reaches joiners and files](seeded-state-is-never-checked.md) | Open |
-| 2 | [Seeded state that another thread sets during `wait` is overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Open |
+| 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Open |
+| 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Open |
+| 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
 | 2 | [The only juror's flipped bit beats newcomers and a lone standby](only-jurors-flip-wins.md) | Open |
+| 2 | [The senior juror copied another program's state, and made it the run's](senior-lends-its-seat-to-a-copy.md) | Fixed |
+| 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Open |
 | 3 | [A founder whose first arrays were read-only died at its first reload](founder-from-mapped-file-dies.md) | Fixed |
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
+| 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
-| 3 | [A sound joiner is stopped when its witnesses run another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Open |
+| 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
@@ -133,7 +154,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A former run's worker that had been frozen passed for the newest, and its ruin took the name](frozen-leftover-passes-for-newest.md) | Fixed |
 | 1 | [A list that an earlier run had left made `revoke` do nothing, with status 0](old-list-blocks-revocation.md) | Fixed |
 | 1 | [A lock on the checkpoint's folder hung every writer](locked-folder-hangs-pull.md) | Fixed |
+| 1 | [A notice during the repair after `recover` saved the rejected bytes as `FILE`](abandoned-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [A notice of preemption was never acted on while `commit` waited for a lost majority](notice-while-commit-waits.md) | Fixed |
+| 1 | [A run founded by mistake ended the real run's checkpoints](stray-run-ends-the-real-runs-checkpoints.md) | Fixed |
+| 1 | [A woken worker's save put a former, ruined run back in `FILE`](woken-worker-saves-former-run.md) | Fixed |
 | 1 | [After one failed write, `pull --resume` replaced a good file with one that was damaged on the disk](resume-trusts-failed-write.md) | Fixed |
 | 1 | [Infinity in a tensor that the old file lacked replaced it](new-infinity-replaces-file.md) | Fixed |
 | 1 | [One member's NaN in seeded state replaced a good file](seeded-nan-replaces-file.md) | Fixed |
@@ -141,10 +165,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Over a quota, one `pull` deleted every earlier checkpoint and saved nothing](quota-deletes-all-earlier.md) | Fixed |
 | 1 | [Ranks saw a notice at different steps, and hung](preemption-notice-under-torchrun.md) | Fixed |
 | 1 | [Restarts filled the disk, and every later save failed](restarts-fill-disk-and-save-fails.md) | Fixed |
+| 1 | [Saves filled the disk with files that nothing might delete](small-disk-wedged-by-saves.md) | Fixed |
 | 1 | [Under DiLoCo, a notice in a repair whose donors had died ended with no checkpoint](notice-in-failed-repair-hangs-diloco.md) | Fixed |
 | 1 | [Under a limit on address space, a state with NaN replaced a good file](memory-limit-lets-nan-replace-file.md) | Fixed |
+| 1 | [With no `flock`, saves at the same moment overwrote the last confirmed checkpoint](lockless-saves-overwrite-the-confirmed.md) | Fixed |
 | 1 | [Workers that saved at once each deleted an earlier checkpoint](saves-at-once-delete-history.md) | Fixed |
 | 1 | [Workers that saved to one path refused each other](every-worker-saves-one-path.md) | Fixed |
+| 1 | [`pull` deleted the last confirmed checkpoint, got no room, and saved nothing](confirmed-file-deleted-in-vain.md) | Fixed |
 | 1 | [`pull` overwrote a kept file through a link](link-replaces-named-file.md) | Fixed |
 | 1 | [`recover` split a run that came back while it waited for the answer](recover-acts-on-old-survey.md) | Fixed |
 | 1 | [`recover` took restarted workers for survivors](recover-needs-the-restarted.md) | Fixed |
@@ -154,12 +181,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [`worker.save` left the run's revocations out](own-save-forgets-revocation.md) | Fixed |
 | 2 | [A crash between two renames could leave no `FILE`](crash-leaves-no-file.md) | Fixed |
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
-| 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Open |
+| 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
+| 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
+| 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Open |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
-| 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Open |
+| 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
+| 2 | [A standby that was behind did not hear its notice](lagging-standby-never-hears-its-notice.md) | Fixed |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
@@ -168,7 +198,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
 | 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
 | 2 | [No checkpoint could be pulled through a lab's one open port](pull-through-forwarded-port.md) | Fixed |
-| 2 | [On a machine that has never trained, the shipped job takes a bare mount point for a new volume](new-machine-beside-bare-mount-point.md) | Open |
+| 2 | [No checkpoint could be written on a file system without `flock`](no-locks-no-checkpoint.md) | Fixed |
+| 2 | [Of two runs that train, `pull` can save the one that was given up](two-live-runs-look-alike.md) | Open |
+| 2 | [On a machine that has never trained, the shipped job takes a bare mount point that is not in fstab for a new volume](new-machine-beside-bare-mount-point.md) | Open |
 | 2 | [Once a sound state had gained an infinity, each pull deleted the one before](lasting-infinity-deletes-history.md) | Fixed |
 | 2 | [One pull straight to a volume made the timer replace its link](direct-pull-cuts-link-to-volume.md) | Fixed |
 | 2 | [One unreadable sector killed `restore` and every `pull`](bad-sector-kills-pull.md) | Fixed |
@@ -177,12 +209,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
 | 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Open |
 | 2 | [With survivors at three steps, `pull` skipped the newest that several held](salvage-skips-a-step.md) | Fixed |
-| 2 | [`recover` passes over a survivor between two runs that holds the same step](recover-passes-over-an-equal-copy.md) | Open |
+| 2 | [With two runs that trained, `pull` saved the former one, or stalled](pull-takes-former-live-run.md) | Fixed |
+| 2 | [`pull` saved two unproven survivors' newer step, and not the one that the jurors held](unconfirmed-pair-displaces-the-jurors.md) | Fixed |
+| 2 | [`recover` passes over a survivor between two runs that holds the same step](recover-passes-over-an-equal-copy.md) | Fixed |
 | 2 | [`recover` said that nobody held a state while a survivor was between two runs](recover-denies-survivor-after-origin-dies.md) | Fixed |
 | 2 | [`restore` gave a mixture of two steps if the file was overwritten meanwhile](restore-reads-file-twice.md) | Fixed |
 | 2 | [`revoke` with a copy of a member's key took its own word for that member's](revoke-confirms-for-its-own-key.md) | Fixed |
 | 2 | [`transfer.Server` never took up a renewal](server-ignores-renewal.md) | Fixed |
-| 3 | [A checkpoint for which the donors must stay never ends over a link that trickles](trickling-checkpoint-never-ends.md) | Open |
+| 3 | [A checkpoint for which the donors must stay never ended over a link that trickles](trickling-checkpoint-never-ends.md) | Fixed |
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
@@ -191,10 +225,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
+| 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Open |
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
+| 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
 
 ## Training
 
@@ -208,12 +244,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A reset inner optimizer was not a new one](fresh-optimizer.md) | Fixed |
 | 1 | [A roll-back in one process kept the later rate and moments](rollback-keeps-later-rate.md) | Fixed |
 | 1 | [A sample that hung its trainer went on to hang every worker](hanging-batch-takes-every-worker.md) | Fixed |
+| 1 | [A sample that stalled its trainer and then killed it ended every worker](stalling-sample-ends-every-worker.md) | Fixed |
+| 1 | [After a pause, two workers with a too low rate threw out the three sound ones](low-minority-throws-out-the-sound.md) | Fixed |
 | 1 | [An exit on a fatal batch passed for good order, so the batch ended every worker](exit-on-a-batch-counts-as-good-order.md) | Fixed |
 | 1 | [An inner optimizer's master weights undid every sync](master-weights-undo-every-sync.md) | Fixed |
 | 1 | [An outage behind a cache was taken for bad samples](cached-outage-skips-data.md) | Fixed |
 | 1 | [One death made `OneCycleLR` end every worker at once](one-death-overruns-schedule.md) | Fixed |
 | 1 | [One sample ended a pair of workers after every restore](fatal-sample-outlasts-checkpoints.md) | Fixed |
-| 1 | [One worker with a wrong learning rate ruined the group's model](one-wrong-rate-ruins-streaming.md) | Fixed |
+| 1 | [One worker with a wrong learning rate ruined the group's model](one-wrong-rate-ruins-streaming.md) | Open |
 | 1 | [The empty steps that end a DiLoCo run stepped `OneCycleLR` past its end](schedule-overruns-data.md) | Fixed |
 | 1 | [The guard against wild offers threw away samples that train a rarely used part](rare-rows-are-held-back.md) | Fixed |
 | 1 | [The last member's note about a fatal batch ended a worker that had just joined it](last-word-kills-the-joiner.md) | Fixed |
@@ -222,29 +260,53 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [The names of `checkpoint_wrapper` got into the state and its checkpoints](checkpoint-wrapper-names.md) | Fixed |
 | 1 | [Three workers that left in good order got sound samples banned](three-leaves-ban-sound-samples.md) | Fixed |
 | 1 | [Two departures left a DiLoCo group without batches for twenty rounds](two-leaves-idle-the-group.md) | Fixed |
+| 1 | [Two preemptions cut sound batches in half, and a loop that needed full ones lost every worker](two-preemptions-halve-sound-batches.md) | Fixed |
 | 1 | [Under Accelerate, one sample that raised ended every worker](accelerate-exception-counts-as-good-order.md) | Fixed |
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
+| 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
+| 2 | [A founder's far too high rate counts in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Open |
 | 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |
+| 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
+| 2 | [A joiner made with `to_empty` wiped the group's weights through its optimizer's copies](empty-joiners-masters-wipe-the-model.md) | Fixed |
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Open |
+| 2 | [A notice to one rank in a long step did not reach the others](notice-stays-with-one-rank.md) | Fixed |
+| 2 | [A reset of the inner optimizer kept a rate that the optimizer had adapted](reset-keeps-an-adapted-rate.md) | Fixed |
+| 2 | [A restore accepts an `extra` object that leaves out a part of its state](restore-is-not-checked-under-pytorch.md) | Open |
 | 2 | [A restore keeps a new random draw, or garbage, in a non-persistent buffer](restore-guesses-buffer-wrongly.md) | Open |
 | 2 | [A restore with a new rate decayed an added group twice](restore-decays-added-group-twice.md) | Fixed |
+| 2 | [A sample that took 2 s longer than the rest was never used, and never counted](slow-sample-is-never-used.md) | Fixed |
 | 2 | [A scheduler that holds another was copied with the whole model, and froze the rate](nested-scheduler-is-deep-copied.md) | Fixed |
+| 2 | [A second `found` in one process trained a round's samples twice](founding-again-trains-samples-twice.md) | Fixed |
+| 2 | [A second `found` under streaming drops a sync that landed while the worker left](founding-again-drops-the-last-sync.md) | Open |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
+| 2 | [A worker whose gradients are wild at the group's rate is not held back](wild-gradients-pass.md) | Open |
+| 2 | [A worker with the same program was refused when its schedule restarted](same-program-refused-at-schedules-restart.md) | Fixed |
+| 2 | [A wrong rate passed in a parameter group that did not have the highest](wrong-rate-in-a-lower-group.md) | Open |
+| 2 | [After a notice that was survived, the next did not reach the other ranks](second-notice-stays-with-one-rank.md) | Fixed |
 | 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
+| 2 | [After an error in `after_step`, a half-changed state was saved](saved-hook-runs-twice.md) | Fixed |
+| 2 | [After an error in the middle of an optimizer's step, no worker can save](half-a-step-cannot-be-saved.md) | Open |
+| 2 | [An empty joiner's `Lookahead` pulls the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Open |
 | 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Open |
 | 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
+| 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
+| 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
+| 2 | [One machine that crashed on any batch had sound samples banned](one-broken-machine-bans-samples.md) | Fixed |
 | 2 | [One unreadable sample of a slow data set got its workers dropped](probes-get-the-worker-dropped.md) | Fixed |
 | 2 | [One unrelated exception in a pair gives up a sound batch](one-unrelated-exception-bans-a-batch.md) | Open |
+| 2 | [One worker's too low rate was forced on a sound replacement](low-rate-survivor-holds-back-the-sound.md) | Fixed |
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Open |
-| 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Open |
+| 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
+| 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
+| 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
@@ -254,32 +316,40 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Under streaming, `sampler.batch` gave a loop of its own the first batch again and again](own-loader-under-streaming.md) | Fixed |
 | 2 | [When most streaming workers had no gradients, the others were held back](idle-majority-silences-the-trainers.md) | Fixed |
 | 2 | [Wild offers are not held back under plain `DiLoCo`, in a pair, or at first](first-wild-offers-pass.md) | Open |
+| 2 | [With ranks, one SIGTERM ran the program's handler twice](one-notice-runs-the-handler-twice.md) | Fixed |
 | 2 | [With the default outer settings, three workers ended worse than one](default-outer-settings-lose.md) | Fixed |
 | 2 | [Workers with other samples under the same indices are not found out](other-data-same-indices.md) | Open |
 | 2 | [`DiLoCo`'s thread could send an offer while the trainer was writing the next over it](diloco-offer-shares-a-buffer.md) | Fixed |
-| 2 | [`SparseAdam` leaves out a row whose mean gradient is exactly zero](sparse-adam-misses-a-decay.md) | Open |
+| 2 | [`SparseAdam` left out a row whose mean gradient was exactly zero](sparse-adam-misses-a-decay.md) | Fixed |
 | 2 | [`betas` stayed where `CyclicLR` had left them once it was replaced](betas-stay-after-cyclic.md) | Fixed |
 | 3 | [A DiLoCo worker that had missed a round crashed if its loop called `unscale_`](paused-worker-cannot-unscale.md) | Fixed |
+| 3 | [A checkpoint did not restore once an `extra` object had gained a nested key](restore-refuses-nested-new-key.md) | Fixed |
 | 3 | [A corrupt file in a data set that is read in order stops training for five minutes](corrupt-file-stops-the-run-five-minutes.md) | Open |
 | 3 | [A join under either DiLoCo took longer the older the run was](streaming-join-grows-with-run.md) | Fixed |
 | 3 | [A joiner on `meta` with `CPUOffloadPolicy` crashed in its first forward pass](cpu-offload-on-meta.md) | Fixed |
 | 3 | [A joiner with another `overlap` computed other leases than the group](other-overlap-splits-the-state.md) | Fixed |
 | 3 | [A loader's process could free pinned memory that a join had left as garbage](pinned-stage-is-garbage.md) | Fixed |
 | 3 | [A loader's processes kept a second copy of the synced weights](loader-doubles-the-synced-state.md) | Fixed |
+| 3 | [A member that lagged kept its batches while all others idled](lagging-member-keeps-its-batches.md) | Fixed |
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
+| 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
+| 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queues behind the trainer's stream](stuck-stream-holds-up-group.md) | Open |
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
 | 3 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Open |
-| 3 | [Under `DiLoCo`, a joiner or standby on a slow link is refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Open |
+| 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
+| 4 | [After a notice, a streaming worker saved on time and then took 35 s to leave](close-waits-30s-after-giving-up.md) | Fixed |
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
+| 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
+| 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
-| 4 | [With a loader's processes, a DiLoCo worker still takes more memory than the manual says](loader-grows-the-trainers-memory.md) | Open |
+| 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
 | 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
 
 ## Connectors
@@ -303,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [An outage of the storage between two epochs ended every worker](outage-between-epochs-ends-the-run.md) | Fixed |
 | 1 | [At some steps no Accelerate loop saw `group.leads`](accelerate-nobody-leads.md) | Fixed |
 | 1 | [Every worker wrote a checkpoint that a callback asked for after an evaluation](trainer-all-workers-write-checkpoint.md) | Fixed |
+| 1 | [Replacements ended a `Trainer` run early, on every worker](joiners-first-evaluation-stops-the-run.md) | Fixed |
 | 1 | [The checkpoint for a preemption could not be resumed](trainer-preemption-checkpoint.md) | Fixed |
 | 1 | [The export of a module that holds a model posed as that model](export-of-wrapper-with-config.md) | Fixed |
 | 1 | [The writer died during the last evaluation, and nobody saved the model](writer-dies-and-nobody-saves.md) | Fixed |
@@ -310,52 +381,76 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [With val_check_interval, Lightning never validated or saved the end of the run](lightning-final-model-not-saved.md) | Fixed |
 | 1 | [Workers joined the end of the first stage's run in place of the second](second-stage-joins-the-first.md) | Fixed |
 | 2 | [A Lightning hook's look at the training loader shifted `current_epoch`, or ended the run](lightning-look-shifts-the-epoch.md) | Fixed |
+| 2 | [A Lightning joiner may count one validation twice in a program's own callback](lightning-joiner-counts-a-validation-twice.md) | Open |
+| 2 | [A Lightning scheduler's `frequency` was counted in steps](lightning-frequency-counts-batches.md) | Fixed |
 | 2 | [A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled](stand-in-folder-breaks-subclass.md) | Fixed |
 | 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
-| 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Open |
+| 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Open |
+| 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
+| 2 | [A loader that reorders its batches, or changes in a later epoch, passed its trial](loaders-own-order-ignored-again.md) | Fixed |
+| 2 | [A loader that tells its collator the epoch passed its trial](loader-sets-its-collator-unseen.md) | Fixed |
+| 2 | [A loader's `__iter__` that changes its collator from outside goes unseen](loader-changes-outer-state-unseen.md) | Open |
 | 2 | [A loader's own sampler or `__iter__` was replaced in silence](sampler-of-own-is-replaced.md) | Fixed |
+| 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
+| 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Open |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
 | 2 | [A scheduler that an Accelerate loop stepped once in an epoch was stepped at every step](accelerate-epoch-schedule-collapses.md) | Fixed |
 | 2 | [A scheduler that the loop stepped late decayed too early](skipped-scheduler-steps-are-taken.md) | Fixed |
 | 2 | [A second `fit` started again at epoch 0](lightning-second-fit-starts-again.md) | Fixed |
 | 2 | [A share with no label counted by its samples](trainer-batch-without-labels.md) | Fixed |
+| 2 | [A slow writer forgot its best metric, and overwrote its best checkpoint](slow-writer-forgets-its-best.md) | Fixed |
 | 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
 | 2 | [Accelerate's `optimizer.zero_grad()` did nothing](accelerate-zero-grad-ignored.md) | Fixed |
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
+| 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
+| 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
 | 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
 | 2 | [Loops that 028297a trained rightly were refused](sound-programs-are-refused.md) | Fixed |
+| 2 | [One clock in a callback's state kept all of it from joiners](state-with-a-clock-is-not-shared.md) | Fixed |
 | 2 | [One optimizer's step also moved those that the loop did not step](accelerate-steps-every-optimizer.md) | Fixed |
+| 2 | [Reseeding the joiners made workers disagree on the data](reseeded-joiners-shuffle-apart.md) | Fixed |
+| 2 | [The group applied a gradient that Lightning's `optimizer_step` had rejected](lightning-applies-a-rejected-gradient.md) | Fixed |
 | 2 | [The hooks of `save_state` got a `Path` in the place of the program's `str`](save-hook-gets-a-path.md) | Fixed |
 | 2 | [The tools' checkpoints did not carry the revocations](tools-checkpoints-lack-revocations.md) | Fixed |
-| 2 | [Under Accelerate, a longer second stage with a scheduler skips the first epochs of its new data](second-stage-skips-new-data.md) | Open |
+| 2 | [Under Accelerate, a change of `gradient_accumulation_steps` was ignored](accelerate-accumulation-change-ignored.md) | Fixed |
+| 2 | [Under Accelerate, a longer second stage with a scheduler skips the first epochs of its new data](second-stage-skips-new-data.md) | Fixed |
 | 2 | [Under Accelerate, a look at the loader after an epoch's last step merged the epochs](accelerate-look-swallows-epoch-ends.md) | Fixed |
 | 2 | [Under Accelerate, a resume on another data set trained on none of it](resume-on-new-data-trains-nothing.md) | Fixed |
+| 2 | [Under Accelerate, the argument of `scheduler.step` was dropped](accelerate-scheduler-argument-ignored.md) | Fixed |
+| 2 | [Under Lightning, a worker with no batch in an epoch could stop a run that was improving](idle-epoch-counts-an-old-metric.md) | Fixed |
 | 2 | [What a callback did to the data set at an epoch's start came late](trainer-epoch-callback-comes-late.md) | Fixed |
 | 2 | [With `drop_last`, one bad sample cost its whole batch](drop-last-drops-sound-batches.md) | Fixed |
 | 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
+| 2 | [`Trainer` ignored a callback's `should_epoch_stop`](trainer-ignores-epoch-stop.md) | Fixed |
 | 2 | [`export --force` deleted a program's own `config.json`](export-deletes-own-config.md) | Fixed |
+| 2 | [`export --force` of a LoRA run kept an older model's `config.json`](export-leaves-an-older-models-config.md) | Fixed |
+| 2 | [`export --force` of an adapter or a wrapper deleted a program's own `config.json`](export-deletes-own-config-beside-adapter.md) | Fixed |
 | 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
 | 3 | [A Lightning joiner died if its first epoch had no batch left for it](joiner-has-no-metric-to-stop-by.md) | Fixed |
-| 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Open |
+| 3 | [A Lightning replacement did not validate its first epoch, and died for lack of a metric](replacement-skips-an-epochs-validation.md) | Fixed |
+| 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Fixed |
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
+| 3 | [A paused Accelerate worker was refused for the count that it had just been given](shared-count-kills-paused-worker.md) | Fixed |
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
-| 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Open |
+| 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
+| 3 | [An Accelerate run that had skipped a batch could not be resumed](resume-refused-after-a-skipped-batch.md) | Fixed |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
 | 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |
 | 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
 | 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
 | 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
-| 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Open |
+| 3 | [Three Accelerate loops that 028297a trained rightly were refused](sound-accelerate-loops-are-refused.md) | Fixed |
+| 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Fixed |
 | 3 | [`StochasticWeightAveraging` ended in a bare `AttributeError`](lightning-swa-error-hidden.md) | Fixed |
 | 3 | [`auto_find_batch_size` ended in a bare error](trainer-finds-batch-size.md) | Fixed |
 | 3 | [`drop_last` was ignored, and a batch of one killed every worker](drop-last-kills-workers.md) | Fixed |
@@ -363,6 +458,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
 | 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Open |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
+| 4 | [Under Lightning, draws in the hooks after a step differed by worker](lightning-draws-apart-between-steps.md) | Fixed |
 | 4 | [Under torchft the state was read at every step](torchft-state-read-at-every-step.md) | Fixed |
 
 ## Views
@@ -391,7 +487,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
 | 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
-| 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Open |
+| 4 | [Arrays in Fortran order make a join slow](transposed-arrays-slow-a-join.md) | Open |
+| 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
 | 4 | [One member's slow uplink sets the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Open |
 | 4 | [One replaced array slowed every later step of a tree with many arrays](one-replacement-slows-every-step.md) | Fixed |

@@ -22,3 +22,5 @@ Describing the state twice in each step would walk every tensor, so a state give
 The first test set the value that the standby already had, which nothing can notice. It now sets another.
 
 Tests: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state[during]`, and the two after it.
+
+`test_a_seed_that_another_thread_sets_while_apply_runs_is_kept` shows what is left, and is expected to fail.

@@ -11,3 +11,5 @@ the first stands, since the NaN may be the program's. A standby likewise ignores
 **No fix is possible for finite damage.** A donor whose mean is 3.0 by a flipped bit, and one whose forward pass gave 3.0, send the same bytes, and every other worker holds others anyway.
 
 Tests: `tests/transfer/test_seeded.py`.
+
+`test_nor_does_finite_damage_reach_a_joiner` shows what is left, and is expected to fail.
