@@ -19,7 +19,7 @@ it dies. Of a pair, the hidden member gets the vote, as in any pair whose voter 
 | Keep it with the only vote | 5 | 4 | 36 |
 | Keep it, and share the votes | 6 | 2 | 37 |
 
-The last row is worse than the first in two cases: the open member dies between two labs, of which one used to evict the other
+The layouts lacked [a small lab beside a large one](small-lab-takes-the-votes-during-a-hang.md). Among them, the last row is worse than the first in two cases: the open member dies between two labs, of which one used to evict the other
 and go on. It was chosen over the second since a hang is often followed by a kill, and the hidden
 voters' deaths have nothing to do with it. It also has the later half of [another fix](kept-open-member-locks-out-the-paused.md), which mends four cases.
 

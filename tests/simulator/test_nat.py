@@ -380,3 +380,13 @@ def test_a_member_of_a_lab_that_has_just_come_back_does_not_pass_for_the_open_on
     world.pause("h0", 6)
     world.timeline.run(38)
     assert world.whole()
+
+
+def test_the_largest_lab_votes_while_the_only_open_member_hangs():
+    world = one_open("xyyyyx")  # The first and the last are admitted before the rest.
+    world.pause("w0", 25, trainer_only=True)
+    world.timeline.run(10)
+    world.kill("h0")
+    world.kill("h5")
+    world.timeline.run(25)
+    take_steps(world, 5)

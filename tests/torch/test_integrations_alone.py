@@ -1309,3 +1309,13 @@ def test_a_second_fit_trains_on(group, samples):
     assert ours.seen == plain.seen
     assert ours.trainer.global_step == 12 + math.ceil(samples / 4)
     assert_near(ours, plain)
+
+
+def test_a_passing_loader_may_collate_with_a_method_of_its_data_set(group):
+    class Rows(list):
+        def collate(self, samples):
+            return torch.utils.data.default_collate(samples)
+
+    loader = collating(lambda self: None)
+    loader = type(loader)(rows := Rows(DATA), 2, collate_fn=rows.collate)
+    assert_near(fit(group(), loader=loader), fit(None, loader=loader))

@@ -279,3 +279,13 @@ def test_a_state_that_cannot_be_told_is_named_and_costs_no_other(state, caplog):
     )
     assert theirs.count == 1
     assert caplog.text.count("A joiner will lack the state of Large") == 1
+
+
+@pytest.mark.xfail(reason="A telling is ranked by its worker's own commits.", strict=True)
+def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners():
+    survivor = Hooked([Kept.of(Steps())], 20)
+    departed = 124, b""
+    for step in range(125, 165):
+        told = survivor.before_commit(0, departed)
+        survivor.after_commit(step, departed)
+    assert told

@@ -290,3 +290,13 @@ def test_weights_that_a_program_loads_before_it_leaves_are_not_taken_for_its_own
 def test_a_sync_that_lands_while_a_worker_leaves_is_in_the_run_that_it_founds_again(configs):
     lives = [Trainer(240, inner_steps=20, parts=4) for _ in range(2)]
     assert founded_again(configs, lives, lambda _: None) == [0] * 4
+
+
+@pytest.mark.xfail(strict=False, reason="A version cannot tell a write that was undone.")
+def test_an_evaluation_before_a_second_found_repeats_no_sample(configs):
+    def evaluate(trainer):
+        trainer.model.load_state_dict({"0": trainer.model[0].detach().clone()})
+
+    trainer = Trainer(240, inner_steps=20, parts=4)
+    founded_again(configs, [trainer], evaluate)
+    assert trainer.weights().min() > -1.5

@@ -47,7 +47,10 @@ def choose(
         elif len(pool) == 1 and pool[0] in hung:
             # It may be killed next. While it lives, it links two that cannot reach each other.
             if len(spares) > 1:
-                pool += spares[:2]
+                # The two are a majority, so their lab must be the one that can least be spared.
+                labs = Counter(members[name].region for name in spares)
+                largest = max(labs, key=labs.__getitem__)
+                pool += sorted(spares, key=lambda name: members[name].region != largest)[:2]
             elif len(members) == 2:
                 pool = spares or pool
     count = seats(len(pool))

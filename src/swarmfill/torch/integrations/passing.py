@@ -72,7 +72,8 @@ def require_passed(loader: Any, epochs: Sequence[Sequence[Any]], done: str) -> N
         kept = {
             name: _ReadOnly(value)
             for name, value in vars(loader).items()
-            if value is loader.collate_fn or value is owner
+            if value is loader.collate_fn
+            or (value is owner and owner is not None and name not in _REPLACED)
         }
         vars(twin).update(kept)
         if owner is loader:
