@@ -17,6 +17,11 @@ one row, so an array of a few huge rows gains little. PyTorch's tensors are stil
 
 **Option that lost.** Sending the arrays in their own order changes every hash and checkpoint.
 
-**Cost.** None was seen. No byte or hash changes.
+**Cost.** A join from a donor that computes in pure Python takes about 1.7 times as long. An
+independent test, by a model, joined one donor with 300 MB in Fortran order and a gradient of 0.3 s
+of pure Python, on three cores of a shared machine. Nine joins took 3.7 to 4.8 s, against 1.8 to
+3.9 s for six with this fix reverted. The runs' longest pauses, which are noisy, were 0.73 to 1.79 s
+against 0.37 and 0.92 s. With a donor that sleeps, joins took 1.6 to 2.3 s. The cause is not
+established: a switch interval of 0.1 ms did not help. No byte or hash changes.
 
 **Test.** `tests/state/test_transposed.py`

@@ -5,6 +5,7 @@ import contextlib
 import threading
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -113,7 +114,7 @@ def test_of_two_runs_that_train_one_is_saved_and_the_other_named(run, saved_befo
     assert {*map(began_at, run.file.parent.glob("step.*"))} == {90_000 if saved_before else 7}
 
 
-def chosen(monkeypatch, last, **runs):
+def chosen(monkeypatch, last, stalled="", **runs):
     """Each run is its step and its number of members. They were entered in this order."""
     given = {
         name: SimpleNamespace(
@@ -124,6 +125,8 @@ def chosen(monkeypatch, last, **runs):
         )
         for at, (name, (step, size)) in enumerate(runs.items())
     }
+    if stalled:
+        given[stalled].group = msgspec.structs.replace(given[stalled].group, stall_cause="waiting")
 
     async def ask_all(*_):
         return given, {}
@@ -149,6 +152,11 @@ def chosen(monkeypatch, last, **runs):
 )
 def test_of_two_runs_that_train_the_real_one_is_chosen(monkeypatch, last, runs):
     assert chosen(monkeypatch, last, **runs) == b"real"
+
+
+@pytest.mark.xfail(reason="Only runs that train at that moment are weighed.", strict=False)
+def test_a_stall_does_not_hand_the_file_to_a_stray(monkeypatch):
+    assert chosen(monkeypatch, (b"real", 50), "real", real=(60, 3), stray=(70, 1)) == b"real"
 
 
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):

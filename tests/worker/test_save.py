@@ -155,6 +155,19 @@ def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypa
 
 
 @pytest.mark.timeout(60)
+@pytest.mark.xfail(reason="Only a standby pauses between the updates of a backlog.", strict=False)
+def test_a_notice_ends_the_replay_of_a_member(group, noticed):  # noqa: F811
+    group.start("ab")
+    with group.enter("x", Trainer(seed=9)) as worker:
+        commit_until_used(worker)
+        first = worker.step
+        group.pass_steps(8)
+        signal.raise_signal(signal.SIGTERM)
+        worker.commit(np.ones(4))
+        assert worker.step < first + 4, "It went on through its backlog."
+
+
+@pytest.mark.timeout(60)
 def test_a_notice_ends_a_standbys_wait_and_it_can_go_on(group, tmp_path, monkeypatch, noticed):  # noqa: F811
     group.start("ab")
     with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:
