@@ -13,7 +13,6 @@ new run, 3 times of 3. It came with 2f96fa6.
 
 **Cost.** After a recovery, a notice waits for the repair, as it did before 2f96fa6.
 
-**Not tried.** By reading, such a copy also comes back when the donors refuse the repair, and a save would then label it with the
-new run.
+Such a copy also comes back [when the donors refuse the repair](refused-repair-saves-rejected-bytes.md).
 
 **Test.** `tests/worker/test_save.py::test_a_notice_does_not_bring_back_a_state_from_before_a_recovery`

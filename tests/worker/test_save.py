@@ -133,6 +133,30 @@ def test_a_notice_does_not_bring_back_a_state_from_before_a_recovery(group, noti
 
 
 @pytest.mark.timeout(60)
+@pytest.mark.parametrize("saved_before", [False, True])
+def test_a_refused_repair_is_saved_beside_as_the_former_run(group, tmp_path, noticed, saved_before):  # noqa: F811
+    def refuse(_):
+        signal.raise_signal(signal.SIGTERM)
+        raise swarmfill.JoinRefused("its donors have died")
+
+    group.start("ab")
+    with group.enter("x", trainer := Trainer(seed=9)) as worker:
+        commit_until_used(worker)
+        before = worker.save(tmp_path / "own").read_bytes() if saved_before else None
+        commit_until_used(worker)
+        engine, file = worker._engine, tmp_path / "own"
+        run, step, entered_at_s = engine.life.run, worker.step, engine._saver.entered_at_s
+        behind = [[events.Behind("it was rejected", b"n" * 16, ())]]
+        engine.sidecar.receive = lambda _: behind.pop() if behind else []
+        engine._pull = refuse
+        worker.commit(np.ones(4))
+        assert_holds(path := worker.save(file), step, trainer)
+        assert path != file and (file.read_bytes() if file.exists() else None) == before
+        assert checkpoint.read(path, "read")[0].run == run
+        assert engine._saver.entered_at_s == entered_at_s
+
+
+@pytest.mark.timeout(60)
 def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypatch, noticed):  # noqa: F811
     group.start("ab")
     with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:

@@ -374,7 +374,7 @@ class Engine:
         else:
             self._reseeder.close()
             self._keeper.publish(step, capture)
-        self._saver.publish(step, capture)
+        self._saver.publish(step, capture, self.life.former_run)
         self._published_step, self._repairing = step, False
         self._hasher.published(capture, spot)
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}

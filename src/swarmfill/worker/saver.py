@@ -24,6 +24,7 @@ log = logging.getLogger(__name__)
 _BUFFER_BYTES = 16 << 20
 _WAIT_S = 60.0
 """For another thread's `apply` or repair."""
+_REPLACED = "this state is from before a recovery, which may have rejected it"
 
 
 class Saver:
@@ -35,15 +36,17 @@ class Saver:
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
         self._entered: bytes | None = None
+        self._former_run: bytes | None = None
         self.entered_at_s = 0.0
         """When it first held a state of its present run."""
         self.contributed_at_s = 0.0
         """When it gave the last gradient that was used. A pause cannot make this look later."""
 
-    def publish(self, step: int, capture: Capture) -> None:
+    def publish(self, step: int, capture: Capture, former_run: bytes | None = None) -> None:
+        """A state of a `former_run` is saved under that run's id, and only beside the file."""
         with self._changed:
-            self._whole = step, capture
-            if not self.entered_at_s or self._run() != self._entered:
+            self._whole, self._former_run = (step, capture), former_run
+            if not former_run and (not self.entered_at_s or self._run() != self._entered):
                 self._entered, self.entered_at_s = self._run(), time.time()
             self._changed.notify_all()
 
@@ -61,7 +64,8 @@ class Saver:
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:
                 contents = self._copy(*self._await_whole(), draft, stalled)
-            placed = draft.place(contents)
+                doubt = _REPLACED if self._former_run else ""
+            placed = draft.place(contents, doubt)
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
         return placed.path
@@ -79,7 +83,7 @@ class Saver:
         with contextlib.suppress(OSError, CredentialsError):
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
-        held = step, self._run() or b"", root_of(capture)
+        held = step, self._former_run or self._run() or b"", root_of(capture)
         alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
         contents = Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
         return draft.write(contents, _tensors(capture, description))
