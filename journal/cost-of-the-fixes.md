@@ -12,3 +12,12 @@ stock hosts, on an otherwise idle virtual machine with 32 cores of an AMD EPYC. 
 
 The p95 is 14 ms higher at the median, and higher in every run. The median and the longest step are within the earlier range. A
 step with nobody joining, large states and PyTorch were not timed.
+
+The same command ran again after the later fixes. Its host was busy during the first pair, whose processors waited 40 s in all.
+
+| ms, in each of three runs | 028297a | fc6afb1 |
+| --- | --- | --- |
+| p95 join | 1,170, 832, 883 | 1,079, 803, 767 |
+| the group's longest step, in `far.json` | 560, 450, 535 | 731, 477, 437 |
+
+No cost to a join shows above that noise.
