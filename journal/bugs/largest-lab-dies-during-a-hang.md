@@ -1,0 +1,13 @@
+# Losing the largest hidden lab while the only open member hangs stops the run
+
+Subject: Group. Rank 1. Open.
+
+**Found as** the cost of [giving that lab the votes](small-lab-takes-the-votes-during-a-hang.md). One member is open, and labs of two
+and four are hidden. The open one's trainer hangs for 25 s, and the lab of four dies 10 s into that. No step follows, even after the hang.
+
+**Cause.** During the hang, two of the three voters are from the largest lab, so that the run outlives the hung member's death.
+
+**Tried.** Leaving the open member the only vote [stops the run at its death](hung-open-member-keeps-the-only-vote.md). One voter from
+each lab lost on paper: they would have no link once the open member was killed.
+
+**Test.** `tests/known/test_stories.py::test_the_largest_lab_may_die_while_the_only_open_member_hangs`

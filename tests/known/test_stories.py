@@ -1,0 +1,79 @@
+"""Open bugs that the simulator shows. Each test asserts what should happen."""
+
+import pytest
+
+from swarmfill.lab.simulator.story import play
+from tests.simulator.staging import group, next_step, run_briskly_until, take_steps, view
+from tests.simulator.test_last_step import slow_down
+from tests.simulator.test_nat import one_open
+
+
+def known(reason):
+    return pytest.mark.xfail(reason=reason, strict=False)
+
+
+@known("A second flip that undoes the first looks like a first flip.")
+def test_a_founder_that_flips_twice_keeps_a_right_copy():
+    play(770004623)
+
+
+@known("The joiner is admitted only after the next step.")
+def test_a_join_among_several_is_quick_although_steps_are_slow():
+    play(770001725)
+
+
+def lose_what_is_unsent(sidecar, killed):
+    """The simulated network would deliver all that a killed process had queued."""
+    deliver = sidecar.on_message
+    sidecar.on_message = lambda sender, send: sender in killed or deliver(sender, send)
+
+
+@known("The record that hands the votes over is queued behind the update.")
+def test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_full():
+    world = group("abcde", update_bytes=4_000_000)
+    leavers, heirs = ["w0", "w1", "w2"], ["w3", "w4"]
+    killed = set()
+    for name in heirs:
+        lose_what_is_unsent(world.workers[name].sidecar, killed)
+    next_step(world)
+    step = view(world).step + 1
+    # A simulated link is as slow both ways, so it slows only once the gradients have crossed.
+    replicas = [world.workers[name].sidecar.node.replica for name in heirs]
+    world.timeline.run(0.1)
+    run_briskly_until(world, lambda: all(each.round.entered for each in replicas))
+    slow_down(world, heirs, 0.002)
+    world.fault("two links", "are slow")
+    run_briskly_until(world, lambda: all(world.workers[name].step >= step for name in leavers))
+    for name in leavers:
+        world.leave(name)
+    world.timeline.run(10)
+    for name in leavers:
+        if not world.workers[name].sidecar.lane.dead:
+            world.kill(name)
+            killed.add(name)
+    slow_down(world, heirs, 25.0)
+    world.timeline.run(30)
+    assert all(world.workers[name].step > step for name in heirs)
+
+
+@known("A hidden member can be left with the only vote, and a dropped worker has to dial a juror.")
+def test_two_open_members_come_back_after_a_hang_and_a_short_cut():
+    world = one_open("xxy", open_count=2)
+    world.pause("w0", 9, trainer_only=True)
+    world.timeline.run(4.75)
+    world.cut(["w0", "h2"], ["w1", "h0", "h1"])
+    world.timeline.run(3)
+    world.heal()
+    world.timeline.run(30)
+    assert {"w0", "w1"} <= {*view(world).members}
+
+
+@known("Two members of the largest lab are a majority during the hang.")
+def test_the_largest_lab_may_die_while_the_only_open_member_hangs():
+    world = one_open("xyyyyx")
+    world.pause("w0", 25, trainer_only=True)
+    world.timeline.run(10)
+    for name in ("h1", "h2", "h3", "h4"):
+        world.kill(name)
+    world.timeline.run(25)
+    take_steps(world, 5)
