@@ -28,7 +28,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Behind NAT, an evaluation on the only open member stopped the run for good](busy-open-member-ends-the-run.md) | Fixed |
 | 1 | [Beside stable standbys, a change of the gradients' length was refused for ever](length-change-beside-stable-standbys.md) | Fixed |
 | 1 | [Dead voters are not replaced while the other voters' uplinks are full](vote-waits-behind-a-gradient.md) | Open |
+| 1 | [Leavers are killed before heirs on slow downlinks have the votes or the last step](leavers-killed-before-slow-heirs-hear.md) | Open |
 | 1 | [Leavers kept their votes until slow gradients had crossed, so the end of their notice stopped the run](leavers-outstay-their-notice.md) | Fixed |
+| 1 | [Losing the largest hidden lab while the only open member hangs stops the run](largest-lab-dies-during-a-hang.md) | Open |
 | 1 | [Of two members, a busy voter resigned in favor of one that had just died](busy-voter-hands-the-run-to-the-dead.md) | Fixed |
 | 1 | [One failed link to the proposer stopped a lone worker](one-link-stops-a-lone-worker.md) | Fixed |
 | 1 | [Restarted workers counted as the dead voters whose addresses they had](restarted-workers-block-recover.md) | Fixed |
@@ -62,6 +64,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
+| 3 | [After a hang and a short cut, a hidden member evicts everybody and locks out the open ones](hidden-member-evicts-both-open-ones.md) | Open |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
@@ -80,6 +83,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
+| 4 | [One of several joiners waits a whole step for its admission](joiner-waits-a-step-for-admission.md) | Open |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
@@ -109,6 +113,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | ["Nothing was loaded" was said of arrays that had been overwritten](mismatch-after-overwriting.md) | Fixed |
 | 2 | [A checkpoint from outside a NAT could hold the one open juror's flipped bit](checkpoint-from-outside-rests-on-one-word.md) | Fixed |
 | 2 | [A copy broke a pair's tie, and decided a recovery](one-word-is-taken-for-a-majority.md) | Fixed |
+| 2 | [A founder whose bit flips twice gives up its right copy](second-flip-undoes-the-first.md) | Open |
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
@@ -159,6 +164,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A notice of preemption was never acted on while `commit` waited for a lost majority](notice-while-commit-waits.md) | Fixed |
 | 1 | [A run founded by mistake ended the real run's checkpoints](stray-run-ends-the-real-runs-checkpoints.md) | Fixed |
 | 1 | [A woken worker's save put a former, ruined run back in `FILE`](woken-worker-saves-former-run.md) | Fixed |
+| 1 | [After a refused repair, `save` wrote the rejected bytes as a step of the new run](refused-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [After one failed write, `pull --resume` replaced a good file with one that was damaged on the disk](resume-trusts-failed-write.md) | Fixed |
 | 1 | [Infinity in a tensor that the old file lacked replaced it](new-infinity-replaces-file.md) | Fixed |
 | 1 | [One member's NaN in seeded state replaced a good file](seeded-nan-replaces-file.md) | Fixed |
@@ -184,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
+| 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Open |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
@@ -203,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Of two runs that train, `pull` can save the one that was given up](two-live-runs-look-alike.md) | Open |
 | 2 | [On a machine that has never trained, the shipped job takes a bare mount point that is not in fstab for a new volume](new-machine-beside-bare-mount-point.md) | Open |
 | 2 | [Once a sound state had gained an infinity, each pull deleted the one before](lasting-infinity-deletes-history.md) | Fixed |
+| 2 | [One pull during a stall hands the timer to a lone stray](one-stall-hands-the-timer-to-a-stray.md) | Open |
 | 2 | [One pull straight to a volume made the timer replace its link](direct-pull-cuts-link-to-volume.md) | Fixed |
 | 2 | [One unreadable sector killed `restore` and every `pull`](bad-sector-kills-pull.md) | Fixed |
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |

@@ -14,3 +14,5 @@ but the kill loses what they have yet to send.
 notice, so keeping the step would mean confirming it only once the heirs hold it.
 
 **Test.** `tests/known/test_stories.py::test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_full`
+
+The simulator delivers all that a killed process had queued, so its seeds miss this kind. The test drops those messages itself.
