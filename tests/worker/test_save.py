@@ -157,6 +157,57 @@ def test_a_refused_repair_is_saved_beside_as_the_former_run(group, tmp_path, not
 
 
 @pytest.mark.timeout(60)
+def test_a_save_while_a_repair_dials_is_of_the_former_run(group, tmp_path, noticed):  # noqa: F811
+    """Under DiLoCo, the program's thread saves while another repairs."""
+
+    def dial(_):
+        saved.append(worker.save(tmp_path / "own"))
+        signal.raise_signal(signal.SIGTERM)
+        raise swarmfill.JoinRefused("its donors have died")
+
+    group.start("ab")
+    with group.enter("x", trainer := Trainer(seed=9)) as worker:
+        commit_until_used(worker)
+        engine, saved = worker._engine, []
+        run, step = engine.life.run, worker.step
+        behind = [[events.Behind("it was rejected", b"n" * 16, ())]]
+        engine.sidecar.receive = lambda _: behind.pop() if behind else []
+        engine._pull = dial
+        worker.commit(np.ones(4))
+        assert not (tmp_path / "own").exists()
+        assert_holds(saved[0], step, trainer)
+        assert checkpoint.read(saved[0], "read")[0].run == run
+
+
+@pytest.mark.timeout(60)
+def test_a_copy_that_replays_a_recovered_run_takes_the_name_once_compared(group, tmp_path):  # noqa: F811
+    """`recover` never reached it, so its bytes may be the ones that the operator rejected."""
+
+    def publish_and_save(*what):
+        engine._publish = publish
+        publish(*what)
+        saved.append((worker.step, worker.save(file), file.exists()))
+
+    group.start("ab")
+    with group.enter("x", trainer := Trainer(seed=9)) as worker:
+        commit_until_used(worker)
+        engine, file, saved = worker._engine, tmp_path / "own", []
+        life, receive, publish = engine.life, engine.sidecar.receive, engine._publish
+        run, step, sources = life.run, life.step, (group.workers["a"].address,)
+        group.pass_steps(3)
+        life.run = b"a former run"
+        life._custody.offered = life._custody.offered._replace(run=life.run)
+        behind = [[events.Behind("it was recovered", run, sources, recovered_step=step)]]
+        engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
+        engine._publish = publish_and_save
+        commit_until_used(worker)
+        replayed_step, path, took_the_name = saved[0]
+        assert replayed_step > step and path.exists() and not took_the_name
+        assert worker.save(file) == file and not worker.statistics().reloads
+        assert_holds(file, worker.step, trainer)
+
+
+@pytest.mark.timeout(60)
 def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypatch, noticed):  # noqa: F811
     group.start("ab")
     with group.enter("x", trainer := Trainer(seed=9), swarmfill.standby) as spare:

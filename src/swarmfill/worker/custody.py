@@ -14,6 +14,8 @@ _Flow = Generator[effects.Effect, Any, None]
 class Copy(NamedTuple):
     run: bytes
     step: int
+    compared: bool = True
+    """False while one from before a recovery replays the new run, on the strength of its step."""
 
 
 class Custody:
@@ -43,6 +45,6 @@ class Custody:
         if not (kept := self.kept) or not (yield effects.Revert()):
             return None
         self._keeping, self.kept, self.offered = False, None, kept
-        yield effects.Tell(events.Stranded(*kept))
+        yield effects.Tell(events.Stranded(kept.run, kept.step))
         yield effects.Publish(kept.step)
         return kept

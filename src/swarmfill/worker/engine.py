@@ -111,7 +111,9 @@ class Engine:
             self.life = Life(config.wanted_size, self.credentials.name, config.stable)
             self.sidecar.on_revoked = self.credentials.revocations.add
             self.sidecar.start(config, self.credentials.name, unit)
-            self._saver = Saver(self.credentials, unit, lambda: self.life.run)
+            self._saver = Saver(
+                self.credentials, unit, lambda: self.life.run, lambda: self.life.held
+            )
             stack.callback(self._saver.withdraw)
             self._differences = Differences(self.credentials.name)
             self.sidecar.on_fingerprints = self._differences.hear
@@ -374,7 +376,7 @@ class Engine:
         else:
             self._reseeder.close()
             self._keeper.publish(step, capture)
-        self._saver.publish(step, capture, self.life.former_run)
+        self._saver.publish(step, capture)
         self._published_step, self._repairing = step, False
         self._hasher.published(capture, spot)
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}

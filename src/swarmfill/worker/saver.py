@@ -18,6 +18,7 @@ from swarmfill.state.layout import Capture, Description, is_swapped
 from swarmfill.state.store import Range
 from swarmfill.transfer import root_of
 from swarmfill.transfer.store import store_of
+from swarmfill.worker.custody import Copy
 
 log = logging.getLogger(__name__)
 
@@ -25,28 +26,31 @@ _BUFFER_BYTES = 16 << 20
 _WAIT_S = 60.0
 """For another thread's `apply` or repair."""
 _REPLACED = "this state is from before a recovery, which may have rejected it"
+_UNCOMPARED = "this state was replayed from before a recovery, and no member has confirmed it yet"
 
 
 class Saver:
     def __init__(
-        self, credentials: Credentials, unit: str, run: Callable[[], bytes | None]
+        self,
+        credentials: Credentials,
+        unit: str,
+        run: Callable[[], bytes | None],
+        held: Callable[[], Copy | None] = lambda: None,
     ) -> None:
-        self._credentials, self._unit, self._run = credentials, unit, run
+        self._credentials, self._unit, self._run, self._held = credentials, unit, run, held
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
         self._changer: threading.Thread | None = None
         self._entered: bytes | None = None
-        self._former_run: bytes | None = None
         self.entered_at_s = 0.0
         """When it first held a state of its present run."""
         self.contributed_at_s = 0.0
         """When it gave the last gradient that was used. A pause cannot make this look later."""
 
-    def publish(self, step: int, capture: Capture, former_run: bytes | None = None) -> None:
-        """A state of a `former_run` is saved under that run's id, and only beside the file."""
+    def publish(self, step: int, capture: Capture) -> None:
         with self._changed:
-            self._whole, self._former_run = (step, capture), former_run
-            if not former_run and (not self.entered_at_s or self._run() != self._entered):
+            self._whole, present = (step, capture), self._origin()[1] != _REPLACED
+            if present and (not self.entered_at_s or self._run() != self._entered):
                 self._entered, self.entered_at_s = self._run(), time.time()
             self._changed.notify_all()
 
@@ -63,8 +67,9 @@ class Saver:
         """A run that has `stalled` may have been replaced while it still took steps."""
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
             with self._changed:
-                contents = self._copy(*self._await_whole(), draft, stalled)
-                doubt = _REPLACED if self._former_run else ""
+                step, capture = self._await_whole()
+                run, doubt = self._origin()
+                contents = self._copy(run, step, capture, draft, stalled)
             placed = draft.place(contents, doubt)
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
@@ -78,12 +83,24 @@ class Saver:
             raise SwarmfillError("Cannot save while other weights are swapped into the model.")
         return whole
 
-    def _copy(self, step: int, capture: Capture, draft: Draft, stalled: bool) -> Contents:
+    def _origin(self) -> tuple[bytes, str]:
+        """The state's run, and why it must go beside the file, if it must.
+
+        News of a recovery changes this with no new state, so it cannot be noted at `publish`.
+        """
+        run, held = self._run() or b"", self._held()
+        if held and held.run and held.run != run:
+            return held.run, _REPLACED
+        return run, _UNCOMPARED if held and not held.compared else ""
+
+    def _copy(
+        self, run: bytes, step: int, capture: Capture, draft: Draft, stalled: bool
+    ) -> Contents:
         description = capture.describe()
         with contextlib.suppress(OSError, CredentialsError):
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
-        held = step, self._former_run or self._run() or b"", root_of(capture)
+        held = step, run, root_of(capture)
         alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
         contents = Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
         return draft.write(contents, _tensors(capture, description))
