@@ -31,6 +31,11 @@ def commit_until_used(worker):
         pass
 
 
+def await_backlog(worker, updates):
+    while (life := worker._engine.life)._backlog < updates:
+        life._news += worker._engine.sidecar.receive(1)
+
+
 def assert_holds(path, step, trainer):
     blank = Trainer(seed=7).state
     assert swarmfill.restore(blank, path) == step
@@ -230,16 +235,58 @@ def test_a_notice_ends_the_wait_of_a_standby_that_lags(group, tmp_path, monkeypa
 
 
 @pytest.mark.timeout(60)
-@pytest.mark.xfail(reason="Only a standby pauses between the updates of a backlog.", strict=False)
-def test_a_notice_ends_the_replay_of_a_member(group, noticed):  # noqa: F811
+def test_a_notice_ends_the_replay_of_a_member(group, tmp_path, monkeypatch, noticed):  # noqa: F811
     group.start("ab")
-    with group.enter("x", Trainer(seed=9)) as worker:
+    with group.enter("x", trainer := Trainer(seed=9)) as worker:
         commit_until_used(worker)
         first = worker.step
-        group.pass_steps(8)
+        await_backlog(worker, 8)
         signal.raise_signal(signal.SIGTERM)
-        worker.commit(np.ones(4))
+        assert worker.commit(np.ones(4)).used is None
         assert worker.step < first + 4, "It went on through its backlog."
+        assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+        monkeypatch.setattr(notice, "WAIT_S", 60.0)
+        group.assert_trains_alike(worker, trainer)
+
+
+@pytest.mark.timeout(60)
+def test_a_notice_ends_the_replay_of_a_repair(group, tmp_path, noticed):  # noqa: F811
+    def slow_pull(effect):
+        loaded = pull(effect)
+        await_backlog(worker, 8)
+        return loaded
+
+    def counted(update):
+        replayed.append(update.step)
+        signal.raise_signal(signal.SIGTERM)
+        apply(update)
+
+    group.budget_bytes = None
+    group.start("ab")
+    with group.enter("x", trainer := Trainer(seed=9), parts=None) as worker:
+        commit_until_used(worker)
+        engine, before, replayed = worker._engine, (worker.step, trainer.digest()), []
+        receive, pull, apply = engine.sidecar.receive, engine._pull, engine._apply
+        behind = [[events.Behind("it was paused", engine.life.run, ())]]
+        engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
+        engine._pull, engine._apply = slow_pull, counted
+        assert worker.commit(np.ones(4)).used is None
+        assert len(replayed) == 1 and (worker.step, trainer.digest()) == before
+        assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+        engine._pull, engine._apply, engine.notice.is_overdue = pull, apply, lambda _: False
+        commit_until_used(worker)
+        group.pass_steps(2)
+        assert trainer.digest() == group.trainers["a"].digests[worker.step]
+
+
+@pytest.mark.timeout(60)
+def test_a_slow_apply_after_a_notice_does_not_cost_its_commit(group, noticed):  # noqa: F811
+    """A program may train on after a notice, and only a second update is a backlog."""
+    with group.enter("x", Trainer(seed=9)) as worker:
+        engine = worker._engine
+        engine.notice.is_overdue = lambda _: engine.life.step > step
+        for step in range(3):  # noqa: B007
+            assert worker.commit(np.ones(4)).used
 
 
 @pytest.mark.timeout(60)

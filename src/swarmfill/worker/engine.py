@@ -146,11 +146,15 @@ class Engine:
     ) -> T:
         self._require_open()
         self.paused, since = None, since if self.notice.listen() else None
-        self._waiting_since = since
+        self._waiting_since, has_applied = since, False
         try:
             effect = effect or next(flow)
             while True:
                 try:
+                    if isinstance(effect, effects.Apply):
+                        if has_applied:
+                            self._pause_replay(since)
+                        has_applied = True
                     if isinstance(effect, effects.Receive) and (at_once or since is not None):
                         result = self._receive_or_pause(effect.timeout_s, since)
                     else:
@@ -161,9 +165,7 @@ class Engine:
                 except StopIteration as stray:
                     raise RuntimeError("a callback raised StopIteration") from stray
                 else:
-                    published, effect = isinstance(effect, effects.Publish), flow.send(result)
-                    if published and since is not None and self._standby_must_save(since):
-                        raise Paused
+                    effect = flow.send(result)
         except StopIteration as end:
             self._release_puller()
             self._release_dialer()
@@ -314,10 +316,11 @@ class Engine:
             if due:
                 raise Paused
 
-    def _standby_must_save(self, since: float) -> bool:
-        """One that lags always has news, so it would never come to wait."""
-        settled = self.life.standing_by and self._saver.ready and not self._abandoning
-        return settled and self.notice.is_overdue(since)
+    def _pause_replay(self, since: float | None) -> None:
+        """Between two updates. One that lags always has news, so it would never come to wait."""
+        self._heed_notice()
+        if since is not None and self._saver.ready and self.notice.is_overdue(since):
+            raise Paused
 
     def _heed_notice(self) -> None:
         """Gives up a repair, so that the state from before it comes back and can be saved.
