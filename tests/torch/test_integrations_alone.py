@@ -5,6 +5,7 @@ import itertools
 import math
 import os
 import queue
+import random
 import shutil
 import threading
 import time
@@ -18,7 +19,7 @@ import torch
 from swarmfill import ConfigError
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
-from swarmfill.torch.integrations import folders, stages
+from swarmfill.torch.integrations import folders, passing, stages
 from swarmfill.worker import blame
 from tests.torch import job
 from tests.torch.test_integrations import (
@@ -434,11 +435,42 @@ def test_a_loader_that_only_reads_its_collator_trains(group, collate):
     assert_near(fit(group(), loader=loader), fit(None, loader=loader))
 
 
-@pytest.mark.xfail(reason="The trial cannot see what an __iter__ reaches outside its loader.")
 def test_a_loader_that_changes_its_collator_from_outside_is_refused(group):
     loader = collating(lambda _: loader.collator.grow())
-    with pytest.raises(ConfigError):
+    with pytest.raises(ConfigError, match=r"Collating.*Nothing was started"):
         fit(group(), loader=loader)
+
+
+@pytest.mark.parametrize("reader", ["the collator", "the data set"])
+@pytest.mark.parametrize("change", [lambda n: n + 1, lambda _: 2], ids=["each epoch", "once"])
+def test_a_loader_that_changes_its_batches_through_a_closure_is_refused(group, reader, change):
+    def cut(row, by):
+        return {
+            key: each // settings["scale"] if by == reader else each for key, each in row.items()
+        }
+
+    class Rows(list):
+        def __getitem__(self, index):
+            return cut(super().__getitem__(index), "the data set")
+
+    def collate(rows):
+        return cut(torch.utils.data.default_collate(rows), "the collator")
+
+    settings = {"scale": 1}
+    kind = type(collating(lambda _: settings.update(scale=change(settings["scale"]))))
+    with pytest.raises(ConfigError, match=r"Collating.*Nothing was started"):
+        fit(group(), loader=kind(Rows(DATA), 2, collate_fn=collate))
+
+
+@pytest.mark.parametrize("chance", [0.03, 0.1, 0.5])
+def test_a_collator_with_a_generator_of_its_own_is_not_blamed_on_the_loader(chance):
+    def collate(rows):
+        return torch.tensor(rows) * (dice.random() < chance)
+
+    loader = type(collating(lambda _: None))(range(1, 25), 2, collate_fn=collate)
+    for seed in range(40):
+        dice = random.Random(seed)
+        passing.try_loader(loader, {}, 2)
 
 
 def test_a_loader_that_leaves_out_a_later_batch_is_refused_before_its_step(group):
@@ -1311,11 +1343,14 @@ def test_a_second_fit_trains_on(group, samples):
     assert_near(ours, plain)
 
 
-def test_a_passing_loader_may_collate_with_a_method_of_its_data_set(group):
+@pytest.mark.parametrize("collate", [lambda rows: rows.collate, lambda rows: rows])
+def test_a_passing_loader_may_collate_with_a_method_of_its_data_set(group, collate):
     class Rows(list):
         def collate(self, samples):
             return torch.utils.data.default_collate(samples)
 
+        __call__ = collate
+
     loader = collating(lambda self: None)
-    loader = type(loader)(rows := Rows(DATA), 2, collate_fn=rows.collate)
+    loader = type(loader)(rows := Rows(DATA), 2, collate_fn=collate(rows))
     assert_near(fit(group(), loader=loader), fit(None, loader=loader))

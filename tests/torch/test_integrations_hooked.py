@@ -7,7 +7,7 @@ import pytest
 import torch
 
 from swarmfill.state import codec
-from swarmfill.torch.integrations.hooked import Hooked, Kept
+from swarmfill.torch.integrations.hooked import Hooked, Kept, choose
 from tests.torch.test_integrations import (
     DATA,
     alone,  # noqa: F401
@@ -204,17 +204,26 @@ def test_a_joiner_that_has_passed_steps_loads_again_after_what_it_makes_up():
     assert steps.count == 0
 
 
+@pytest.mark.parametrize(("until", "due"), [(5, [8]), (4, [4, 8])], ids=["passed", "reached"])
 @pytest.mark.parametrize(
-    "tool", ["trainer", pytest.param("lightning", marks=pytest.mark.xfail(reason="Made up."))]
+    "tool",
+    [
+        "trainer",
+        {"val_check_interval": 4},
+        {"val_check_interval": 4, "check_val_every_n_epoch": None},
+        {"val_check_interval": 8, "accumulate_grad_batches": 2},
+        {"val_check_interval": 0.03},
+    ],
+    ids=["trainer", "lightning", "across epochs", "accumulating", "by the data"],
 )
-def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, tool):  # noqa: F811
+def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, tool, until, due):  # noqa: F811
     def commit_late(*arguments):
         """Meanwhile another worker evaluates step 4, and tells its state."""
         del group.worker.commit
         group.worker.commit(*arguments)
-        while group.step < 5:
+        while group.step < until:
             group.replica.sit_out(group.worker.core)
-        group.replica.state.notes["hooked"] = 4, codec.encode({})
+        group.replica.state.notes["hooked"] = until - 1, codec.encode({})
 
     def join(*_):
         if group.step == 2:
@@ -234,7 +243,7 @@ def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, too
         trainer.add_callback(hooks(on_step_begin=join, on_evaluate=note))
         trainer.train()
     else:
-        options = {"max_steps": 8, "accumulate_grad_batches": 1, "val_check_interval": 4}
+        options = {"max_steps": 8, "accumulate_grad_batches": 1, **tool}
         fit(
             group,
             loader=loader_of(DATA * 12),
@@ -242,7 +251,7 @@ def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, too
             num_sanity_val_steps=0,
             **options,
         )
-    assert evaluated == [8]
+    assert evaluated == due
 
 
 def test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once(alone):  # noqa: F811
@@ -281,11 +290,68 @@ def test_a_state_that_cannot_be_told_is_named_and_costs_no_other(state, caplog):
     assert caplog.text.count("A joiner will lack the state of Large") == 1
 
 
-@pytest.mark.xfail(reason="A telling is ranked by its worker's own commits.", strict=True)
-def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners():
-    survivor = Hooked([Kept.of(Steps())], 20)
-    departed = 124, b""
-    for step in range(125, 165):
-        told = survivor.before_commit(0, departed)
-        survivor.after_commit(step, departed)
-    assert told
+def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners(together):  # noqa: F811
+    """The second worker outcounts the founder, leaves, and comes back as a joiner."""
+
+    def batches(group, best):
+        loop = Loop(group, list(torch.ones(2000, 2)))
+        loop.accelerator.register_for_checkpointing(best)
+        for _ in loop.accelerator.epochs(steps=70):
+            for batch in loop.loader:
+                yield 0
+                loop.usual(batch)
+                yield 1
+
+    def survive(group):
+        for stepped in batches(group, best := Steps()):
+            if not stepped:
+                meet(group)
+                if group.step >= 50:
+                    tell("alone")
+                    hear("back")
+            while stepped and 8 <= group.step < 40:
+                best.count = -1
+                group.replica.sit_out(group.worker.core)
+            if stepped and group.step >= 44:
+                hear("left")
+        return best.count
+
+    def work(group, index):
+        if not index:
+            return survive(group())
+        hear("under way")
+        for stepped in (first := batches(own := group(), Steps())):
+            tell("joined")
+            if stepped and own.step >= 44:
+                own.close()
+                first.close()
+        tell("left")
+        hear("alone")
+        for _ in batches(group(), best := Steps()):
+            tell("back")
+        return best.count
+
+    assert together(work, size=1) == [-1, -1]
+
+
+@pytest.mark.parametrize(
+    ("tellings", "staying", "kept"),
+    [
+        ([(20, b"new", "b")], "ab", (124, b"old", "a")),
+        ([(20, b"new", "b")], "b", (20, b"new", "b")),
+        ([(125, b"last", "a"), (20, b"new", "b")], "b", (20, b"new", "b")),
+        ([(125, b"last", "a")], "b", (1, b"last", "a")),
+        ([], "b", (1, b"old", "a")),
+    ],
+)
+def test_a_departed_workers_state_is_kept_only_until_another_is_told(tellings, staying, kept):
+    assert choose([(124, b"old", "a"), *tellings], set(staying)) == kept
+
+
+def test_a_joiner_whose_teller_leaves_in_its_first_step_takes_the_later_state():
+    teller, late = Hooked([Kept.of(theirs := Steps())], 7), Hooked([Kept.of(ours := Steps())], None)
+    teller.after_commit(8, (0, b""))
+    late.catch_up(teller.before_commit(0, (0, b"")))
+    theirs.count = 9
+    late.after_commit(10, (1, teller.before_commit(0, (0, b""))[1]))
+    assert ours.count == 9

@@ -143,12 +143,12 @@ class Others:
 
 
 @contextlib.contextmanager
-def beating(draft: Path) -> Iterator[None]:
+def beating(draft: Path, patience_s: float | None = None) -> Iterator[None]:
     """A lock outlives a machine that is frozen or gone, and a long sync shows no progress."""
     done = threading.Event()
 
     def beat() -> None:
-        while not done.wait(TURN_S / 10):
+        while not done.wait((patience_s or TURN_S) / 10):
             with contextlib.suppress(OSError):
                 os.utime(draft)  # By name, so as to leave the checkpoint that it becomes alone.
 

@@ -9,12 +9,12 @@ import logging
 import os
 import re
 import shutil
-import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+from swarmfill.checkpoint.writers import beating
 from swarmfill.net import files
 
 log = logging.getLogger(__name__)
@@ -194,24 +194,16 @@ def remove(folders: Iterable[Path], by: Draft) -> None:
 
 @contextlib.contextmanager
 def _holding(draft: Draft) -> Iterator[None]:
-    done = threading.Event()
-
-    def beat() -> None:
-        while not done.wait(SILENCE_S / 10):
-            with contextlib.suppress(OSError):
-                os.utime(draft.root)
-
     (draft.root / _HELD).touch()
-    threading.Thread(target=beat, name="swarmfill-draft", daemon=True).start()
-    try:
-        yield
-    except Exception:
-        if draft.held:
-            raise
-        log.warning("Gave up the checkpoint of step %d, which was too late.", draft.stamp.step)
-    finally:
-        shutil.rmtree(draft.root, ignore_errors=True)
-        done.set()
+    with beating(draft.root, SILENCE_S):
+        try:
+            yield
+        except Exception:
+            if draft.held:
+                raise
+            log.warning("Gave up the checkpoint of step %d, which was too late.", draft.stamp.step)
+        finally:
+            shutil.rmtree(draft.root, ignore_errors=True)
 
 
 def _show(real: Path, shown: Path, root: Path, linked: dict[Path, int]) -> None:

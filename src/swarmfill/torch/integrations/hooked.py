@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from typing import Any, NamedTuple
 
 from swarmfill.errors import UnsupportedValue
@@ -24,6 +24,17 @@ _TELLERS = 3
 
 Told = tuple[int, bytes]
 """How many steps the states have been through, and the states."""
+
+
+def choose(
+    tellings: Iterable[tuple[int, bytes, str]], members: Container[str]
+) -> tuple[int, bytes, str]:
+    """The one to keep for joiners, of tellings that end with their worker's name.
+
+    That of a worker which has gone counts as one step, so that any member's replaces it.
+    """
+    steps, content, name = max(tellings, key=lambda each: (each[2] in members, each[0]))
+    return steps if name in members else 1, content, name
 
 
 class Kept(NamedTuple):
@@ -49,6 +60,7 @@ class Hooked:
         self._own_keys = defaultdict[str, set[Any]](set)
         """Of each state, the entries that every worker keeps to itself."""
         self._tried = False
+        self._loaded = b""
         self.loads = 0
 
     def founding(self) -> Told:
@@ -82,12 +94,13 @@ class Hooked:
         self._joining &= passed
 
     def catch_up(self, told: Told) -> bool:
-        if behind := self._joining and told[0] > self._steps:
+        is_later = told[0] > self._steps or told[1] not in (b"", self._loaded)
+        if behind := self._joining and is_later:
             self._load(told)
         return behind
 
     def _load(self, told: Told) -> None:
-        self._steps, self.loads = told[0], self.loads + 1
+        (self._steps, self._loaded), self.loads = told, self.loads + 1
         for name, content in codec.decode(told[1]).items():
             if each := self._objects.get(name):
                 try:

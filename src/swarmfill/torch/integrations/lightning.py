@@ -190,8 +190,11 @@ class Strategy(SingleDeviceStrategy):
 
     def _commit(self) -> None:
         """Takes the next share too, since the loop must know now whether its epoch has ended."""
+        loads = self.group.loads
         self.group.commit(self._loss)
         self.group.next_share()
+        if self.group.loads != loads:
+            self._validation.skip_passed()
         self.group.draw_alike()
         self.group.follow_tally(due=self._validation.last_due_step)
 

@@ -5,11 +5,12 @@ The group chooses and loads the batches itself, which is right only if it does.
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import itertools
 import math
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,8 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch.reading import seeded
 
 _TRIED_BATCHES, _LOADED_BATCHES, _TRIED_EPOCHS = 256, 8, 100
+_REPEATS = 8
+_PLAIN = int | float | str | None
 _REPLACED = "dataset", "batch_sampler", "persistent_workers"
 
 
@@ -53,27 +56,36 @@ def try_loader(loader: Any, options: Mapping[str, Any], epochs: float | None) ->
     order = data.BatchSampler(range(len(loader.dataset)), loader.batch_sampler.batch_size, False)
     first = [*itertools.islice(order, min(len(loader), _LOADED_BATCHES))]
     options = {**options, "collate_fn": loader.collate_fn}
+
+    def load() -> list[Any]:
+        with seeded(0):
+            return [*data.DataLoader(loader.dataset, batch_sampler=first, **options)]
+
     with seeded(0):
         try:
-            loaded = [*data.DataLoader(loader.dataset, batch_sampler=first, **options)]
+            loaded = load()
         except Exception:
             return
         batches = [each for each in loaded if each is not None]
         many = [*itertools.islice(itertools.cycle(batches), min(len(loader), _TRIED_BATCHES))]
         later = [batches] * (min(_count_of(epochs), _TRIED_EPOCHS) - 1)
+        repeats, settings = _gives(load, loaded), _settings_of(_owner_of(loader))
         require_passed(loader, [many, *later], "started")
+    # An `__iter__` may reach the real collator or data set by a closure, a global or an attribute.
+    if settings != _settings_of(_owner_of(loader)) or (repeats and _has_changed(load, loaded)):
+        raise _refusal(loader, "started")
 
 
 def require_passed(loader: Any, epochs: Sequence[Sequence[Any]], done: str) -> None:
     """A twin of the loader gets copies of each epoch's batches, and has no other data to read."""
     try:
-        twin, owner = copy.copy(loader), getattr(loader.collate_fn, "__self__", loader.collate_fn)
+        twin, owner = copy.copy(loader), _owner_of(loader)
         # The group collates the batches, so an `__iter__` must leave that as it is.
         kept = {
             name: _ReadOnly(value)
             for name, value in vars(loader).items()
-            if value is loader.collate_fn
-            or (value is owner and owner is not None and name not in _REPLACED)
+            if name not in _REPLACED
+            and (value is loader.collate_fn or (value is owner and owner is not None))
         }
         vars(twin).update(kept)
         if owner is loader:
@@ -95,12 +107,35 @@ class _ReadOnly:
         vars(self)["_target"] = target
 
     def __getattr__(self, name: str) -> Any:
-        if isinstance(value := getattr(self._target, name), int | float | str | None):
+        if isinstance(value := getattr(self._target, name), _PLAIN):
             return value
         raise TypeError(f"__iter__ uses {name} of the collate_fn")
 
     def __setattr__(self, name: str, value: Any) -> None:
         raise TypeError(f"__iter__ sets {name} of the collate_fn")
+
+
+def _owner_of(loader: Any) -> Any:
+    return getattr(loader.collate_fn, "__self__", loader.collate_fn)
+
+
+def _settings_of(target: Any) -> dict[str, Any]:
+    found = dict(getattr(target, "__dict__", {}))
+    return {name: value for name, value in found.items() if isinstance(value, _PLAIN)}
+
+
+def _gives(load: Callable[[], Any], batches: Any) -> bool:
+    with contextlib.suppress(Exception):
+        return _same(batches, load())
+    return False
+
+
+def _has_changed(load: Callable[[], Any], before: Any) -> bool:
+    """For good. A collator with a random generator of its own differs only now and then."""
+    with contextlib.suppress(Exception):
+        now = load()
+        return not _same(before, now) and all(_gives(load, now) for _ in range(_REPEATS))
+    return False
 
 
 def _passes(twin: Any, batches: Sequence[Any]) -> bool:

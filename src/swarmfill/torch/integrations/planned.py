@@ -14,6 +14,7 @@ from torch.optim.lr_scheduler import LambdaLR
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 from swarmfill.torch import stepping, tensors
+from swarmfill.torch.integrations.hooked import choose
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.replica import Replica
 from swarmfill.worker import api, blame
@@ -83,7 +84,9 @@ class PlannedReplica(Replica):
         self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
         self._epoch = self._epoch_before = 0
-        self._before, self._sits_out = Fraction(0), False
+        self._sits_out = False
+        self.progress_before, self.epoch_step_before = Fraction(0), 0
+        """Before the last step."""
 
     @property
     def leader(self) -> str:
@@ -103,7 +106,7 @@ class PlannedReplica(Replica):
 
     @property
     def hooked(self) -> tuple[int, bytes]:
-        """Of the states of the program's hooks that were told, the one with the most steps."""
+        """Of the states of the program's hooks that were told, the one that is kept for joiners."""
         steps, content = self.state.notes.get("hooked", (0, b""))
         return steps, content
 
@@ -234,12 +237,23 @@ class PlannedReplica(Replica):
         if self.stopped or any(note.startswith(_STOP) for note in update.notes.values()):
             self.state.notes["stopped"] = self.stopped + 1  # The model stays the evaluated one.
             return
-        self._epoch_before, self._before = self.sampler.epoch, self.progress
+        self._epoch_before, self.progress_before = self.sampler.epoch, self.progress
+        self.epoch_step_before = self.epoch_step
         self.rate = float(next(iter(self._optimizers.values())).param_groups[0]["lr"] or 0)
         super().apply(update)
         notes = self.state.notes
         notes["epoch_step"] = (self.epoch_step + 1) * (not self.ended_epochs)
         notes["leader"] = _leader_of(update)
+        self._hear(update)
+        self._since_log.add(self.loss)
+        self._since_start.add(self.loss)
+        self.on_update(update)
+
+    def _hear(self, update: Update) -> None:
+        notes = self.state.notes
+        names = dict(zip(update.ranks, update.contributors, strict=False))
+        names.update(zip(update.nonfinite_ranks, update.nonfinite, strict=False))
+        tellings = [(*self.hooked, notes.get("teller", ""))] if "hooked" in notes else []
         for rank in sorted(update.notes):
             note = update.notes[rank].removeprefix(_IDLE)
             while note.startswith((_TOLD, _HOOKED)):
@@ -247,22 +261,23 @@ class PlannedReplica(Replica):
                 content, note = note[_TOLD_HEAD.size :][:size], note[_TOLD_HEAD.size + size :]
                 if kind == _TOLD and step == self.tally[0]:
                     notes["tally"] = update.step, content
-                elif kind == _HOOKED and step > self.hooked[0]:
-                    notes["hooked"] = step, content
-        self._since_log.add(self.loss)
-        self._since_start.add(self.loss)
-        self.on_update(update)
+                elif kind == _HOOKED:
+                    tellings.append((step, content, names.get(rank, "")))
+        if tellings:
+            members = {*names.values(), *update.absent} - {*update.departed}
+            steps, content, notes["teller"] = choose(tellings, members)
+            notes["hooked"] = steps, content
 
     def _step_schedulers(self, update: Update) -> None:
         state, length = self.sampler.state, self.sampler.length
         if -state["next"] % length <= self._plan.dropped:  # They would make a step of their own.
             state["next"] += -state["next"] % length
-        now = self.progress
+        before, now = self.progress_before, self.progress
         for scheduler, (by_step, pace) in zip(
             self._schedulers.values(), self.state.notes["paces"], strict=True
         ):
             rate = Fraction(pace)
-            start, stop = (update.step - 1, update.step) if by_step else (self._before, now)
+            start, stop = (update.step - 1, update.step) if by_step else (before, now)
             if not by_step and self._plan.epochs is not None:  # Some schedules refuse to overrun.
                 stop = min(stop, Fraction(self._plan.epochs))
             for _ in range(math.floor(stop * rate) - math.floor(start * rate)):

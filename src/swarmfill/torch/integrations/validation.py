@@ -51,12 +51,20 @@ class Validation:
             if self._every and not self._length % self._every:
                 self._trainer.val_check_batch = 1
 
-    def _place(self) -> int:
-        """In batches, as the program planned them."""
+    def skip_passed(self) -> None:
+        """For callbacks that have been given a state which holds all up to the last commit."""
+        passed = self._place(before=True) + self._accumulate - 1
+        self._reached = max(self._reached, self._within(passed))
+
+    def _place(self, before: bool = False) -> int:
+        """In batches, as the program planned them, after the last step or `before` it."""
         replica = self._group.replica
         if self._by_data:
-            return math.floor((replica.progress - self._epoch) * self._length)
-        return (self._group.step if self._across_epochs else replica.epoch_step) * self._accumulate
+            progress = replica.progress_before if before else replica.progress
+            return math.floor((progress - self._epoch) * self._length)
+        if self._across_epochs:
+            return (self._group.step - before) * self._accumulate
+        return (replica.epoch_step_before if before else replica.epoch_step) * self._accumulate
 
     def _within(self, place: int) -> int:
         """An epoch may wait for its last batch while the next one's are being used."""
