@@ -14,4 +14,18 @@ the checkpoints that it writes hold that count. A best metric that only the writ
 [ended a paused worker](shared-count-kills-paused-worker.md), so it was undone. An object that is given as `extra` and changed in
 `after_step` is right at every step.
 
+Two narrower rules were then built. Both compare a late worker's state with the one that was told at the same point, and take the latest
+only where those were equal, so a note of its own is safe. Each ran three times on two processes, with one held up for 15 of 40 steps,
+and every loss at 2.0:
+
+| rule | steps short | a mean from a sum and a count in one object | from a local sum and a registered count |
+| --- | --- | --- | --- |
+| none, as today | 14 to 15 | 2.0 | 2.0 |
+| each entry that was equal | 0 | 1.25 | 1.25 |
+| each object that was equal | 0 | 2.0 | 1.25 |
+
+Both make a program wrong that is right today and was at 028297a, so both were undone. The two counts in that run are objects of one class, with
+equal states at every commit. One means the group's steps and must be taken, and the other means this worker's batches and must not. No rule
+that sees only the states can serve both. Neither rule mended a run's last step either, since no commit follows its hooks.
+
 **Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it`

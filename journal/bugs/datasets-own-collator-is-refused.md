@@ -7,7 +7,7 @@ Subject: Connectors. Rank 3. Fixed.
 **Cause.** [The check that an `__iter__` leaves its collator alone](loader-sets-its-collator-unseen.md) watched every attribute that held the collator's owner. That was the data set, which the trial itself replaces.
 A built-in function's owner is `None`, which many attributes hold.
 
-**Fix.** Neither is watched.
+**Fix.** Neither is watched. The first fix still watched a data set that is itself the `collate_fn`.
 
 **Cost.** None. The trial's loader has no real data set to change.
 

@@ -10,8 +10,9 @@ loop keeps would begin there from the joiner's first weights. A warning names th
 **Cause.** A commit's note has 4 KiB. Hooks do not run for a step without a batch, and the state after a step's hooks is told
 only with the next step.
 
-**Tried.** Notes carry up to 2 KiB. Seeded state is copied twice at every step, which an average of the model cannot afford,
-and would still miss the replayed steps. To run `on_step_end` for a step that was sat out would break callbacks that pair it with
+**Tried.** Notes carry up to 2 KiB. To send larger states as seeded state was built, and undone. With two processes and a join at step 5,
+the joiner's count was still 1 or 2 short in 5 of 5 runs, against 5 or 6, since it misses the steps that are replayed. Every worker paid for the
+copies at every step, with or without a joiner: a step of 28 ms took 36 ms with 12 MB of such state, and 274 ms with 100 MB. To run `on_step_end` for a step that was sat out would break callbacks that pair it with
 `on_step_begin`. To refuse such objects would end runs that no worker ever joins late. Given as `extra` and changed in
 `after_step`, they are right. A fix is possible, and was not built: it needs a transfer of the state from a member at a step
 that both agree on.

@@ -13,6 +13,6 @@ use is refused, as is a replacement. If the collator is the loader's own method,
 
 **Options that lost.** A deep copy at each step would copy a tokenizer, or the whole model behind a bound method.
 
-**Cost.** An `__iter__` that calls a harmless method of its collator is refused too. [Other ways to it go unseen](loader-changes-outer-state-unseen.md).
+**Cost.** An `__iter__` that calls a harmless method of its collator is refused too. [Other ways to it needed another fix](loader-changes-outer-state-unseen.md).
 
 **Test.** `tests/torch/test_integrations_alone.py::test_a_loader_that_changes_its_collator_is_refused_and_leaves_it_as_it_was`

@@ -10,7 +10,7 @@ returned from `train()` at step 44 of 120.
 **Cause.** It loaded a state that held the evaluation, and then made the evaluation up. A second load mended the count, but too late.
 
 **Fix.** [A running worker loads nothing](slow-writer-forgets-its-best.md). A `Trainer` that has just loaded a state makes up no evaluation.
-[Lightning's joiners still do](lightning-joiner-counts-a-validation-twice.md).
+[Nor does Lightning](lightning-joiner-counts-a-validation-twice.md).
 
 **Options that lost.** To load nothing after a commit that has passed steps left joiners' counts 2 short, since a first commit usually does.
 
