@@ -15,7 +15,7 @@ from swarmfill.bulk.streams import Counters
 from swarmfill.group.io import connection, links, parcels, step_streams
 from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.parcels import Piece, Sealed, Widen
-from swarmfill.group.messages import Envelope, Probe
+from swarmfill.group.messages import Aside, Envelope, Probe
 from swarmfill.net import tcp
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
@@ -99,6 +99,24 @@ def test_payloads_keep_their_order_on_the_streams(play, monkeypatch, control, co
         await until(lambda: len(b.got) == len(sent))
         assert b.got == sent
         assert a.links._open[b.address][0].link.sent_bytes < 1.1 * (1 << 20)
+
+    play(story)
+
+
+def test_an_aside_overtakes_a_payload_and_leaves_the_link_alone(play):
+    async def story(a, b):
+        a.links.send(b.address, numbered(0), b"")
+        await until(lambda: b.got)
+        bodies, (link,) = [], (each.link for each in b.links._open[a.address])
+        b.on_message = lambda address, name, message, _: bodies.append((address, message.body))
+        link._transport.pause_reading()
+        a.links.send(b.address, numbered(1), bytes(100_000))
+        a.links.send(b.address, Envelope(b"run", 1, aside := Aside(1.0, ("c",), None)), b"")
+        await until(lambda: bodies)
+        link._transport.resume_reading()
+        await until(lambda: len(bodies) == 2)
+        assert bodies == [(a.address, aside), (a.address, numbered(1).body)]
+        assert not (link.closed or a.losses or b.losses)
 
     play(story)
 

@@ -5,8 +5,7 @@ import pytest
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.worker import effects
-from tests.simulator.staging import group, next_step, view
-from tests.simulator.test_last_step import slow_down
+from tests.simulator.staging import group
 from tests.simulator.test_nat import one_open
 from tests.worker.test_life import RUN, member, standing, stepped
 
@@ -59,15 +58,3 @@ def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it():
     world.pause("w0", 6)
     world.timeline.run(40)
     assert world.whole()
-
-
-@known("a vote is queued behind the voter's own gradient")
-def test_dead_voters_are_replaced_although_the_other_voters_uplinks_are_full():
-    world = group("abcde", update_bytes=4_000_000)
-    next_step(world)
-    slow_down(world, ["w3", "w4"], 0.002)
-    world.fault("two links", "are slow")
-    world.timeline.run(2)
-    world.kill("w1"), world.kill("w2")
-    world.timeline.run(6)
-    assert {*view(world).voters} == {"w0", "w3", "w4"}

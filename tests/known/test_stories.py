@@ -22,19 +22,10 @@ def test_a_join_among_several_is_quick_although_steps_are_slow():
     play(770001725)
 
 
-def lose_what_is_unsent(sidecar, killed):
-    """The simulated network would deliver all that a killed process had queued."""
-    deliver = sidecar.on_message
-    sidecar.on_message = lambda sender, send: sender in killed or deliver(sender, send)
-
-
 @known("The record that hands the votes over is queued behind the update.")
 def test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_full():
     world = group("abcde", update_bytes=4_000_000)
     leavers, heirs = ["w0", "w1", "w2"], ["w3", "w4"]
-    killed = set()
-    for name in heirs:
-        lose_what_is_unsent(world.workers[name].sidecar, killed)
     next_step(world)
     step = view(world).step + 1
     # A simulated link is as slow both ways, so it slows only once the gradients have crossed.
@@ -50,7 +41,6 @@ def test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_
     for name in leavers:
         if not world.workers[name].sidecar.lane.dead:
             world.kill(name)
-            killed.add(name)
     slow_down(world, heirs, 25.0)
     world.timeline.run(30)
     assert all(world.workers[name].step > step for name in heirs)

@@ -213,3 +213,14 @@ def test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_fu
         world.leave(name)
     world.timeline.run(LEAVE_S)
     assert {*view(world).voters} <= {"w3", "w4"} - {frozen}
+
+
+def test_a_kill_loses_what_was_still_queued():
+    world = group("aa", update_bytes=4_000_000)
+    next_step(world)
+    slow_down(world, ["w0"], 0.01)
+    step = view(world).step + 1
+    run_briskly_until(world, lambda: world.workers["w0"].step == step)
+    world.kill("w0")
+    world.timeline.run(20)
+    assert world.workers["w1"].step < step

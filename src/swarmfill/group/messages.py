@@ -242,6 +242,18 @@ class Vote(Message, frozen=True):
     head: Digest
 
 
+Ballots = Prepare | Promise | Vote
+
+
+class Aside(Message, frozen=True):
+    """The driver sends it on a connection of its own, so it overtakes whatever is on the link."""
+
+    at: Seconds
+    failed: tuple[Text, ...]
+    """As in the sender's `Stance`."""
+    ballots: Ballots | None
+
+
 class Start(Message, frozen=True):
     """The view from which a learner follows."""
 
@@ -377,10 +389,10 @@ class Fingerprints(Message, frozen=True):
     digests: bytes
 
 
-Ballots = Prepare | Promise | Vote
 Feed = Start | Decided | Listed | Fetch | Slice | TooOld
 Probing = Probe | Probed | Warm | Knocked | Inquire | Attest
-Body = Beat | Part | Offer | Ballots | Feed | Petition | Moved | Probing | Shipping | Fingerprints
+Deciding = Offer | Ballots | Aside
+Body = Beat | Part | Deciding | Feed | Petition | Moved | Probing | Shipping | Fingerprints
 
 
 class Envelope(Message, frozen=True):

@@ -20,7 +20,7 @@ from swarmfill.group.io.connection import Connection
 from swarmfill.group.io.early import Early, holding
 from swarmfill.group.io.parcels import Streams
 from swarmfill.group.log.records import Digest, Payload, Text
-from swarmfill.group.messages import Envelope, Message
+from swarmfill.group.messages import Aside, Envelope, Message
 from swarmfill.group.status import Traffic
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
@@ -56,8 +56,16 @@ class Hello(Message, frozen=True):
     """The dialler's word that it wants only a worker which advertises this address."""
 
 
+class Errand(Message, frozen=True):
+    """The only message of a connection that is made to overtake the link."""
+
+    address: Text
+    envelope: Envelope
+
+
+_First = Hello | Early | Errand
 _HELLO = msgspec.msgpack.Decoder(Hello)
-_FIRST: msgspec.msgpack.Decoder[Hello | Early] = msgspec.msgpack.Decoder(Hello | Early)
+_FIRST: msgspec.msgpack.Decoder[_First] = msgspec.msgpack.Decoder(_First)
 
 
 class Receiver(Protocol):
@@ -94,6 +102,9 @@ class Links:
     def send(self, address: str, envelope: Envelope, payload: Payload) -> None:
         """Best effort: the protocol repairs any loss."""
         if self._closed:
+            return
+        if isinstance(envelope.body, Aside):
+            self._spawn(self._run_errand(address, envelope))
             return
         if "#" in address and address not in self._open:
             # Its owner may have left. A second link to the heir would displace the first.
@@ -199,6 +210,10 @@ class Links:
     async def accept(self, link: Link) -> None:
         async with asyncio.timeout(HANDSHAKE_S):
             first, _ = await link.receive(_FIRST)
+        if isinstance(first, Errand):
+            if link.peer.name in (c.link.peer.name for c in self._open.get(first.address, ())):
+                self._receiver.on_message(first.address, link.peer.name, first.envelope, b"")
+            return
         if not isinstance(hello := first, Hello):
             with holding(link):
                 hello, _ = await asyncio.wait_for(link.receive(_HELLO), WARM_S)
@@ -270,6 +285,15 @@ class Links:
         connect = functools.partial(dialing.dial, credentials=self._credentials)
         names, unlabelled = self._receiver.advertisers(address), "#" not in address
         return await detours.reach(address, names, connect, inherited=unlabelled)
+
+    async def _run_errand(self, address: str, envelope: Envelope) -> None:
+        with (
+            contextlib.suppress(OSError, ConfigError, ProtocolError),
+            contextlib.closing(await self._reach(address)) as link,
+        ):
+            link.send(Errand(self._address, envelope))
+            # The peer hangs up first, or a reset could overtake the message.
+            await asyncio.wait_for(link.receive(_HELLO), HANDSHAKE_S)
 
     async def _knock(self, connection: Connection) -> None:
         """Across a cut, TCP tries ever more rarely, and may not notice a heal for many seconds.

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from swarmfill.group.clock import Clock
 from swarmfill.group.log.records import Member
-from swarmfill.group.messages import Beat, Gossip, Stance
+from swarmfill.group.messages import Ballots, Beat, Gossip, Stance
 
 BEAT_S = 0.2
 SILENCE_S = 0.7
@@ -53,6 +53,8 @@ class Peer:
         self.told: Stance | None = None
         self.told_at = -math.inf
         self.sent: dict[object, tuple[object, float]] = {}
+        self.ballots: Ballots | None = None
+        """The last that it was sent, if that may go as an `Aside` too."""
         self.unacknowledged: deque[tuple[int, int, float]] = deque()
         """The index, size and time of each record fed to it."""
         self.previewed = b""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import random
 from collections import Counter
 from collections.abc import Callable
@@ -9,7 +10,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from swarmfill.group.io.dialing import KNOCK_S
-from swarmfill.group.messages import Probe, Send, Warm
+from swarmfill.group.messages import Aside, Probe, Send, Warm
 from swarmfill.lab.simulator.model import GRADIENT, Host, Job
 from swarmfill.lab.simulator.timeline import Lane, Timeline
 from swarmfill.net.link import HANDSHAKE_S
@@ -50,6 +51,8 @@ class Link:
     free_at: float
     delay_s: float = 0.0
     arrival_at: float = 0.0
+    ended_at: float = math.inf
+    """When its sender's process ended. What had yet to leave that host is lost."""
 
 
 class Network:
@@ -127,6 +130,9 @@ class Network:
 
     def send(self, source: Endpoint, send: Send) -> None:
         name, address, now = source.host.name, send.address, self._timeline.now
+        if isinstance(send.envelope.body, Aside):
+            source.lane.later(2 * self.rtt_s(name, address), self._run_errand, source, send)
+            return
         link = source.links.get(address) or self._dial(source, address)
         peer = link.peer
         if peer is None or not self.passes(name, address):
@@ -147,19 +153,19 @@ class Network:
             self._carry(source, peer, link, size * 8e-9)
         # The small increment keeps order, whatever the rounding.
         link.arrival_at = max(link.arrival_at + 1e-9, link.free_at + link.delay_s)
-        delay_s = link.arrival_at - now
+        delay_s, arrival = link.arrival_at - now, (link, link.free_at, peer, name, send)
         if weather := self.weather:
             draw = self._chance.random
             if draw() < weather.reset:
                 self.disconnect(source, address)
                 return
             if draw() < weather.duplication:
-                peer.lane.later(delay_s + draw() * weather.late_s, peer.on_message, name, send)
+                peer.lane.later(delay_s + draw() * weather.late_s, self._arrive, *arrival)
             if draw() < weather.loss:
                 return
             if draw() < weather.lateness:
                 delay_s += draw() * weather.late_s
-        peer.lane.later(delay_s, peer.on_message, name, send)
+        peer.lane.later(delay_s, self._arrive, *arrival)
 
     def disconnect(self, source: Endpoint, address: str) -> None:
         link, name = source.links.get(address), source.host.name
@@ -172,8 +178,22 @@ class Network:
     def close(self, source: Endpoint) -> None:
         """Its process has ended."""
         del self.listening[source.host.name]
-        for address in list(source.links):
+        for address, link in list(source.links.items()):
+            link.ended_at = self._timeline.now
+            link.arrival_at = min(link.arrival_at, link.ended_at + link.delay_s)
             self.disconnect(source, address)
+
+    def _run_errand(self, source: Endpoint, send: Send) -> None:
+        """After the handshake of a connection of its own."""
+        name, address = source.host.name, send.address
+        peer = self.listening.get(address)
+        if peer and self.joined(name, address) and self.admits(name, address):
+            peer.lane.later(self.rtt_s(name, address) / 2, peer.on_message, name, send)
+
+    @staticmethod
+    def _arrive(link: Link, left_at: float, peer: Endpoint, sender: str, send: Send) -> None:
+        if left_at <= link.ended_at:
+            peer.on_message(sender, send)
 
     def _carry(self, source: Endpoint, peer: Endpoint, link: Link, gigabits: float) -> None:
         """An update takes its turn on the link, and on the network card at each end."""
