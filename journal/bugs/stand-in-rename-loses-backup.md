@@ -8,9 +8,11 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** The stand-in for `output_dir` showed files as symbolic links, and did not notice one that had gone.
 
-**Fix.** It shows hard links, and deletes the real file of one that has gone.
+**Fix.** It shows hard links, and deletes the real file of one that has gone. That left both faults on a file system with no hard
+links, in 25 of 25 random series of changes. There a symbolic link that has been renamed now becomes a copy, and one that has gone takes its file along.
 
-**Cost.** On a file system with no hard links, both faults remain.
+**Cost.** With no hard links, a file that the subclass renames is copied.
 
 **Test.**
-`tests/torch/test_integrations_alone.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link`
+`tests/torch/test_integrations_alone.py::test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link` and
+`test_the_stand_in_for_a_folder_ends_as_the_folder_would`

@@ -153,6 +153,45 @@ def test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link(group):
     assert (Path("out/logs/own").read_text(), Path("out/logs/own").is_symlink()) == ("kept", False)
 
 
+@pytest.mark.parametrize("hard_links", [True, False])
+@pytest.mark.parametrize("seed", range(25))
+def test_the_stand_in_for_a_folder_ends_as_the_folder_would(
+    tmp_path, monkeypatch, seed, hard_links
+):
+    def change(folder):
+        dice = random.Random(seed)
+        for turn in range(6):
+            one, other = (folder / name for name in dice.sample(names, 2))
+            how = dice.choice(["append", "delete", "rename", "rename"])
+            if how == "append":
+                with one.open("a") as file:
+                    file.write(str(turn))
+            elif one.exists():
+                one.unlink() if how == "delete" else one.replace(other)
+
+    def content(folder):
+        assert not any(each.is_symlink() for each in folder.rglob("*"))
+        return {name: (folder / name).read_text() for name in names if (folder / name).exists()}
+
+    def unsupported(*_):
+        raise PermissionError
+
+    names, ours, plain = ["a", "b", "in/c", "in/d", "e"], tmp_path / "ours", tmp_path / "plain"
+    for folder in (ours, plain):
+        (folder / "in").mkdir(parents=True)
+        for name in names[:-1]:
+            (folder / name).write_text(name)
+    if not hard_links:
+        monkeypatch.setattr(Path, "hardlink_to", unsupported)
+    with (
+        folders.claim(ours, folders.Stamp(), lambda: False) as draft,
+        draft.posing_as(ours, hiding="checkpoint-"),
+    ):
+        change(draft.root)
+    change(plain)
+    assert content(ours) == content(plain)
+
+
 def test_a_checkpoint_for_a_preemption_resumes(group):
     class Notice(transformers.TrainerCallback):
         def on_step_begin(self, args, state, control, **_):

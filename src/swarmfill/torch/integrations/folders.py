@@ -112,11 +112,12 @@ class Draft:
     def posing_as(self, home: Path, hiding: str) -> Iterator[None]:
         """`root` has links to the files in `home`, and what is put there goes to `home` after."""
         home, root = home.absolute(), self.root.absolute()
-        linked: dict[Path, int] = {}
+        linked: dict[Path, int | None] = {}
         for each in home.iterdir():
             if not each.name.startswith((hiding, _DRAFT)):
                 _show(each, root / each.name, root, linked)
         yield
+        _fill_renamed(root, {home / p.relative_to(root): p for p in linked if linked[p] is None})
         for path, inode in linked.items():
             if not os.path.lexists(path):
                 if self.held:  # Otherwise it has gone with the draft.
@@ -206,8 +207,8 @@ def _holding(draft: Draft) -> Iterator[None]:
             shutil.rmtree(draft.root, ignore_errors=True)
 
 
-def _show(real: Path, shown: Path, root: Path, linked: dict[Path, int]) -> None:
-    """By a hard link if it can, which may be renamed. `linked` gets the inodes of those."""
+def _show(real: Path, shown: Path, root: Path, linked: dict[Path, int | None]) -> None:
+    """By a hard link if it can. `linked` gets each file, with the inode of such a link."""
     with contextlib.suppress(OSError):
         if real.is_file() and not real.is_symlink():
             shown.hardlink_to(real)
@@ -216,10 +217,25 @@ def _show(real: Path, shown: Path, root: Path, linked: dict[Path, int]) -> None:
     with contextlib.suppress(OSError):
         if real.is_symlink() or not real.is_dir() or root.is_relative_to(real):
             shown.symlink_to(real)
+            if real.is_file() and not real.is_symlink():
+                linked[shown] = None
         else:
             shown.mkdir()
             for each in real.iterdir():
                 _show(each, shown / each.name, root, linked)
+
+
+def _fill_renamed(root: Path, shown: dict[Path, Path]) -> None:
+    """A symbolic link that has been renamed becomes a copy, since its file is about to go."""
+
+    def leads_to(path: Path) -> Path | None:
+        return path.readlink() if path.is_symlink() else None
+
+    gone = {real for real, path in shown.items() if leads_to(path) != real}
+    for path in list(root.rglob("*")) if gone else ():
+        if (real := leads_to(path)) in gone and real.exists():
+            path.unlink()
+            shutil.copyfile(real, path)
 
 
 def _bring_home(path: Path, root: Path, home: Path) -> None:
