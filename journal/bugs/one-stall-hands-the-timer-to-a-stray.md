@@ -1,6 +1,6 @@
 # One pull during a stall hands the timer to a lone stray
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes, by a model, 2 times of 2. 028297a fails too.
 
@@ -11,7 +11,19 @@ run's last confirmed file stays beside `FILE`, but is not renewed.
 **Cause.** `salvage.plan` weighs only runs that train at that moment. Afterwards `_claim` puts being level with `FILE` before having
 several members, and the stray stays ahead, as in [two runs that train](two-live-runs-look-alike.md).
 
-**Not tried,** for lack of time: counting `FILE`'s run while it is stalled but not stopped for good, and comparing with the last
-confirmed file. The parent of 2b7e3f0 passes this case, but gave `FILE` to such a stray with no stall at all.
+**Fix.** While any worker of `FILE`'s run answers and may go on, a lone run that was not recovered from it goes beside `FILE`, with
+status 4. If none answers, the stray looks just like a restored run, and takes the name. But the run of the last confirmed file no
+longer counts as behind, so later pulls save the real run again. It gets the name back once it has passed the stray's file.
 
-**Test.** `tests/worker/test_checkpoint_salvage.py::test_a_stall_does_not_hand_the_file_to_a_stray`
+| real workers, the pulls after the stall | before | after |
+| --- | --- | --- |
+| two of three paused for 14 s | the stray, as `FILE` | the real run, as `FILE` |
+| all three paused | the stray, as `FILE` | the real run, beside `FILE` with status 4 |
+
+**Options that lost,** by reading. Counting `FILE`'s run only while it has not stopped for good misses the case itself, whose third
+member reports a lost majority. Saving the stalled run instead would leave a restored run with no file at all, beside one leftover.
+
+**Cost.** A restored run of one worker is saved beside `FILE` until it has a second member, its leftover is stopped, or its file is renamed.
+
+**Tests.** In `tests/worker/test_checkpoint_salvage.py`: `test_a_stall_does_not_hand_the_file_to_a_stray`,
+`test_only_a_lone_stranger_is_in_doubt_beside_the_files_run` and `test_a_run_whose_confirmed_file_a_stray_has_displaced_is_saved_again`.

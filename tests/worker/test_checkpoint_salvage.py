@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import threading
+import time
 from types import SimpleNamespace
 
 import msgspec
@@ -18,6 +19,7 @@ from swarmfill.ops import survey as surveying
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from tests.worker.test_checkpoint import donor, noise  # noqa: F401
+from tests.worker.test_checkpoint_writers import vouched_by_two
 from tests.worker.test_trust import run  # noqa: F401
 
 
@@ -114,7 +116,43 @@ def test_of_two_runs_that_train_one_is_saved_and_the_other_named(run, saved_befo
     assert {*map(began_at, run.file.parent.glob("step.*"))} == {90_000 if saved_before else 7}
 
 
-def chosen(monkeypatch, last, stalled="", **runs):
+@pytest.mark.parametrize(
+    "saved_before",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                reason="Only one run is tried.", raises=ValueError, strict=True
+            ),
+        ),
+    ],
+)
+def test_a_later_run_that_cannot_be_pulled_does_not_cost_the_other_its_file(
+    run,  # noqa: F811
+    monkeypatch,
+    saved_before,
+):
+    def refused_by_b(saver, draft, reuse, neighbors, *rest):
+        if later.address in neighbors:
+            raise swarmfill.JoinRefused("it has no step to give")
+        return fetch(saver, draft, reuse, neighbors, *rest)
+
+    fetch = saving._Saver._fetch
+    with training(run, "a", 90_000) as former:
+        if saved_before:
+            checkpoint.pull(run.config("timer", former), run.file)
+        step = former.step
+        monkeypatch.setattr(saving._Saver, "_fetch", refused_by_b)
+        with training(run, "b", 95_000) as later, contextlib.suppress(swarmfill.JoinRefused):
+            while former.step < step + 2:
+                time.sleep(0.01)
+            checkpoint.pull(run.config("timer", former, later), run.file)
+    saved = [checkpoint.read(each, "read")[0].step for each in run.file.parent.glob("step.*")]
+    assert step < max(saved) < 95_000
+
+
+def planned(monkeypatch, last, changes=None, **runs):
     """Each run is its step and its number of members. They were entered in this order."""
     given = {
         name: SimpleNamespace(
@@ -125,14 +163,15 @@ def chosen(monkeypatch, last, stalled="", **runs):
         )
         for at, (name, (step, size)) in enumerate(runs.items())
     }
-    if stalled:
-        given[stalled].group = msgspec.structs.replace(given[stalled].group, stall_cause="waiting")
+    for name, fields in (changes or {}).items():
+        given[name].group = msgspec.structs.replace(given[name].group, **fields)
 
     async def ask_all(*_):
         return given, {}
 
     monkeypatch.setattr(salvage, "ask_all", ask_all)
-    return asyncio.run(salvage.plan(list(given), SimpleNamespace(name="timer"), None, last)).run
+    timer = SimpleNamespace(name="timer")
+    return asyncio.run(salvage.plan(list(given), timer, None, salvage.Last(*last)))
 
 
 @pytest.mark.parametrize(
@@ -143,6 +182,8 @@ def chosen(monkeypatch, last, stalled="", **runs):
         ((b"real", 50), {"real": (60, 1), "stray": (70, 1)}),
         ((b"woken", 50), {"woken": (900, 1), "real": (60, 3)}),
         ((b"real", 50), {"woken": (900, 1), "real": (60, 1)}),
+        ((b"stray", 900, b"real"), {"real": (60, 3), "stray": (910, 1)}),
+        ((b"real", 900, b"woken"), {"woken": (60, 1), "real": (910, 1)}),
         pytest.param(
             (b"woken", 50),
             {"woken": (60, 1), "real": (70, 1)},
@@ -151,12 +192,80 @@ def chosen(monkeypatch, last, stalled="", **runs):
     ],
 )
 def test_of_two_runs_that_train_the_real_one_is_chosen(monkeypatch, last, runs):
-    assert chosen(monkeypatch, last, **runs) == b"real"
+    assert planned(monkeypatch, last, **runs).run == b"real"
 
 
-@pytest.mark.xfail(reason="Only runs that train at that moment are weighed.", strict=False)
-def test_a_stall_does_not_hand_the_file_to_a_stray(monkeypatch):
-    assert chosen(monkeypatch, (b"real", 50), "real", real=(60, 3), stray=(70, 1)) == b"real"
+@pytest.mark.parametrize(
+    ("last", "old", "new", "expected"),
+    [
+        ((b"old", 50), (60, 1), (70, 1), b"new"),
+        ((b"old", 50), (60, 2), (40, 3), b"new"),
+        ((b"new", 50, b"old"), (40, 2), (60, 1), b"new"),
+        ((b"old", 50), (60, 150), (60, 2), b"old"),
+    ],
+)
+def test_a_recovered_run_is_chosen_unless_most_went_on_without_it(
+    monkeypatch, last, old, new, expected
+):
+    recovered = {"new": {"formers": (b"old".hex(),)}}
+    assert planned(monkeypatch, last, recovered, old=old, new=new, stray=(55, 1)).run == expected
+
+
+@pytest.mark.parametrize(
+    ("own", "other", "doubted"),
+    [
+        ({"stall_cause": "waiting"}, {}, True),
+        ({"stall_cause": "majority"}, {}, True),
+        ({"member": False}, {}, True),
+        ({"stall_cause": "ended", "member": False}, {}, False),
+        ({"stall_cause": "majority"}, {"formers": (b"own".hex(),)}, False),
+        ({"stall_cause": "majority"}, {"members": (None, None)}, False),
+    ],
+)
+def test_only_a_lone_stranger_is_in_doubt_beside_the_files_run(monkeypatch, own, other, doubted):
+    changes = {"own": own, "other": other}
+    plan = planned(monkeypatch, (b"own", 50), changes, own=(60, 3), other=(70, 1))
+    assert (plan.neighbors, bool(plan.doubt)) == (["other"], doubted)
+
+
+def test_a_stall_does_not_hand_the_file_to_a_stray(run, monkeypatch):  # noqa: F811
+    """The stall ends during the pull."""
+
+    async def stalled_once(*given):
+        monkeypatch.setattr(salvage, "ask_all", ask_all)
+        found, failed = await ask_all(*given)
+        own = found[real.address]
+        group = msgspec.structs.replace(own.group, stall_cause="majority")
+        return found | {real.address: msgspec.structs.replace(own, group=group)}, failed
+
+    ask_all = salvage.ask_all
+    with training(run, "a", 7) as real, training(run, "b", 90_000) as stray:
+        checkpoint.pull(run.config("timer", real), run.file)
+        before, both = run.file.read_bytes(), run.config("timer", real, stray)
+        monkeypatch.setattr(salvage, "ask_all", stalled_once)
+        assert real.address in checkpoint.pull(both, run.file)[1].reason
+        assert run.file.read_bytes() == before
+        pulled, placed = checkpoint.pull(both, run.file)
+        assert pulled.step < 90_000 and placed.path == run.file
+
+
+def test_a_run_whose_confirmed_file_a_stray_has_displaced_is_saved_again(run, monkeypatch):  # noqa: F811
+    """No worker of the real run answered that one pull."""
+
+    async def of_two(*given):
+        found, failed = await ask_all(*given)
+        own = found[real.address]
+        group = msgspec.structs.replace(own.group, members=own.group.members * 2)
+        return found | {real.address: msgspec.structs.replace(own, group=group)}, failed
+
+    ask_all = salvage.ask_all
+    with training(run, "a", 7) as real, training(run, "b", 90_000) as stray:
+        with monkeypatch.context() as patch:
+            vouched_by_two(patch)
+            first, _ = checkpoint.pull(run.config("timer", real), run.file)
+        assert checkpoint.pull(run.config("timer", stray), run.file)[1].path == run.file
+        monkeypatch.setattr(salvage, "ask_all", of_two)
+        assert checkpoint.pull(run.config("timer", real, stray), run.file)[0].run == first.run
 
 
 def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):
