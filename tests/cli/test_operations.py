@@ -196,6 +196,13 @@ def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
     assert set(re.findall(r"`(\w+)`", table)) == {"swarmfill_", *metrics}
 
 
+@pytest.mark.parametrize("name", ["checkpoint", "worker"])
+def test_the_shipped_units_may_write_to_a_linked_volume(name):
+    """By systemd.exec(5), `strict` makes every mount read-only, and `full` only the system's."""
+    unit = (ROOT / f"deploy/swarmfill-{name}.service").read_text()
+    assert re.findall(r"^ProtectSystem=(.*)", unit, re.M) == ["full"]
+
+
 def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(site):
     unit = (ROOT / "deploy/swarmfill-checkpoint.service").read_text()
     words = re.search(r"^ExecStart=\S+ (.*)", unit, re.M)[1].split()

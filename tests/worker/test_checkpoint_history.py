@@ -18,6 +18,7 @@ import swarmfill
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import history
 from swarmfill.cli import main
+from swarmfill.state.tree import Tree
 from tests.worker.test_checkpoint import Donor, noise
 from tests.worker.test_checkpoint_retention import Shelf
 
@@ -174,8 +175,10 @@ def test_a_file_that_cannot_be_deleted_stops_nothing(shelf, monkeypatch):
     assert shelf.holds == [("x", 3), ("x", 1)]
 
 
-def test_a_file_that_cannot_be_read_is_set_aside(donor, monkeypatch):
-    donor.pull(1, noise(1))
+def test_a_file_that_this_user_may_not_read_keeps_its_name(donor, monkeypatch):
+    """It may be a later step, or the last with no NaN."""
+    donor.pull(9, noise(1))
+    donor.server.publish(1, Tree(noise(1)))
     before, real = donor.path.read_bytes(), io.open
 
     def guarded(name, *rest, **options):
@@ -188,9 +191,8 @@ def test_a_file_that_cannot_be_read_is_set_aside(donor, monkeypatch):
         patch.setattr(os, "access", lambda name, *_, **__: name != str(donor.path))
         patch.setattr(Path, "hardlink_to", refuse)
         result = CliRunner().invoke(main, [*words, f"--credentials={donor.config.credentials}"])
-    assert result.exit_code == 0, result.output
-    assert [path.read_bytes() for path in donor.path.parent.glob("*unknown*")] == [before]
-    assert swarmfill.restore(noise(1), donor.path) == 1
+    assert result.exit_code == 1 and "Give the file to this user" in result.output
+    assert (donor.path.read_bytes(), steps_in(donor.path.parent)) == (before, [1, 9])
 
 
 def foreign(monkeypatch, path, readable):

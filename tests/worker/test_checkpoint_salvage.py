@@ -288,6 +288,28 @@ def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplo
     assert "of hung is left out" in caplog.text
 
 
+@pytest.mark.parametrize(("name", "run_id"), [("new", "x"), ("b", "y")])
+def test_a_worker_that_is_replaced_during_the_survey_is_not_weighed(monkeypatch, name, run_id):
+    def status(name, run_id, step, held=None):
+        group = GroupStatus(name, Traffic(), run_id, True, step, stall_cause="majority")
+        return SimpleNamespace(name=name, unit="step", group=group, trainer={}, held=held)
+
+    first = {"here": status("a", "x", 3), "there": status("b", "x", 3)}
+    then = {"here": status("a", "x", 3, (3, b"a")), "there": status(name, run_id, 3, (3, b"a"))}
+
+    async def ask_all(addresses, _, question, *__):
+        return {at: (then if question.examine else first)[at] for at in addresses}, {}
+
+    async def survey(*_):
+        return first
+
+    monkeypatch.setattr(salvage, "survey", survey)
+    for module in salvage, surveying:
+        monkeypatch.setattr(module, "ask_all", ask_all)
+    plan = asyncio.run(salvage.plan(list(first), SimpleNamespace(name="timer"), None))
+    assert [each.holders for each in plan.copies] == [{"a": "here"}]
+
+
 def plans(monkeypatch, *answers):
     left = list(answers)
 

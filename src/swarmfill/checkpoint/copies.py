@@ -31,10 +31,10 @@ class Copy:
 
     @classmethod
     def at(cls, path: Path) -> Copy | None:
-        """None if there is no checkpoint of this user's. Any other error proves nothing."""
+        """None if there is no checkpoint. Any other error proves nothing."""
         try:
             return cls(path)
-        except (FileNotFoundError, PermissionError, ValueError):
+        except (FileNotFoundError, ValueError):
             return None
 
     @functools.cached_property

@@ -104,8 +104,13 @@ def require_stopped(found: Mapping[str, Status]) -> None:
 
 
 async def examine(found: Mapping[str, Status], credentials: Credentials) -> list[recovery.Survivor]:
-    """Each of them, with the root of its state as it is now."""
-    return _survivors(await _examined(found, credentials))
+    """Each of them, with the root of its state as it is now.
+
+    One that has taken another's address meanwhile, or has gone to another run, is left out.
+    """
+    known = {(each.name, each.group.run) for each in found.values()}
+    examined = await _examined(found, credentials)
+    return _survivors({at: x for at, x in examined.items() if (x.name, x.group.run) in known})
 
 
 async def _examined(found: Mapping[str, Status], credentials: Credentials) -> dict[str, Status]:
