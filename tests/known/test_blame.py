@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill import Sampler
-from tests.worker.test_blame import Leases
+from tests.worker.test_blame import Leases, beside_two_fatal_samples
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last worker is spared it.")
@@ -14,3 +14,8 @@ def test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample():
     for _ in range(200):
         group.play()
     assert (group.sampler.done, group.sampler.skipped) == (True, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The deaths look like preemptions.")
+def test_two_samples_that_kill_silently_spare_the_last_of_five_workers():
+    beside_two_fatal_samples(20, raises=False)

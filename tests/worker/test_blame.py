@@ -240,6 +240,23 @@ def test_such_a_batch_never_costs_the_last_worker_and_at_most_one_other(seed, st
     assert group.sampler.done and deaths <= 1
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_death_bans_no_spared_sample_that_its_batch_left_out(seed):
+    group, batch = after_a_batch_was_spared(seed)
+
+    def leaves_one_out():
+        cases = group.lender.lease("a").cases
+        return any({*batch} & {*group.sampler._order(case)} for case in cases[2:])
+
+    while not leaves_one_out():
+        group.play()
+    group.names.append("c")
+    group.pace = 0  # So all that it holds was dealt while it was alone.
+    group.play()
+    group.play({"a": None})
+    assert group.sampler.state["spared"] == sorted(batch)
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_two_preemptions_cut_no_batch_in_half(seed):
     dice, group = random.Random(seed), Leases(Sampler(8000, 8), "abcdef", held=24)
@@ -262,6 +279,22 @@ def test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches(size, he
         assert len(dying) < len(hands)
         group.play({name: batch.seed if raises else None for name, batch in dying.items()})
     assert group.sampler.done and 0 < group.sampler.skipped <= (8 if raises or held == 1 else 32)
+
+
+def beside_two_fatal_samples(gap, raises):
+    """Five workers meet them so many batches apart. The last must not die."""
+    group, fatal = Leases(Sampler(12_000, 8, shuffle=False), "abcde", held=1), {800, 800 + 8 * gap}
+    while not group.sampler.done and group.step < 5000:
+        hands = {name: group.in_hand(name) for name in group.names}
+        dying = {name: b.seed if raises else None for name, b in hands.items() if fatal & {*b}}
+        assert len(dying) < len(hands)
+        group.play(dying)
+    assert group.sampler.done and group.sampler.skipped <= 16
+
+
+@pytest.mark.parametrize("gap", [3, 10, 20, 40, 80])
+def test_a_batch_on_which_two_workers_raised_spares_the_last_whoever_else_has_died(gap):
+    beside_two_fatal_samples(gap, raises=True)
 
 
 def test_a_leased_batch_that_silently_takes_too_much_memory_is_trained_on_in_halves():

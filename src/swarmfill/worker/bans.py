@@ -25,6 +25,11 @@ class Bans:
         """The spared samples that the batch that starts there may hold."""
         return {*self._state["spared"]} if self._on_trial(position) else set()
 
+    def tried(self, position: int) -> set[int]:
+        """Like `on_trial`, but also once that trial has ended, as a worker's absence ends it."""
+        first = self._state["tried_from"]
+        return {*self._state["spared"]} if first is not None and position >= first else set()
+
     def ban(self, samples: Collection[int]) -> None:
         self._state["fatal"] = sorted({*self._state["fatal"], *samples})
         self.acquit(samples)
@@ -41,7 +46,7 @@ class Bans:
         if present <= 1 or not state["spared"]:
             state["trial_from"] = None
         elif state["trial_from"] is None:
-            state["trial_from"] = state["next"]
+            state["trial_from"] = state["tried_from"] = state["next"]
 
     def _on_trial(self, position: int) -> bool:
         return (first := self._state["trial_from"]) is not None and position >= first

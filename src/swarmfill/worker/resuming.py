@@ -31,9 +31,10 @@ def first_state(settings: Mapping[str, Any]) -> dict[str, Any]:
         "partial": [],
         "open": None,  # With leases, the first position that has yet to be used.
         "record": blame.new_record(),
-        "fatal": [],  # This and the next two are the `Bans`.
+        "fatal": [],  # This and the next three are the `Bans`.
         "spared": [],
         "trial_from": None,
+        "tried_from": None,
         "skipped": 0,
     }
 

@@ -372,8 +372,8 @@ class Sampler:
         state, record = self.state, self.state["record"]
         terms = update, state["steps"], dealt, hung, self._seed
         for case in (hit := blame.note_departures(record, [*cases.values(), *leased], *terms)):
-            # Its worker's absence has ended the trial by now.
-            if again := state["spared"] and sorted({*state["spared"]} & {*self._order(case)}):
+            tried = Bans(state).tried(case["start"])
+            if again := tried and sorted(tried.intersection(self._order(case))):
                 log.warning("Another worker died on these samples, so they stay out: %s", again)
                 Bans(state).ban(again)
         for case in list(cases.values()):

@@ -1,0 +1,22 @@
+# Two fatal samples can end every worker of a small group that nobody refills
+
+Subject: Training. Rank 2. Open.
+
+**Found by** an independent test of the fixes to the sampler, by a model, as a lead. It was reproduced on the sampler alone.
+
+**How it shows.** Two of 12,000 samples kill their workers silently, and none is replaced. The run goes back to its last checkpoint. Of 20 simulated runs, so many lost every worker:
+
+| workers | holding 1 batch | holding 15 |
+| --- | --- | --- |
+| 3 to 5 | 20 | 20 |
+| 6 | 2 | 19 |
+| 8 | 0 | 9 |
+
+**Cause.** A verdict costs three workers, or four to six with long leases. With three or four workers, the first sample leaves one, and in 156 of 160 runs, with exceptions or without, that one
+died on a sample that nobody had met. No rule can prevent that. Otherwise the second batch has cost workers, but in a group
+that has lost others, where [it is not taken for fatal](two-raising-samples-end-the-last-worker.md).
+
+**Why it stays.** Take a wave of preemptions that hits the holders of the same two batches in the same steps. The survivor has the same updates as here, and the batches
+are sound. Sparing it would [give up sound batches](two-preemptions-ban-a-batch.md) in every such wave, and with long leases many of them.
+
+**Test.** `tests/known/test_blame.py::test_two_samples_that_kill_silently_spare_the_last_of_five_workers`, which is expected to fail.
