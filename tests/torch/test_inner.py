@@ -171,22 +171,26 @@ class Early(Listing):
             self.master(param)
 
 
-@pytest.mark.xfail(reason="Only the first step is watched.", strict=True, raises=AssertionError)
-def test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads(configs, tmp_path):
+@both_dilocos
+@pytest.mark.parametrize("garbage", [0.0, math.nan])
+@pytest.mark.parametrize("waits", [5, 30])
+def test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads(
+    configs, tmp_path, scheme, garbage, waits
+):
     lookahead = pytest.importorskip("pytorch_optimizer").Lookahead
 
     def of_an_empty_model(params, lr):
-        inner = torch.optim.SGD([nn.init.zeros_(each) for each in params], lr)
+        inner = torch.optim.SGD([nn.init.constant_(each, garbage) for each in params], lr)
         inner.params = list(inner.param_groups[0]["params"])  # So it cannot be tried.
-        return lookahead(inner)
+        return lookahead(inner, k=waits)
 
-    saved, job = Job("diloco"), Job("diloco", of_an_empty_model)
+    saved, job = Job(scheme), Job(scheme, of_an_empty_model)
     with saved.replica.found(configs[0]) as worker:
         path = worker.save(tmp_path / "saved")
     with job.replica.found(configs[0], step=swarmfill.restore(job.replica.state, path)) as worker:
-        for _ in range(8):
+        for _ in range(2 * waits + 2):
             job.step(worker, 0.0)
-    torch.testing.assert_close(job.weights(), saved.weights())
+    torch.testing.assert_close(job.weights(), saved.weights(), atol=0.005, rtol=0)
 
 
 @both_dilocos

@@ -10,10 +10,14 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
-from swarmfill.torch.local.anchors import copies_in, keys_in_doubt, keys_of_copies, keys_seen
+from swarmfill.torch.local.anchors import Key, copies_in, keys_in_doubt, keys_of_copies, keys_seen
+from swarmfill.torch.local.checksum import Checksum
 from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import within
+
+_MOST_STEPS_IN_DOUBT = 100
+"""Each costs a copy of the weights, and some state is never written. `Lookahead` waits for 5."""
 
 
 class _First:
@@ -45,6 +49,7 @@ class InnerOptimizer:
         self._untried = tried is None
         """Its first real step has to show which copies it makes."""
         self._in_doubt = keys_in_doubt(optimizer) - self._keys if self._untried else frozenset()
+        self._steps_in_doubt = 0
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
         self._counters: dict[tuple[int, str], Any] = {}
@@ -57,18 +62,28 @@ class InnerOptimizer:
             self._step()
 
     def _step_in_doubt(self) -> None:
-        """If it writes copies of an empty model to the weights, the step is taken again."""
+        """If it writes copies of an empty model to the weights, the step is taken again.
+
+        State that a step leaves as it was stays in doubt, since slow weights wait for some steps.
+        """
         rows = [local(param) for param in stepping.params_of(self.optimizer)]
         before = [each.to("cpu", copy=True) for each in rows]
+        sums = {key: self._checksum(key) for key in self._in_doubt}
         self._step()
         stale = self._in_doubt & (self._keys | keys_in_doubt(self.optimizer))
-        self._in_doubt = frozenset()
+        self._steps_in_doubt += 1
+        watched = self._in_doubt - stale if self._steps_in_doubt < _MOST_STEPS_IN_DOUBT else ()
+        self._in_doubt = frozenset(key for key in watched if sums[key].matches(self._checksum(key)))
         if stale:
             self._keys |= stale
             for each, values in zip(rows, before, strict=True):
                 each.copy_(values)
             self.reset()
             self._step()
+
+    def _checksum(self, key: Key) -> Checksum:
+        params, keys = stepping.params_of(self.optimizer), frozenset([key])
+        return Checksum(each for param in params for each in copies_in(self.optimizer, keys, param))
 
     def _step(self) -> None:
         groups = [] if self._is_ours else self.optimizer.param_groups
