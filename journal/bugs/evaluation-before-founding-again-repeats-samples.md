@@ -1,13 +1,18 @@
-# A write that was undone makes a second `found` train a round twice
+# A write that was undone made a second `found` train a round twice
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes to the sampler, by a model. 028297a repeats samples there too.
 
-**How it shows.** Under either DiLoCo, a worker evaluated an average in its model, put its own weights back, left, and founded again. 35 samples counted twice.
+**How it showed.** Under either DiLoCo, a worker evaluated an average in its model, put its own weights back, left, and founded again. 35 samples counted twice.
 
-**Cause.** [`found` keeps the worker's own steps](founding-again-trains-samples-twice.md) only if no parameter's version has changed since its last commit.
+**Cause.** [`found` kept the worker's own steps](founding-again-trains-samples-twice.md) only if no parameter's version had changed since its last commit.
 
-**Tried.** Reading the versions as the block ends passes this, and [loses samples](founding-again-drops-the-last-sync.md) if its last line loads the synced weights. That is worse. A digest of the weights at leaving would tell both, and was not built.
+**Fix.** It compares [a checksum of the values](founding-again-drops-the-last-sync.md), on every rank. Reading the versions as the block ends had passed
+this test too, and lost samples if its last line loaded the synced weights.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_an_evaluation_before_a_second_found_repeats_no_sample`, which is expected to fail.
+**Cost.** That of the checksum. Weights that the program has really changed may or may not hold the last steps, so those batches are dealt again. That now
+also goes for a change through `.data`.
+
+**Test.** `tests/torch/test_streaming_sampler.py::test_an_evaluation_before_a_second_found_repeats_no_sample` and
+`test_ranks_that_evaluate_before_a_second_found_repeat_no_sample`.

@@ -8,7 +8,7 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** `found` takes the model's weights, which held steps that were never sent, and the sampler dealt those batches again.
 
-**Fix.** `found` marks those batches as used, if the model still holds them: no state was loaded, its weights are not the synced ones, and no parameter's version has changed.
+**Fix.** `found` marks those batches as used, if the model still holds them: no state was loaded, its weights are not the synced ones, and they are [still those of its last commit](evaluation-before-founding-again-repeats-samples.md).
 The first attempt checked only the first, and so lost 31 samples after the manual's `model.load_state_dict(replica.synced())`. A program that edits its weights by hand can still repeat that round.
 It also left those batches' banned samples out of `skipped`, which a later test showed.
 

@@ -283,20 +283,74 @@ def test_weights_that_a_program_loads_before_it_leaves_are_not_taken_for_its_own
         trainer.model.load_state_dict(trainer.replica.synced())
 
     missed = founded_again(configs, [Trainer(240, inner_steps=20, parts=4, overlap=3)], load)
-    assert sum(map(bool, missed)) <= 1  # At most one sync is late: see the next test.
+    assert missed == [0] * 4
 
 
-@pytest.mark.xfail(strict=False, reason="`found` takes the model's weights, which lack that sync.")
 def test_a_sync_that_lands_while_a_worker_leaves_is_in_the_run_that_it_founds_again(configs):
     lives = [Trainer(240, inner_steps=20, parts=4) for _ in range(2)]
     assert founded_again(configs, lives, lambda _: None) == [0] * 4
 
 
-@pytest.mark.xfail(strict=False, reason="A version cannot tell a write that was undone.")
 def test_an_evaluation_before_a_second_found_repeats_no_sample(configs):
     def evaluate(trainer):
         trainer.model.load_state_dict({"0": trainer.model[0].detach().clone()})
 
     trainer = Trainer(240, inner_steps=20, parts=4)
     founded_again(configs, [trainer], evaluate)
-    assert trainer.weights().min() > -1.5
+    assert trainer.weights().round().unique().tolist() == [-1]
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+@pytest.mark.parametrize("edits", [False, True])
+def test_a_trainer_that_paused_founds_again_from_the_groups_weights(configs, scheme, edits):
+    """Unless the program has written its own, even one value and through `.data`."""
+    models = [torch.nn.ParameterList([torch.zeros(4, 61)]) for _ in range(2)]
+    streams, done = scheme is StreamingDiLoCo, threading.Event()
+    terms = {"outer": lambda each: torch.optim.SGD(each, lr=1)}
+    terms = {"outer_momentum": 0, "precision": torch.float32} if streams else terms
+    replicas = [
+        scheme(m, torch.optim.SGD(m.parameters(), 1), inner_steps=4, **terms) for m in models
+    ]
+
+    def loop(index, worker):
+        while index and worker.step < 16:
+            models[1][0].sum().backward()
+            worker.commit()
+        if index:
+            done.set()
+        else:
+            assert done.wait(PATIENCE_S)
+            wait_for(lambda: replicas[0]._group_steps() >= 12)
+        return worker.core.step
+
+    step = together(configs, replicas, loop)[0]
+    if edits:
+        models[0][0].data[0, 0] = 5
+    with replicas[0].found(configs[0], step=step):
+        assert models[0][0].sum() == 5 if edits else models[0][0].max() < -7
+
+
+def evaluates_and_founds_again(config, scheme):
+    model = torch.nn.Linear(60, 5, bias=False)
+    torch.nn.init.zeros_(model.weight)
+    fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (2,)))
+    terms = {"outer": lambda each: torch.optim.SGD(each, lr=1)}
+    terms = terms if scheme is DiLoCo else {"outer_momentum": 0, "precision": torch.float32}
+    optimizer, sampler = torch.optim.SGD(model.parameters(), lr=2), Sampler(60, 2, inner_steps=12)
+    replica, step = scheme(model, optimizer, sampler=sampler, inner_steps=12, **terms), [0]
+    for last in (19, None):
+        with replica.found(config, step=step[0]) as worker:
+            for count, batch in enumerate(worker.batches(torch.eye(60))):
+                model(batch).sum().backward()
+                worker.commit()
+                if count == last:
+                    model.weight.detach().mul_(2).div_(2)
+                    break
+        step = [0 if torch.distributed.get_rank() else worker.core.step]
+        torch.distributed.broadcast_object_list(step)
+    return model.weight.full_tensor().round().unique().tolist()
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+def test_ranks_that_evaluate_before_a_second_found_repeat_no_sample(lab, scheme):
+    assert lab.run(2, evaluates_and_founds_again, lab.config("a"), scheme) == [[-1]] * 2

@@ -108,6 +108,8 @@ class DiLoCo(LocalTraining[Caller]):
         self._idle = self._failed = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
+        self._began_at = 0
+        """The inner step of the masters that the model was last given."""
         self._done = self._group_step = 0
         self._sets_length = False
         """It has founded a run that has yet to have a gradient."""
@@ -118,16 +120,25 @@ class DiLoCo(LocalTraining[Caller]):
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """`step` is the group's, as `swarmfill.restore` gives it. Any other counts as rounds."""
         self.state.require_values()  # Before a round's start writes to every parameter.
-        for master, param in zip(self._vector.params, self._params.values(), strict=True):
-            if not torch.equal(master.to(param), param):  # A restored one has more precision.
-                master.copy_(param.detach())
-                self._keep_own_work()
+        self._take_model()
         if step != self._group_step:
             self._tally = _Tally(step, step * self._inner_steps)
         self._tally = self._tally._replace(closing=False)
         self._group_step, self._sets_length = step, True
         self._restart()
         return super()._found(config, size, step)
+
+    def _catch_up(self) -> None:
+        if self._began_at != self._tally.steps:
+            self._restart()
+
+    def _take_live(self) -> bool:
+        changed = False
+        for master, param in zip(self._vector.params, self._params.values(), strict=True):
+            if not torch.equal(master.to(param), param):  # A restored one has more precision.
+                master.copy_(param.detach())
+                changed = True
+        return changed
 
     def update_bytes(self) -> int:
         return self._vector.nbytes
@@ -330,7 +341,7 @@ class DiLoCo(LocalTraining[Caller]):
         with self._lock:
             for master, param in zip(self._vector.params, self._params.values(), strict=True):
                 param.detach().copy_(master)
-            self._held = self._step = self._tally.steps
+            self._held = self._began_at = self._step = self._tally.steps
         if self.team:
             self.team.scatter()
         self._inner.end_write()

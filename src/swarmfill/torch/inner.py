@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Callable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -16,6 +17,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.torch import stepping
 from swarmfill.torch.finite import all_finite
 from swarmfill.torch.gradients import GradientWatch
+from swarmfill.torch.local.checksum import Checksum
 from swarmfill.torch.local.optimizer import InnerOptimizer
 from swarmfill.torch.local.schedules import Schedules
 from swarmfill.torch.member import named, require_clip_norm
@@ -26,6 +28,8 @@ from swarmfill.torch.weights import Weights
 from swarmfill.torch.wrappers import bare, within
 
 log = logging.getLogger(__name__)
+
+_MOST_GIVEN = 16
 
 
 class Inner:
@@ -58,6 +62,8 @@ class Inner:
         self._own = [InnerOptimizer(each, bool(schedulers)) for each in self._optimizers]
         self._schedules = Schedules(schedulers, inner_steps)
         self._stepping = self._stepped = False
+        self._marked: list[Checksum] = []
+        self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
         self.agree: Callable[[bool], bool] = bool
         """Whether a verdict holds on all of the worker's ranks."""
         self.keep_scale()
@@ -143,6 +149,25 @@ class Inner:
         for each in self._own:
             each.take_weights()
         self._schedules.load(step, schedules)
+
+    def mark_weights(self) -> None:
+        """The model has the worker's own weights, as at the end of each commit."""
+        self._marked = [Checksum(self.params.values())]
+        self._given.clear()
+
+    def mark_given(self, weights: Iterable[torch.Tensor]) -> None:
+        """The program has been given these weights of the group's, in the parameters' order."""
+        self._given.append(Checksum(weights))
+
+    def has_marked(self) -> bool:
+        return self._has(self._marked)
+
+    def has_given(self) -> bool:
+        """Only those count that it was given since the mark. It may choose to go further back."""
+        return self._has(self._given)
+
+    def _has(self, known: Iterable[Checksum]) -> bool:
+        return self.agree(any(map(Checksum(self.params.values()).matches, list(known))))
 
     def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
         """This rank's rows of the optimizers' own copies of a parameter."""

@@ -41,10 +41,13 @@ class LocalState(TorchState):
     before_load: Callable[[], None] | None = None
     schedules = b""
     """Seeded: where the inner schedulers were lately."""
+    in_step = False
+    """No load has begun since the trainer last took the group's news. One may fail half way."""
 
     def load(self, description: Description) -> Load:
         if self.before_load:
             self.before_load()
+        self.in_step = False
         return super().load(description)
 
     def keep_seeded(self) -> None:
@@ -78,16 +81,23 @@ class LocalTraining(Training, Generic[D]):
         self._retry_backoffs = self._skipped = 0
         self._left_at: tuple[str, int, int, list[int]] | None = None
         """How far the model's weights were into their lease when the worker left."""
-        self._left_versions: list[int] = []
-        """The parameters', at the end of its last commit."""
 
-    def _keep_own_work(self) -> None:
-        """For a founder whose weights are not the group's, unless the program has written them."""
-        if self._lender and self._left_at and self._left_versions == self._versions():
-            self._lender.adopt(*self._left_at)
+    def _take_model(self) -> None:
+        """A founder's weights become the group's.
 
-    def _versions(self) -> list[int]:
-        return [param._version for param in self._inner.params.values()]
+        If they are still those of this process's last commit, they first get what the group has
+        done since, and the batches that they hold are not dealt again.
+        """
+        left_at = self._left_at
+        own = left_at is not None and self._inner.has_marked()
+        if left_at and self.state.in_step:
+            if own:
+                self._catch_up()
+            elif self._inner.has_given():
+                self._restart()
+        if self._take_live() and own and left_at and self._lender:
+            self._lender.adopt(*left_at)
+        self.state.in_step = False
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._joining = True
@@ -105,7 +115,7 @@ class LocalTraining(Training, Generic[D]):
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
         self.state.keep_seeded()
-        self._finished = False
+        self._finished, self.state.in_step = False, True
         self._delegate = delegate = self._new_delegate(self._core)
         self.state.before_load = delegate.before_reload
         delegate.start()
@@ -182,7 +192,7 @@ class LocalTraining(Training, Generic[D]):
         self._inner.wind_schedulers(step)
         self.state.schedules = self._inner.shared_schedules()
         if self._delegate:
-            self._left_versions = self._versions()
+            self._inner.mark_weights()
 
     def _spread(self, weights: Weights, inner: Callable[[Weights], Inner]) -> Inner:
         """With several ranks, each has an inner optimizer for its own rows."""
@@ -198,7 +208,7 @@ class LocalTraining(Training, Generic[D]):
             self._take_load()
 
     def _take_load(self) -> None:
-        self._outdated = False
+        self._outdated, self.state.in_step = False, True
         self._restart()
         self._inner.load(self._group_steps(), self.state.schedules)
         self.state.schedules = self._inner.shared_schedules()
@@ -216,6 +226,14 @@ class LocalTraining(Training, Generic[D]):
     @abstractmethod
     def _begin(self, delegate: D) -> None:
         """Gets the trainer ready for its first step."""
+
+    @abstractmethod
+    def _catch_up(self) -> None:
+        """Does to the model what a further commit would have, had the worker not left."""
+
+    @abstractmethod
+    def _take_live(self) -> bool:
+        """Makes the model's weights the group's, and says whether that has changed any."""
 
     @abstractmethod
     def _own_tensors(self) -> Iterable[torch.Tensor]:

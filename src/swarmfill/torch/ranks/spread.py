@@ -17,6 +17,7 @@ from swarmfill.torch.streaming.live import Copies, Live
 _ON_EVERY_RANK = (
     *("step", "zero_grad", "wind_schedulers", "keep_scale", "undo_backoffs"),
     *("reset_if_spoiled", "reset", "load", "begin_write", "end_write"),
+    *("mark_weights", "has_marked", "has_given"),
 )
 
 
@@ -24,7 +25,7 @@ class _SpreadInner:
     def __init__(self, team: Team, inner: Inner) -> None:
         self.params, self.scaler = inner.params, inner.scaler
         self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
-        self.guarded = contextlib.nullcontext
+        self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
         team.guard, inner.agree = inner.guarded, team.node.all
         for name in _ON_EVERY_RANK:
             setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))

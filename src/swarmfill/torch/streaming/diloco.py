@@ -135,6 +135,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._waited_s = self._round_began = 0.0
         self._work = [Work()] * schedule.parts
         self._spares: list[torch.Tensor] = []
+        self._late: dict[int, torch.Tensor | None] = {}
+        """The shifts of the syncs that landed after the last commit of a worker that has left."""
         accept_plain_names(model)
         if team:
             team.attach(self, frozen.replicated.values())
@@ -142,8 +144,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """`step` is the group's, as `swarmfill.restore` gives it."""
         self.state.require_values()
-        if self._take_live():
-            self._keep_own_work()
+        self._take_model()
         self._restart()
         return super()._found(config, size, step)
 
@@ -167,7 +168,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         It raises if the worker left without the syncs that were due, unless `stale` ones will do.
         """
         read = functools.partial(self._copy_synced, stale)
-        return self.team.sharded("synced", read) if self.team else read()
+        weights = self.team.sharded("synced", read) if self.team else read()
+        self._inner.mark_given(weights.values())
+        return weights
 
     def _copy_synced(self, stale: bool) -> dict[str, torch.Tensor]:
         if self._life:
@@ -191,13 +194,14 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
-        syncer, self._life = None, forks.Owner("synced weights")
+        syncer, self._life, self._late = None, forks.Owner("synced weights"), {}
         try:
             with super().training():
                 syncer, self._fell_short = self._delegate, False
                 yield
         finally:
             self._life, self._fell_short = None, bool(syncer and syncer.fell_short)
+            self._late = syncer.uncollected if syncer else {}
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits only when a sync is more than `overlap` steps late."""
@@ -321,14 +325,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         else:
             for part, work in news.unsent.items():
                 self._work[part] = self._work[part].plus(work)
-            for part, shift in news.shifts.items():
-                if shift is None:
-                    self._reset(part)
-                else:
-                    self._live.add(part, shift)
-                    self._spares = [*self._spares, shift][-_SPARE_COPIES:]
-            for part in list(self._synced.missed):
-                self._live.add(part, self._synced.take_missed(part))
+            self._shift(news.shifts)
         if news.last:
             self.loss = news.last.loss
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
@@ -343,12 +340,25 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._step = max(self._step, self._schedule.step_after(news.syncs))
         return news
 
+    def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
+        for part, shift in shifts.items():
+            if shift is None:
+                self._reset(part)
+            else:
+                self._live.add(part, shift)
+                self._spares = [*self._spares, shift][-_SPARE_COPIES:]
+        for part in list(self._synced.missed):
+            self._live.add(part, self._synced.take_missed(part))
+
+    def _catch_up(self) -> None:
+        self._synced.meet()
+        self._shift(self._late)
+
     def _resume(self, syncer: Syncer) -> None:
         self._wind(self._step)
         syncer.resume(self._step)
 
     def _take_live(self) -> bool:
-        """Whether that has changed any synced weight."""
         parts = range(self._schedule.parts)
         return sum(self._live.read_changed(part, self._synced.weights(part)) for part in parts) > 0
 

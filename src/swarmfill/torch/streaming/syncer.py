@@ -111,6 +111,11 @@ class Syncer(Delegate):
             news, self._news = self._news, News(self._news.syncs)
             return news
 
+    @property
+    def uncollected(self) -> dict[int, torch.Tensor | None]:
+        """The shifts that are left once the thread has ended."""
+        return self._news.shifts
+
     def await_lease(self) -> None:
         with self._changed:
             if self.lease == Lease():
