@@ -27,3 +27,13 @@ one rate, that the name of a class says what a rate means, and that the majority
 
 Both were also late for [the founder](bugs/founders-wrong-rate-passes.md), and blind to [wild gradients](bugs/wild-gradients-pass.md). It was not tried
 to check only a worker's first step against the highest rate that the run has had, or only to log the rates.
+
+## Why there is no fourth
+
+A guard that acts only on what no sound run shows has nothing to act on. Take two workers at a rate of 1e-5, and a third that joins at 1e-3. If the
+run is meant to have 1e-5, this is the bug, with its factor of 100. If it is meant to have 1e-3, the two are the mistaken ones, or the run is changing its rate by
+restarting its workers in turn. The programs, rates, offers and losses are the same, and the third must be held back in one and not in the other. The second is
+`tests/torch/test_rates.py::test_a_sound_worker_trains_on_where_most_have_a_far_too_low_rate`. The same goes for the founder, and for one group of parameters.
+Wild gradients give the very offers of a worker that has drawn [rare samples](bugs/rare-rows-are-held-back.md), for as many rounds as it draws them.
+
+A higher threshold would pass the bug as it was found. Only a limit that the program names could tell the two, and that is a new option.

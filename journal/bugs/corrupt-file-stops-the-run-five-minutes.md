@@ -14,9 +14,22 @@ host's. A wait is better than a loss, so neither was built. Putting the batches 
 wait to the epoch's end, and in a real outage it would list the whole epoch in the replicated state. Probing at the start, to learn the
 usual share, would give every worker 64 random samples, any of which may kill it.
 
-**What is left to try.** A file that is ruined and one whose server is away for four minutes give the same failures for four minutes.
-Whatever gives up the first sooner loses the second's samples. Only the verdict must wait, though: a capped list of deferred batches would let
-training go on past a short stretch. It was not built.
+**Why some wait must stay.** A file that is ruined and one whose server is away for four minutes give the same failures for four minutes.
+Whatever gives up the first sooner loses the second's samples, as 028297a did. So no epoch can end sooner than five minutes after the first failure.
+
+**Tried, outside the product.** Only the verdict must wait, so failing batches were put aside while training went on. The real loader and sampler ran on a simulated clock, with one
+worker, steps of 0.06 s, batches of 8, and a tenth of the samples ruined. Each gave up exactly those.
+
+| samples | batches that may be aside | the epoch | of that, idle |
+| --- | --- | --- | --- |
+| 2,400 | none, as today | 324 s | 303 s |
+| 2,400 | 256 | 314 s | 291 s |
+| 48,000 | none, as today | 797 s | 365 s |
+| 48,000 | 256 | 733 s | 286 s |
+| 48,000 | any number | 574 s | 109 s |
+
+A worker waits only if several of 64 random samples fail, so the stretch is some hundredths of the data. If it fits under a cap, the run is short, and waits at its end. With no cap, an outage
+puts the whole epoch in the replicated state. It also needs a new kind of note, and a clock that all workers agree on. It was not kept.
 
 **Test.**
 `tests/known/test_views.py::test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for`

@@ -11,7 +11,11 @@ goes back to its last checkpoint. `apply` changes the state in place, so after a
 if the marks were unchanged. `found` then ran the hook again. The marks missed too much, so that [half a hook's work was saved and done
 twice](saved-hook-runs-twice.md), in silence. More marks would not make it exact, since a write through `.data` or numpy leaves none.
 
-**Not tried.** A digest of the whole state before each hook would be exact, and would read the state once more in every step. A copy would also cover
-[a hook that has written](half-a-step-cannot-be-saved.md), and would double the memory.
+**Tried, outside the product.** A digest of the whole state saw all five changes of `test_a_state_that_the_hook_left_half_changed_is_not_saved`. For a Llama of 42 million
+values under AdamW it takes 55 ms on one core of an AMD EPYC, beside the optimizer's 371 ms (medians of five). Every step of every program with a hook would pay that, also in
+a joiner's catch-up, and on a GPU it would wait for the device. It would help only a program that catches the error and saves, and only if the hook had written nothing. Under torchrun
+that save was killed when the other ranks exited, which a digest does not mend. So the save was not built again: the bug is loud, and the last checkpoint is sound.
+
+A copy would also cover [a hook that has written](half-a-step-cannot-be-saved.md), and would double the memory.
 
 **Test.** `tests/torch/test_hook_errors.py::test_the_saved_run_goes_on_as_if_the_hook_had_never_raised`, which is expected to fail.

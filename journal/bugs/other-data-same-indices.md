@@ -10,4 +10,8 @@ that was given other text. Each reads the same bytes every time, and other bytes
 integers does not tell them apart. The first works today, though a reviewer held that it bends the manual's rule of the same samples, so this is no proof. Only a name for the data, given by
 the program, could tell, and that is a new option which programs would have to use.
 
+**Tried, outside the product.** A digest of one batch, read through the loader with that batch's seed, was compared between processes of one program with one data set. Images that are resized
+and get noise from PyTorch's seeded generator gave another digest with AVX2 than without. Tokens that are masked by the data set's own generator gave another in each of three
+processes. So it would refuse sound workers, for floats and for integers alike.
+
 Test: `tests/known/test_training.py::test_a_worker_with_other_samples_under_the_same_indices_is_refused`, which is expected to fail.

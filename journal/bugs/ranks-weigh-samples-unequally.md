@@ -12,6 +12,9 @@ and makes the second count 1.33, 1.33 and 0.67 times. A loss that is a sum is sp
 
 Only equal shares are right for all of them. Repeating samples until the shares are equal gives a rank the whole batch when the two numbers have no
 common factor, which may not fit its memory. Refusing such a `batch_size` would refuse what works, and miss an epoch's last batch. The manual says how to
-scale the loss. Dealing multiples of the ranks and carrying the remainder was not tried.
+scale the loss, and `batches` now warns once of such a `batch_size`, which is no fix.
+
+Dealing only multiples of the ranks, and carrying the remainder, was not built. It makes batches of 3 out of a `batch_size` of 4 on three ranks. An epoch then has
+a third more steps than the program's schedule, and each sample counts 4/3 times, in the careful program too.
 
 Test: `tests/known/test_training.py::test_ranks_with_unequal_shares_of_a_batch_count_each_sample_alike`, which is expected to fail.

@@ -10,6 +10,9 @@ nothing that the restore looks at tells a new draw from a new rotary base, and g
 giving the saved values would silently undo a new rotary base, which is documented and works. A warning names the buffer. A way out is to
 have the program name such buffers, with an upgrade step.
 
-**Not tried.** The adapter could record how a buffer was made, or the checkpoint could hold what a second construction gave.
+**Why nothing can tell.** One program fills its buffer with `torch.rand(3)`, and needs the saved values. Another is changed to `torch.tensor([...])` with the three numbers
+that the first has drawn, and needs its own. Both have built the model before Swarmfill is called, so nothing can record how. It gets the same
+bytes, the same version and the same checkpoint. Garbage after `to_empty` can hold those bytes too. A second construction would show a random buffer, but the
+adapter is given a model and no way to build one.
 
 Test: `tests/known/test_training.py::test_an_unchanged_program_gets_its_random_buffer_back`, which is expected to fail.

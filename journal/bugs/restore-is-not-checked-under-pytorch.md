@@ -16,4 +16,8 @@ a later version of an object may convert its state. So an object that has other 
 
 **Cost.** A restore reads the file and the state once more.
 
+**Why no rule can refuse only the wrong ones.** One object forgets to load its counter. Another leaves it out on purpose, as a meter that is reset for a new stage does, and works at
+028297a. Their state dicts are the same before and after the load, and so are their checkpoints, with what each run began with. The test below and
+`test_an_object_may_keep_a_setting_of_its_own_and_is_named` make the very same calls, and ask for opposite results.
+
 **Test.** `tests/torch/test_restore.py::test_a_restore_that_does_not_reach_the_programs_state_raises`, which is expected to fail.

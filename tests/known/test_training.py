@@ -1,5 +1,6 @@
 """Open bugs of training. Each test asserts what should happen."""
 
+import logging.handlers
 import subprocess
 import sys
 import threading
@@ -52,6 +53,17 @@ def counts_of_samples(config):
 @known("DDP and FSDP2 have weighed the ranks equally before `commit` is told their weights.")
 def test_ranks_with_unequal_shares_of_a_batch_count_each_sample_alike(lab):  # noqa: F811
     assert lab.run(2, counts_of_samples, lab.config("a"))[0] == pytest.approx([1] * 6)
+
+
+def warnings_of_shares(config):
+    logging.getLogger("swarmfill").addHandler(kept := logging.handlers.BufferingHandler(100))
+    counts_of_samples(config)
+    return sum("divide evenly" in each.getMessage() for each in kept.buffer)
+
+
+def test_a_batch_size_that_gives_ranks_unequal_shares_is_named_once(lab):  # noqa: F811
+    assert lab.run(2, warnings_of_shares, lab.config("a")) == [1, 0]
+    assert lab.run(3, warnings_of_shares, lab.config("a")) == [0, 0, 0]
 
 
 @known("Without a copy, what a step has written cannot be taken back.", swarmfill.WorkerClosed)

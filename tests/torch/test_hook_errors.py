@@ -35,7 +35,7 @@ class Program:
             worker.commit()
 
 
-@pytest.mark.xfail(reason="What a hook wrote is not known.", strict=False)
+@pytest.mark.xfail(reason="What a hook wrote is not known.", strict=True)
 def test_the_saved_run_goes_on_as_if_the_hook_had_never_raised(configs, tmp_path):
     programs, mended, sound = [Program(fails=id) for _ in "ab"], Program(), Program()
 

@@ -1,5 +1,6 @@
 """Under either DiLoCo, no sound worker is cut or refused for its rate. Nor is a wild one yet."""
 
+import math
 import threading
 
 import pytest
@@ -23,10 +24,11 @@ def sgd(rate):
     return lambda params: torch.optim.SGD(params, rate)
 
 
-def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None):
+def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None, most_steps=math.inf):
     """The most that its weights went for each step, over eight syncs with the last worker.
 
     That one's gradients are `factor` times the others'. `rate` is what each loop sets by hand.
+    Steps past `most_steps` are not counted, or a late start of the last would hide its move.
     """
     models = [nn.Linear(64, 1) for _ in makers]
     optimizers = [make(m.parameters()) for m, make in zip(models, makers, strict=True)]
@@ -40,7 +42,8 @@ def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None):
                 optimizers[index].param_groups[0]["lr"] = rate(worker.step)
             models[index].weight.grad = torch.full((1, 64), factor if index == last else 1.0)
             if f"w{last}" in worker.commit().contributors and not index:
-                counted.append((before - models[0].weight).abs().max().item() / worker.step)
+                moved = (before - models[0].weight).abs().max().item()
+                counted.append(moved / min(worker.step, most_steps))
 
     def loop(index, worker):
         try:
@@ -55,12 +58,12 @@ def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None):
 @pytest.mark.parametrize("scheme", ["diloco", "4 parts"])
 @pytest.mark.parametrize(
     ("rates", "factor", "bound"),
-    [([1e-3, 1e-3, 1.0], 1.0, 2e-3), ([1.0, 1e-3, 1e-3], 1.0, 2e-3), ([1e-3] * 3, 1e3, 0.025)],
+    [([1e-3, 1e-3, 1.0], 1.0, 2e-3), ([1.0, 1e-3, 1e-3], 1.0, 2e-3), ([1e-3] * 3, 1e4, 0.025)],
     ids=["a joiner's rate", "the founder's rate", "gradients"],
 )
-@pytest.mark.xfail(reason="Each guard that was tried has harmed sound workers.", strict=False)
+@pytest.mark.xfail(reason="Each guard that was tried has harmed sound workers.", strict=True)
 def test_one_workers_wild_offers_are_held_back(configs, scheme, rates, factor, bound):
-    assert moves_of_the_first(configs, scheme, list(map(sgd, rates)), factor) < bound
+    assert moves_of_the_first(configs, scheme, list(map(sgd, rates)), factor, most_steps=32) < bound
 
 
 @each_scheme

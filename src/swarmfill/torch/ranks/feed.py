@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import logging
 import threading
 from typing import Any
 
@@ -13,6 +14,8 @@ from swarmfill.torch.loader import Loader, Seen, Unreadable
 from swarmfill.torch.ranks.node import Node
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.sampler import Sampler
+
+log = logging.getLogger(__name__)
 
 
 class Feed:
@@ -30,6 +33,7 @@ class Feed:
         self.repeats = 1
         """On rank 0: how many ranks have each of them."""
         self._seen = Seen()
+        self._warned = False
 
     def new_loader(self, dataset: Any, options: dict[str, Any]) -> Loader:
         assert self._mirror
@@ -37,6 +41,14 @@ class Feed:
             raise ConfigError(
                 f"A batch of {size} cannot be divided among {self._node.size} ranks. The sampler's "
                 "batch_size is a whole worker's."
+            )
+        if size % self._node.size and self._node.leads and not self._warned:
+            self._warned = True
+            log.warning(
+                "A batch of %d does not divide evenly among %d ranks, and DDP and FSDP2 weigh the "
+                "ranks equally. Unless the loop scales its loss for that, some samples count for "
+                "more than others.",
+                *(size, self._node.size),
             )
         return Loader(
             self._mirror, dataset, options, self._node.rank, self._node.size, seen=self._seen
