@@ -29,6 +29,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.state import restoring
 from swarmfill.state.tree import Tree
+from swarmfill.worker import saver
 from swarmfill.worker.saver import Saver
 from tests.ports import free_address
 from tests.worker.test_checkpoint import contents, donor, noise, sample  # noqa: F401
@@ -38,9 +39,9 @@ from tests.worker.test_checkpoint_history import limit, refuse, steps_in
 @pytest.fixture
 def site(donor):  # noqa: F811
     def save(step, run=b"x", state=None):
-        saver = Saver(Credentials.load(donor.config.credentials), "step", lambda: run * 16)
-        saver.publish(step, Tree(state or noise(1)).capture())
-        return saver.save(donor.path)
+        own = Saver(Credentials.load(donor.config.credentials), "step", lambda: run * 16)
+        own.publish(step, Tree(state or noise(1)).capture())
+        return own.save(donor.path)
 
     donor.save, donor.folder = save, donor.path.parent
     return donor
@@ -216,6 +217,30 @@ def test_a_dead_writers_draft_goes_first_unless_it_is_whole(site, monkeypatch):
     limit(monkeypatch, site.folder, 5.0)
     site.save(3)
     assert steps_in(site.folder) == [0, 1, 2, 3]
+
+
+def test_a_draft_that_avoided_another_users_is_tidied_too(site):
+    (dead := Path(f"{site.path}.partial-{os.geteuid()}")).write_bytes(b"a killed pull's")
+    os.utime(dead, (1, 1))
+    site.pull(1, noise(1))
+    assert not dead.exists()
+
+
+@pytest.mark.xfail(reason="The disk is too slow.", raises=AssertionError, strict=True)
+def test_a_save_outlasts_no_notice(site, monkeypatch):
+    """The machine goes when its disk has taken the first 64 kB."""
+
+    def cut_short(*given):
+        yield next(tensors(*given))
+        raise SystemExit
+
+    site.save(1)
+    tensors = saver._tensors
+    monkeypatch.setattr(saver, "_BUFFER_BYTES", 1 << 16)
+    monkeypatch.setattr(saver, "_tensors", cut_short)
+    with contextlib.suppress(SystemExit):
+        site.save(2)
+    assert swarmfill.restore(noise(1), site.path) == 2
 
 
 def test_restarts_do_not_fill_the_disk(site, monkeypatch):
@@ -611,7 +636,6 @@ def test_a_folder_of_028297a_opens_whole_and_is_saved_on(site):
     assert steps_in(site.folder) == [1, 2, 3, 4, 5]
 
 
-@pytest.mark.xfail(reason="It seems freed in vain.", raises=swarmfill.SwarmfillError, strict=True)
 def test_a_save_outlasts_a_writer_that_briefly_takes_the_room_it_has_freed(site, monkeypatch):
     def taken_once(*given):
         if not taken and len([*site.folder.glob("*-earlier.*")]) < 3:

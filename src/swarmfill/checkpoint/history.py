@@ -26,6 +26,8 @@ _RECENT_S = 900.0
 """Added to every age, so that a burst of pulls does not crowd out the older files."""
 _SPARE = 0.1
 """The share of a checkpoint's size that is left free for whatever else writes to the disk."""
+_LOOKS, _LOOK_S = 20, 0.05
+"""A deleted file keeps its room while it is open, and other writers open each for its header."""
 FULL = (errno.ENOSPC, errno.EDQUOT)
 
 
@@ -79,13 +81,19 @@ def make_room(found: Expendable, folder: Path, size: int, reserve: Callable[[], 
         if has_room(folder, size):
             break
         freed_bytes += sizes[paths[0]] * _give_up(paths)
+    looks_left = _LOOKS
     while True:
         try:
             reserve()
         except OSError as error:
-            if error.errno not in FULL or not paths or freed_bytes >= size:
+            if error.errno not in FULL:
                 raise
-            freed_bytes += sizes[paths[0]] * _give_up(paths)
+            if paths and freed_bytes < size:
+                freed_bytes += sizes[paths[0]] * _give_up(paths)
+            elif freed_bytes and (looks_left := looks_left - 1):
+                time.sleep(_LOOK_S)
+            else:
+                raise
         else:
             return
 

@@ -133,7 +133,7 @@ class Others:
     def are_busy(self, own: Path | None) -> bool:
         """A save is waited for while it lives. A pull may itself be waiting, for this worker."""
         signs = [
-            (path, 0 if path.suffix == ".partial" else beat_ns)
+            (path, 0 if _is_shared(path) else beat_ns)
             for path in _drafts(self._target)
             if path != own and (beat_ns := _last_beat_ns(path))
         ]
@@ -178,14 +178,19 @@ def _is_worth_a_name(draft: Path, target: Path, short_of_room: bool) -> bool:
     """A pull's may be a mere copy that it began from, and gives way to a worker's last save."""
     if not (copy := Copy.at(draft)):
         return False
-    if draft.suffix == ".partial" and (short_of_room or retention.holder(target, copy.contents)):
+    if _is_shared(draft) and (short_of_room or retention.holder(target, copy.contents)):
         return False
     return copy.whole
 
 
 def _drafts(target: Path) -> list[Path]:
     name = f"{glob.escape(target.name)}.partial"
-    return sorted([*target.parent.glob(name), *target.parent.glob(f"{name}.{'[0-9a-f]' * 12}")])
+    patterns = name, f"{name}-{os.geteuid()}", f"{name}.{'[0-9a-f]' * 12}"
+    return sorted(path for each in patterns for path in target.parent.glob(each))
+
+
+def _is_shared(draft: Path) -> bool:
+    return draft.suffix.startswith(".partial")
 
 
 def _last_beat_ns(path: Path) -> int:

@@ -1,0 +1,16 @@
+# A save to a slow disk can outlast its notice
+
+Subject: Operators. Rank 2. Open.
+
+**Found by** a reading of the project's own record, by a model, as what [an earlier fix](save-is-slow-against-a-notice.md) leaves.
+
+**How it shows.** The machine goes before the state is on its disk. `FILE` keeps its earlier step. The later steps are lost only if
+every worker goes like this.
+
+**Cause.** A checkpoint is the whole state, written by one worker. For 24 GB in the 25 s that a notice of 30 s may leave, the disk
+must take 0.96 GB/s. That is arithmetic: no save of 24 GB has been timed.
+
+**Tried.** The earlier fix took out the work that could wait. What is left is one hash, one write, one sync and one look for NaN.
+Having each worker write a share would need a new format, and would fail if any one of them were late.
+
+**Test.** `tests/worker/test_checkpoint_writers.py::test_a_save_outlasts_no_notice` ends a save after its first write.
