@@ -1382,6 +1382,24 @@ def test_a_second_fit_trains_on(group, samples):
     assert_near(ours, plain)
 
 
+@pytest.mark.parametrize("samples", [24, 16])
+@pytest.mark.parametrize("epoch", [0, 1])
+def test_a_second_fit_begins_at_the_epoch_that_the_program_has_set(group, samples, epoch):
+    def twice(group):
+        trainer, module = lightning_trainer(group, max_epochs=2), Module()
+        trainer.fit(module, loader_of())
+        progress = trainer.fit_loop.epoch_progress
+        progress.reset()
+        progress.current.processed = progress.current.completed = epoch
+        trainer.validate(module, loader_of(DATA[:2]), verbose=False)
+        trainer.fit(module, loader_of(DATA[:samples]))
+        return module
+
+    ours, plain = twice(group()), twice(None)
+    assert ours.trainer.global_step == plain.trainer.global_step == 12 + (2 - epoch) * samples // 4
+    assert_near(ours, plain)
+
+
 @pytest.mark.parametrize("collate", [lambda rows: rows.collate, lambda rows: rows])
 def test_a_passing_loader_may_collate_with_a_method_of_its_data_set(group, collate):
     class Rows(list):

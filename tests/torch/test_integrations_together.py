@@ -17,6 +17,7 @@ from swarmfill.worker.results import Update
 from tests.torch.test_integrations import (
     DATA,
     Group,
+    alone,  # noqa: F401
     assert_same,
     job,
     lightning,
@@ -95,6 +96,51 @@ def test_one_worker_writes_a_checkpoint_that_is_asked_for_after_an_evaluation(to
     first, second = together(work)
     assert not {*first} & {*second}
     assert 6 in first + second
+
+
+@pytest.mark.parametrize("hook", ["on_log", "on_evaluate"])
+def test_a_callback_sees_that_a_checkpoint_is_due_and_may_call_it_off(together, hook):
+    def decide(step, control):
+        control.should_save &= step == 2
+
+    def work(group, _):
+        options = {"eval_strategy": "steps", "eval_steps": 2, "logging_steps": 2, "save_steps": 2}
+        trainer = trainer_of(group(), max_steps=6, save_total_limit=1, **options)
+        trainer.add_callback(hooks(**{hook: decide}))
+        trainer.train()
+
+    together(work)
+    assert not {"checkpoint-4", "checkpoint-6"} & {*os.listdir("out")}
+
+
+def test_a_checkpoint_that_was_called_off_is_not_made_up_when_its_writer_goes(alone):  # noqa: F811
+    def decide(step, control):
+        control.should_save &= step == 2
+
+    def depart(step, _):
+        if step == 4:
+            trainer._due = trainer._due._replace(writer="another")
+        trainer._orphaned |= step == 5
+
+    options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "save_total_limit": 1}
+    trainer = trainer_of(alone(), max_steps=6, **options)
+    trainer.add_callback(hooks(on_evaluate=decide, on_step_end=depart))
+    trainer.train()
+    assert os.listdir("out") == ["checkpoint-2"]
+
+
+def test_a_checkpoint_that_a_subclass_writes_by_itself_is_announced_once(together):
+    def write(self, model, trial):
+        Path(self.args.output_dir, f"checkpoint-{self.state.global_step}").mkdir()
+
+    def work(group, _):
+        trainer, saved = trainer_of(group(), max_steps=4, save_steps=4), []
+        trainer.__class__ = type("Own", (type(trainer),), {"_save_checkpoint": write})
+        trainer.add_callback(hooks(on_save=lambda step, _: saved.append(step)))
+        trainer.train()
+        return saved
+
+    assert sorted(together(work)) == [[], [4]]
 
 
 @pytest.mark.parametrize("where", ["before it writes", "while it writes"])

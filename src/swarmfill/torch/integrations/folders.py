@@ -41,6 +41,9 @@ class Stamp(NamedTuple):
         """Whether another worker has done what the writer of `other` is about to do."""
         return self.reaches(other) and self.writer != other.writer
 
+    def write_to(self, folder: Path) -> None:
+        (folder / STAMP).write_text(json.dumps(self._asdict()))
+
 
 def stamp_of(folder: Path) -> Stamp:
     """That of a folder which has none comes before all others."""
@@ -75,7 +78,7 @@ class Draft:
 
     def finish(self) -> None:
         """It is on the disk before anything older is deleted."""
-        (self.folder / STAMP).write_text(json.dumps(self.stamp._asdict()))
+        self.stamp.write_to(self.folder)
         for path in (*self.folder.rglob("*"), self.folder):
             files.sync(path)
         if not self.held:

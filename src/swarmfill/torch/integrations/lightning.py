@@ -59,6 +59,8 @@ class Strategy(SingleDeviceStrategy):
         self._averaging: Averaging | None = None
         self._excused: list[Any] = []
         self._at = self._backward_at = 0
+        self._left_at: int | None = 0
+        """Lightning's count of epochs when the last training ended, and None during one."""
         self._loss: Any = None
 
     @property
@@ -107,6 +109,8 @@ class Strategy(SingleDeviceStrategy):
         saved, self._saved = self._saved, None
         if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
             saved = group.save().with_new_schedules()
+            if trainer.current_epoch != self._left_at:
+                saved = saved._replace(epoch=trainer.current_epoch)
         self._limits = trainer.max_steps, trainer.max_epochs
         self._averaging = Averaging(trainer, group)
         group.start(
@@ -127,6 +131,7 @@ class Strategy(SingleDeviceStrategy):
             further=self._averaging.options(),
             hooked=[Kept.of(each) for each in trainer.callbacks if _has_own_state(each)],
         )
+        self._left_at = None
         self._averaging.take_over(self._require_end)
         for each in configs:
             each.scheduler = Idle(each.scheduler)
@@ -165,6 +170,8 @@ class Strategy(SingleDeviceStrategy):
 
     def teardown(self) -> None:
         self.group.close()
+        if self._left_at is None:
+            self._left_at = self._trainer.current_epoch
         self._excuse_stoppers(False)
         for each in self.lr_scheduler_configs:
             if isinstance(each.scheduler, Idle):

@@ -37,6 +37,8 @@ class Saved(NamedTuple):
     """The step and the samples that have been used."""
     objects: dict[str, Any] | None = None
     """The average and the program's own objects, in a form that `weights_only` loads."""
+    epoch: int | None = None
+    """Where the data begins again, if the program has set its tool's count. It is not stored."""
 
     @classmethod
     def of(
@@ -76,7 +78,9 @@ class Saved(NamedTuple):
     def load(self, sampler: Sampler, objects: Mapping[str, Any], new_stage: bool) -> None:
         """A `new_stage` begins at the first epoch of its data."""
         counts, states = self._counts(), self._states()
-        if new_stage or counts.sampler["length"] == sampler.length:
+        if self.epoch is not None:
+            state = sampler.state_dict() | {"next": self.epoch * sampler.length}
+        elif new_stage or counts.sampler["length"] == sampler.length:
             state = sampler.resumed(counts.sampler)
         else:
             state = _as_far_as(counts.sampler, sampler)
@@ -92,7 +96,7 @@ class Saved(NamedTuple):
     def resume(self, replica: PlannedReplica, new_stage: bool) -> None:
         """Comes after `load`, and before the run is founded."""
         counts, notes = self._counts(), replica.state.notes
-        notes["epoch_step"] = 0 if new_stage else counts.epoch_step
+        notes["epoch_step"] = 0 if new_stage or self.epoch is not None else counts.epoch_step
         notes["founded_ns"] = max(notes["founded_ns"], counts.founded_ns + 1)
         if new_stage:
             replica.begin_stage()

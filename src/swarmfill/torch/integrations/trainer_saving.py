@@ -48,7 +48,7 @@ class Saving(transformers.Trainer):
     _draft: folders.Draft | None = None
     _shown_for: str | None = None
     """The real `output_dir`, while `args` names the draft's."""
-    _writing = _holding = _asked = False
+    _writing = _holding = _asked = _drafted = False
 
     def begin_saving(self) -> None:
         self._due: folders.Stamp | None = None
@@ -57,36 +57,56 @@ class Saving(transformers.Trainer):
         self.group.replica.on_update = self._note_update
 
     def log(self, *args: Any, **kwargs: Any) -> None:
-        super().log(*args, **kwargs)
-        self._hold_back()
+        with self._showing_request():
+            super().log(*args, **kwargs)
 
     def _evaluate(self, *args: Any, **kwargs: Any) -> Any:
-        metrics = super()._evaluate(*args, **kwargs)
-        self._hold_back()
-        return metrics
+        with self._showing_request():
+            return super()._evaluate(*args, **kwargs)
+
+    @contextlib.contextmanager
+    def _showing_request(self) -> Iterator[None]:
+        """Callbacks may ask for a checkpoint or call it off. The loop would write it at once."""
+        if not self._holding:
+            yield
+            return
+        self._holding = False
+        self.control.should_save |= self._asked
+        try:
+            yield
+        finally:
+            self._hold_back()
 
     def _hold_back(self) -> None:
-        """A callback may ask for a checkpoint in any hook, and the loop would write it at once."""
-        if self._holding:
-            self._asked |= self.control.should_save
-            self.control.should_save = False
+        self._holding, self._asked = True, self.control.should_save
+        self.control.should_save = False
 
     def _maybe_log_save_evaluate(
         self, tr_loss: Any, grad_norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
     ) -> None:
-        self._holding, self._asked = True, False
+        owed = self._owes(self._home(trial))
+        self.control.should_save = was_asked = self.control.should_save or owed
         try:
             self._hold_back()
             super()._maybe_log_save_evaluate(tr_loss, grad_norm, model, trial, *args, **kwargs)
         finally:
             self._holding = False
+        if was_asked and not self._asked:
+            self._due = None
         stops = self.control.should_training_stop or not self.group.replica.steps_left()
-        if self._owes(self._home(trial)) or (self._asked and (self.group.leads or stops)):
-            with self._claim(trial) as claimed:
-                if claimed:
-                    self._save_checkpoint(model, trial)
-            if claimed and folders.stamp_of(self._target(trial)) == self.group.stamp:
-                self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+        if self._owes(self._home(trial)) or (self._asked and (owed or self.group.leads or stops)):
+            self._write(model, trial)
+
+    def _write(self, model: Any, trial: Any) -> None:
+        """A subclass may write the whole checkpoint by itself, with no draft."""
+        target, self._drafted, by_itself = self._target(trial), False, False
+        with self._claim(trial) as claimed:
+            if claimed:
+                self._save_checkpoint(model, trial)
+                if (by_itself := not self._drafted) and target.is_dir():
+                    self.group.stamp.write_to(target)
+        if by_itself or (claimed and folders.stamp_of(target) == self.group.stamp):
+            self.control = self.callback_handler.on_save(self.args, self.state, self.control)
 
     def _note_update(self, update: Update) -> None:
         replica, every, strategy = (
@@ -140,7 +160,7 @@ class Saving(transformers.Trainer):
                 return
             self.group.follow_tally()
             target, state = self._target(trial), self.state
-            self._writing = True
+            self._writing = self._drafted = True
             try:
                 with self._showing_subclasses(draft):
                     super()._save_checkpoint(model, trial, *args, **kwargs)
