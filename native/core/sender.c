@@ -46,6 +46,9 @@ static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
     return true;
 }
 
+/* A first write to a socket that the receiver has closed succeeds, and its blocks are lost. */
+static bool has_ended(int fd) { return poll(&(struct pollfd){fd, POLLRDHUP}, 1, 0) > 0; }
+
 /* Only `width` streams are active, and they stay so, since a stream that sends stays fast. */
 static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *until, bool *active, Turn *turn) {
     Crew *crew = &self->end.crew;
@@ -64,6 +67,7 @@ static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *
         if (!*active && sendable(self)) pthread_cond_signal(&crew->work); /* Pass our turn on. */
         pthread_cond_t *event = *active ? &crew->work : &crew->changed;
         if (until ? pthread_cond_timedwait(event, &crew->lock, until) : pthread_cond_wait(event, &crew->lock)) break;
+        if (sendable(self) && has_ended(fd)) break;
     }
     pthread_mutex_unlock(&crew->lock);
     return found;
@@ -126,8 +130,9 @@ void outlet_serve(End *end, Stream *stream) {
         Turn turn;
         bool early = stream->deadline_s;
         if (turns % RETUNE_TURNS == 0) most = batch_blocks(self, events.fd, &tuning);
-        events.events = early ? POLLIN | POLLOUT : POLLOUT;
+        events.events = POLLOUT | POLLRDHUP | (early ? POLLIN : 0);
         poll(&events, 1, early ? LONGEST_UNCONFIRMED_S * 1e3 : -1);
+        if (events.revents & POLLRDHUP) break;
         double asked_at = now_s();
         bool pads = !early && closes && asked_at < self->padded_until;
         if (pads) until = deadline_in(rtt_s + PAD_S);

@@ -1,6 +1,7 @@
 """The planner after a time in which nothing came, as when the joiner's link was cut."""
 
 from swarmfill.bulk.blocks import BLOCK_BYTES
+from swarmfill.bulk.flow import Flow, Intake, Reading
 from tests.transfer.links import Donor, Run
 
 
@@ -18,3 +19,23 @@ def test_donors_do_not_rest_while_only_an_empty_fellow_is_left():
     run = Run(bundles, [Donor(0.2, 2), Donor(0.2, 2, lacking=everything)]).finish(0.05)
     run.planner.donors["w0"].rests_until = 30
     assert run.finish(10).ledger.landed
+
+
+def flow_that_stops():
+    flow = Flow(Reading(0.001, 4, 0), Intake())
+    for tick in range(20):
+        flow.observe(tick / 100, Reading(0.001, 4, tick << 20), busy=True)
+    return flow
+
+
+def test_a_joiner_that_keeps_losing_its_core_still_notices_silence():
+    flow, now = flow_that_stops(), 0.2
+    for gap_s in ([0.01] * 10 + [0.1]) * 5:
+        flow.observe(now := now + gap_s, flow.reading, busy=True)
+    assert flow.mute
+
+
+def test_its_own_pause_is_not_the_donors_silence():
+    flow = flow_that_stops()
+    flow.observe(10.0, flow.reading, busy=True)
+    assert not flow.mute

@@ -14,6 +14,7 @@ from tests.transfer.streams import (
     VERSION,
     Port,
     Target,
+    carry,
     counters,
     expect,
     hashes_of,
@@ -248,3 +249,14 @@ def test_an_older_step_goes_first(ends):
     outlet.steer(len(CONTENT), 4, 0.0, False)
     wait_until(lambda: counters(inlet).stored_bytes >= len(CONTENT))
     assert list(target.left) == [0, len(OTHER)]
+
+
+@pytest.mark.parametrize("sender_dials", [False, True])
+def test_no_block_goes_to_a_stream_that_was_closed_while_it_was_idle(sender_dials):
+    with Port() as port:
+        outlet, inlet = port.connect(16, sender_dials)
+        wait_until(lambda: counters(inlet).streams == 16)
+        time.sleep(0.3)  # Until each sender has ended its handshake, and waits for work.
+        inlet.trim()
+        wait_until(lambda: counters(inlet).threads == 1)
+        assert carry(outlet, inlet, CONTENT) == CONTENT

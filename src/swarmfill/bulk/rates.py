@@ -57,7 +57,7 @@ class Meter:
         come_bytes = max(0, received_bytes - self._totals[-1])
         passed_s, self._seen_at = now - self._seen_at, now
         if passed_s > _OWN_PAUSE_S + rtt_s and self.rate:  # This end was not looking.
-            self._due_at = now
+            self._due_at = min(self._due_at + passed_s, now)
             if not (busy and come_bytes) or received_bytes >= allowed_bytes:  # It had to wait.
                 passed_s = min(passed_s, come_bytes / self.rate)
         self._due_at = now if come_bytes else self._due_at
