@@ -53,3 +53,12 @@ def test_any_range_has_the_bytes_of_c_order(seed):
         store.scan([Range(places, start, size)], [copy]).run(2)
         assert copy == expected[start : start + size]
     assert [bytes(each) for each in store.memory(places)] == [made[at].tobytes() for at in places]
+
+
+def test_a_wide_read_makes_few_copies_since_each_may_wait_for_the_gil(monkeypatch):
+    array, copied = np.ones((2048, 2048)).T, []
+    store = store_of(Tree({"w": array}).capture())
+    watch_copies(monkeypatch, copied.append)
+    store.scan([Range((0,), array.nbytes // 2, 1)]).run(1)
+    store.scan([Range((0,), 0, array.nbytes)]).run(1)
+    assert sum(copied) == array.nbytes and len(copied) < 16 and max(copied) <= 8 << 20

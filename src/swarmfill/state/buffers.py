@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import threading
 from collections.abc import Callable, Collection, Sequence
 from typing import overload
@@ -10,7 +11,9 @@ import numpy as np
 
 from swarmfill.state import arrays
 
-_SLAB_BYTES = 256 << 10
+SLAB_BYTES = 256 << 10
+RUN_BYTES = 8 << 20
+"""The most that is copied at once. After each copy, a busy trainer keeps the GIL for 5 ms."""
 
 
 class Gradual:
@@ -21,7 +24,7 @@ class Gradual:
 
     def __init__(self, array: arrays.Array) -> None:
         self._array, self._lock = array, threading.Lock()
-        self._rows = max(_SLAB_BYTES * len(array) // array.nbytes, 1)
+        self._rows = max(SLAB_BYTES * len(array) // array.nbytes, 1)
         self._slab_bytes = array.nbytes // len(array) * self._rows
         self._filled: set[int] = set()
         self.buffer = np.empty(array.nbytes, np.uint8).data
@@ -32,16 +35,24 @@ class Gradual:
         start, stop = max(start, 0), min(stop, len(self.buffer))
         return range(start // self._slab_bytes, -(-stop // self._slab_bytes) * (start < stop))
 
-    def fill(self, slab: int) -> None:
+    def fill(self, slabs: range, most_bytes: int) -> range:
+        """The first few, or the first alone if it is larger. Returns the rest."""
+        count = max(most_bytes // self._slab_bytes, 1)
         with self._lock:
-            if slab not in self._filled:
-                content = arrays.bytes_of(self._array[slab * self._rows :][: self._rows])
-                self.buffer[slab * self._slab_bytes :][: len(content)] = content
-                self._filled.add(slab)
+            for filled, group in itertools.groupby(slabs[:count], self._filled.__contains__):
+                if not filled:
+                    self._copy([*group])
+        return slabs[count:]
+
+    def _copy(self, run: list[int]) -> None:
+        content = arrays.bytes_of(self._array[run[0] * self._rows :][: len(run) * self._rows])
+        self.buffer[run[0] * self._slab_bytes :][: len(content)] = content
+        self._filled.update(run)
 
     def whole(self) -> memoryview:
-        for slab in self.slabs(0, len(self.buffer)):
-            self.fill(slab)
+        slabs = self.slabs(0, len(self.buffer))
+        while slabs:
+            slabs = self.fill(slabs, RUN_BYTES)
         return self.buffer
 
 
@@ -49,7 +60,7 @@ Copy = memoryview | Gradual
 
 
 def copy_of(array: arrays.Array) -> Copy:
-    return Gradual(array) if array.ndim and array.nbytes > _SLAB_BYTES else arrays.bytes_of(array)
+    return Gradual(array) if array.ndim and array.nbytes > SLAB_BYTES else arrays.bytes_of(array)
 
 
 def with_copies(

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from swarmfill import _native
 from swarmfill.bulk.blocks import Span, thread_count
-from swarmfill.state.buffers import Gradual, Lazy
+from swarmfill.state.buffers import RUN_BYTES, SLAB_BYTES, Gradual, Lazy
 from swarmfill.state.layout import Capture, Load
 from swarmfill.state.store import Cutter, Range, Scan, Store, own_store
 
@@ -32,14 +32,14 @@ class _Laid:
                 self._ends.append(end)
         self.memory = _native.Memory(views)
 
-    def slabs(self, start: int, size: int) -> Iterator[tuple[Gradual, int]]:
+    def slabs(self, start: int, size: int) -> Iterator[tuple[Gradual, range]]:
         """What has to be filled before these bytes are read."""
         for at in range(bisect.bisect(self._ends, start), len(self._ends)):
             gradual = self._graduals[at]
             inner = start - self._ends[at] + len(gradual.buffer)
             if inner + size <= 0:
                 return
-            yield from ((gradual, slab) for slab in gradual.slabs(inner, inner + size))
+            yield gradual, gradual.slabs(inner, inner + size)
 
 
 class _FillingScan:
@@ -47,11 +47,15 @@ class _FillingScan:
         self._scan, self._wanted, self._cancelled = scan, wanted, False
 
     def run(self, threads: int, /) -> list[bytes] | None:
+        """Its copies grow, so that a step never waits for much longer than it has already run."""
+        most_bytes = SLAB_BYTES
         for laid, start, size in self._wanted:
-            for gradual, slab in laid.slabs(start, size):
-                if self._cancelled:
-                    return None
-                gradual.fill(slab)
+            for gradual, slabs in laid.slabs(start, size):
+                while slabs:
+                    if self._cancelled:
+                        return None
+                    slabs = gradual.fill(slabs, most_bytes)
+                    most_bytes = min(4 * most_bytes, RUN_BYTES)
         return self._scan.run(threads)
 
     def cancel(self) -> None:
