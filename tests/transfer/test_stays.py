@@ -6,6 +6,7 @@ import math
 import threading
 import types
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -13,8 +14,12 @@ from swarmfill.errors import JoinRefused
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Server, root_of, standalone, wire
+from swarmfill.transfer.division import Shape
 from swarmfill.transfer.fetch import join, whole
+from swarmfill.transfer.fetch.cover import Choice
 from swarmfill.transfer.fetch.join import Join
+from swarmfill.transfer.fetch.ledger import Ledger
+from swarmfill.transfer.fetch.roster import Terms
 from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.agenda import Agenda, Window
 from tests.transfer.proxy import Proxy
@@ -52,14 +57,8 @@ def test_a_checkpoint_takes_no_more_memory_than_a_join_and_says_if_training_wait
 def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, monkeypatch, slow):
     monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
     monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 6)
-    monkeypatch.setattr(whole, "_TRIAL_S", 0.0)
-    monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0 if slow else math.inf)
-
-    def once_it_has_a_pace(self, choice, judge=whole.Whole._would_stay_long):
-        """With no time of trial, a pull whose first block is yet to land looks endless."""
-        return sum(self._ledger.left) < choice.shape.nbytes and judge(self, choice)
-
-    monkeypatch.setattr(whole.Whole, "_would_stay_long", once_it_has_a_pace)
+    monkeypatch.setattr(whole, "_TRIAL_S", 0.0 if slow else math.inf)
+    monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0)
     (member,), sizes = rig.start(STATE), []
     member.server._donor._free_bytes = lambda: 2 * SIZE
 
@@ -70,6 +69,29 @@ def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, 
         wait_until(lambda: member.state["step"] > 7)
         save(rig, [link.address], blank(STATE), on_progress=look)
     assert max(sizes) >= SIZE if slow else max(sizes) < SIZE // 5
+
+
+@pytest.mark.parametrize(
+    ("lefts", "long"),
+    [
+        ({0.9: 1000}, False),
+        ({1.1: 1000}, True),
+        ({1.1: 950}, True),
+        ({1.1: 850}, False),
+        ({1.1: 850, 1.5: 850, 2.2: 700}, False),
+        ({1.1: 200, 2.2: 190}, True),  # It had most of the blocks already, or its link has slowed.
+        ({1.1: 0, 2.2: 0, 3.3: 100}, False),  # Some shards were wrong, and have to come again.
+    ],
+)
+def test_a_stay_is_long_if_the_last_seconds_pace_leaves_ten_more(lefts, long):
+    pull = whole.Whole(Terms("operator", (), b"join"), None, None, join.Calls(), 0.0)
+    choice = Choice(Shape(b"layout", (0, 1000)), 1, 0.0, stay=True)
+    donor = mock.Mock(opened=mock.Mock(most_shards=0, extra_shards=1))
+    pull.roster = mock.Mock(donors=[donor], credits={"w0": mock.Mock(stopped=False)})
+    pull._sink, pull._ledger, answers = object(), Ledger(choice.shape, 1), []
+    for pull.now, pull._ledger.left[0] in ({0.0: 1000} | lefts).items():
+        answers.append(pull._would_stay_long(choice))
+    assert answers == [False] * len(lefts) + [long]
 
 
 def test_donors_that_share_a_host_leave_half_of_its_free_memory(rig, monkeypatch):

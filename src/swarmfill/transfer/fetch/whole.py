@@ -29,7 +29,7 @@ _LAYOUTS = 2
 """After more, the layout is taken to change at every step."""
 _LONGEST_MARGIN_S = 2.5
 _TRIAL_S, _LONG_STAY_S = 1.0, 10.0
-"""A stay is timed for the first, and given up for larger pools if it needs more than the second."""
+"""A stay is timed over the first, and given up for larger pools if the rest needs the second."""
 _TRICKLE_S = 120.0
 _OFFER_S, _STUCK_S = 0.05, 0.2
 
@@ -57,7 +57,8 @@ class Whole(Join):
         """The roots of what has been loaded."""
         self._offered: tuple[float, int] | None = None
         self._stayed = -math.inf, -1
-        self._filling_since = math.inf
+        self._trial = math.inf, 0
+        """Since when a stay's pace is being timed, and the bytes that were left then."""
         self._trickles, self._landing = 0, (now, -1, 0)
         """When a block last landed in a stay, and the bytes then left and then read."""
 
@@ -346,9 +347,14 @@ class Whole(Join):
 
     def _would_stay_long(self, choice: Choice) -> bool:
         """And the donors have the memory to hold the step instead."""
-        self._filling_since = min(self._filling_since, self.now) if self._sink else math.inf
-        waited_s, left = self.now - self._filling_since, sum(self._ledger.left)
-        if waited_s < _TRIAL_S or left * waited_s <= _LONG_STAY_S * (choice.shape.nbytes - left):
+        (then, before), left = self._trial, sum(self._ledger.left)
+        if not self._sink or left > before:
+            self._trial = self.now, left
+            return False
+        if (waited_s := self.now - then) < _TRIAL_S:
+            return False
+        self._trial = self.now, left  # Blocks that the pull already had say nothing of the rest.
+        if left * waited_s <= _LONG_STAY_S * (before - left):
             return False
         shards, donors = len(choice.shape.sizes), self.roster.donors
         training = not all(each.stopped for each in self.roster.credits.values())
