@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from swarmfill.errors import CredentialsError, JoinRefused, NotReproducible
+from swarmfill.errors import CredentialsError, JoinRefused, NotReproducible, WorkerClosed
 from swarmfill.group import events
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
@@ -623,3 +623,12 @@ def test_a_promotion_outlasts_the_repair_that_it_meets():
     world.news += [events.Verdict(5, b"the group's"), effects.Promoted()]
     world.run(life.stand_by())
     assert (life.member, life.pulls) == (True, 2)
+
+
+@pytest.mark.parametrize(("joining", "kind"), [(True, JoinRefused), (False, WorkerClosed)])
+def test_a_run_that_all_have_left_raises_a_public_error(joining, kind):
+    life = Life()
+    life._joining = joining
+    with pytest.raises(kind, match="member has left") as raised:
+        next(life._take(events.Stalled("every member has left the run", "ended")))
+    assert raised.type is kind
