@@ -21,3 +21,14 @@ def test_equal_changes_do_not_cancel(count, size):
             column = data[dice.integers(8) :: 8]
             column[dice.choice(len(column), count, replace=False)] ^= 1 << int(dice.integers(8))
             assert hasher.differs_in_one_bit(state) == (count == 1)
+
+
+@pytest.mark.parametrize("name", ["rate", "frozen", "count"])
+def test_one_bit_of_a_setting_beside_the_weights_is_the_programs_doing(name):
+    before = {"rate": np.array([1.0]), "frozen": np.zeros(80, bool), "count": np.array(0)}
+    after = {"rate": 0.5, "frozen": np.arange(80) == 7, "count": 1}
+    state = Tree(before | {"weights": np.ones(10_000, np.float32)})
+    with contextlib.closing(Hasher()) as hasher:
+        hasher.glance(state)
+        before[name][...] = after[name]
+        assert not hasher.differs_in_one_bit(state)

@@ -23,6 +23,8 @@ _MOST_ROWS = 512
 _THREAD_BYTES = 1 << 20
 _WIDE = TURN // 16
 _PIECE_BYTES = 1 << 16
+_SETTING_BYTES, _SETTING_SHARE = 1024, 0.01
+"""A tensor under both is far too small a target for a fault, and may well be a rate or a flag."""
 
 
 class Hasher:
@@ -81,8 +83,12 @@ class Hasher:
         if values != before or bit.bit_count() != 1 or len(hashes) != len(hashes_before):
             return False
         pieces = zip(_pieces(capture), hashes, hashes_before, strict=True)
-        changed = [(piece, former) for piece, now, former in pieces if now != former]
-        return len(changed) == 1 and _is_one_flip(*changed[0], bit.bit_length() - 1)
+        changed = [(*piece, former) for piece, now, former in pieces if now != former]
+        if len(changed) != 1:
+            return False
+        tensor_bytes, piece, former = changed[0]
+        least_bytes = min(_SETTING_BYTES, _SETTING_SHARE * capture.describe().nbytes)
+        return tensor_bytes >= least_bytes and _is_one_flip(piece, former, bit.bit_length() - 1)
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
@@ -146,12 +152,15 @@ def _fold(capture: Capture) -> tuple[bytes, int, list[bytes]]:
         words = np.frombuffer(buffer, "<u8", len(buffer) // 8)
         tail = int.from_bytes(buffer[words.nbytes :], "little")
         parity ^= int(np.bitwise_xor.reduce(words)) ^ tail
-    return capture.describe().values, parity, [*map(xxhash.xxh3_128_digest, _pieces(capture))]
+    hashes = [xxhash.xxh3_128_digest(piece) for _, piece in _pieces(capture)]
+    return capture.describe().values, parity, hashes
 
 
-def _pieces(capture: Capture) -> Iterator[memoryview]:
+def _pieces(capture: Capture) -> Iterator[tuple[int, memoryview]]:
+    """Each comes with the size of its tensor."""
     for buffer in (each.cast("B") for each in capture.buffers() if each.nbytes):
-        yield from (buffer[at : at + _PIECE_BYTES] for at in range(0, len(buffer), _PIECE_BYTES))
+        for at in range(0, len(buffer), _PIECE_BYTES):
+            yield len(buffer), buffer[at : at + _PIECE_BYTES]
 
 
 def _is_one_flip(piece: memoryview, former: bytes, bit: int) -> bool:
