@@ -11,7 +11,10 @@ a member's. The release before kept it, since it never loaded a member's seeded 
 **Mended.** It compares its seeded state before and after every `apply`, and at the promotion. A change outside `apply` is the
 program's.
 
-**Left.** `promote` could take the seed, which was not tried. A write by another thread while `apply` runs leaves the same bytes as one by `apply`. Taking a change in just one `apply`
+A thread that sets a seed and then calls `promote` may do both while `apply` runs. So if `promote` is called during the first `apply` that has ever changed
+seeded state, that change is the program's too. At worst a single reset falls into just that `apply`, and the standby keeps its own values, as it did at 028297a.
+
+**Left.** A write during an `apply` with no promotion in it, or beside an `apply` that has changed seeded state before. A write by another thread while `apply` runs leaves the same bytes as one by `apply`. Taking a change in just one `apply`
 of several for a thread's was tried. An independent test showed that a reset, or a copy of the model's buffers, changes a standby's seeded state exactly once. Such
 standbys were then promoted with their first buffers, so that rule was removed.
 
@@ -21,6 +24,7 @@ Describing the state twice in each step would walk every tensor, so a state give
 
 The first test set the value that the standby already had, which nothing can notice. It now sets another.
 
-Tests: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state[during]`, and the two after it.
+Tests: `tests/worker/test_reseeding.py::test_a_standby_serves_and_takes_on_a_members_recent_seeded_state[during]`, and those after it.
+`during` stops the steps before it writes, since a write that met its `apply` would be what is left, and fail by chance. `test_a_seed_that_is_set_and_promoted_while_apply_runs_is_kept` writes inside `apply` every time.
 
 `test_a_seed_that_another_thread_sets_while_apply_runs_is_kept` shows what is left, and is expected to fail.

@@ -76,6 +76,53 @@ def test_a_change_is_the_programs_unless_it_comes_during_apply(in_apply, between
     assert reseeder.should_load(tree) != kept
 
 
+def test_a_seed_that_is_set_and_promoted_while_apply_runs_is_kept(tmp_path):
+    keys, stop = throwaway_run(tmp_path, ["a", "spare"]), threading.Event()
+    seeded, own = {"seed": 0}, {"seed": 0}
+
+    def terms(name, apply, *neighbors):
+        config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
+        return {"w": np.ones(1000, np.float32)}, apply, config
+
+    def train():
+        while not stop.wait(0.02):
+            seeded["seed"] += 1
+            founder.commit(np.ones(4))
+
+    def seed_and_promote():
+        own["seed"] = -7
+        spare.promote()
+
+    def apply(_):
+        if spare and spare._engine._reseeder.fetched and own["seed"] >= 0:
+            threads.submit(seed_and_promote).result()
+
+    spare = None
+    with (
+        swarmfill.found(*terms("a", id), seeded=seeded) as founder,
+        ThreadPoolExecutor(2) as threads,
+    ):
+        threads.submit(train)
+        try:
+            spare = swarmfill.standby(*terms("spare", apply, founder.address), seeded=own)
+            spare.wait().close()
+        finally:
+            stop.set()
+    assert own["seed"] == -7
+
+
+@pytest.mark.parametrize(("in_apply", "kept"), [((2,), True), ((1,), False), ((0, 2), False)])
+def test_only_a_first_change_that_comes_with_the_promotion_is_another_threads(in_apply, kept):
+    tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
+    reseeder.joined(tree)
+    for step in range(4):
+        with reseeder.applying(tree):
+            own["n"] += step in in_apply
+            reseeder.promoted |= step == 2
+    reseeder.fetched = b"a member's"
+    assert reseeder.should_load(tree) != kept
+
+
 @pytest.mark.xfail(reason="It looks just like `apply`'s own.", raises=AssertionError, strict=True)
 def test_a_seed_that_another_thread_sets_while_apply_runs_is_kept():
     tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)

@@ -21,7 +21,7 @@ from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
-from swarmfill.worker import effects, gradients
+from swarmfill.worker import gradients
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.preparation import Preparation
 from swarmfill.worker.promotion import PromotionSignal
@@ -208,7 +208,7 @@ class Standby(_Peer):
 
     def promote(self) -> None:
         """Makes `wait` return. Safe from any thread, and in a signal handler."""
-        self._engine.sidecar.post(effects.Promoted())
+        self._engine.promote()
 
     def wait(self) -> Worker:
         """Applies the group's updates until `promote`, SIGUSR1 or a shortfall makes it a member.

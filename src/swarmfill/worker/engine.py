@@ -220,6 +220,10 @@ class Engine:
     def statistics(self) -> Statistics:
         return Statistics(self._keeper.max_pause_s, self.life.pulls - self._pulls_at_join)
 
+    def promote(self) -> None:
+        self._reseeder.promoted = True
+        self.sidecar.post(effects.Promoted())
+
     def finish_join(self) -> None:
         self._pulls_at_join = self.life.pulls
         if not self.life.member:

@@ -69,7 +69,9 @@ class Reseeder:
         self._asking: tuple[Puller, Describing] | None = None
         self._last: bytes | None = None
         """The standby's own seeded state, as it was last seen."""
-        self._chosen = False
+        self._chosen = self._moved_by_apply = False
+        self.promoted = False
+        """Any thread may set it."""
         self.fetched = b""
         """A juror's, if that differs from the standby's own."""
 
@@ -97,10 +99,16 @@ class Reseeder:
 
     @contextlib.contextmanager
     def applying(self, state: State) -> Iterator[None]:
-        """What `apply` does to seeded state is no choice of the program's."""
+        """What `apply` does to seeded state is no choice of the program's.
+
+        But a first change that comes together with a promotion is by whoever has promoted it.
+        """
+        promoted = self.promoted
         self._chosen = self._has_changed(state) or self._chosen
         yield
-        self._has_changed(state)
+        if self._has_changed(state):
+            self._chosen |= self.promoted and not (promoted or self._moved_by_apply)
+            self._moved_by_apply = True
 
     def should_load(self, state: State) -> bool:
         """Not over values that the program has put in since the join, such as a seed of its own."""
