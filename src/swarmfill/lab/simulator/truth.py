@@ -60,6 +60,10 @@ class Run:
     def has_lost(self, step: int, state: model.Blocks) -> bool:
         return any(self.meet((step, state), loser) for loser in self.losers)
 
+    def lost_first(self, step: int, state: model.Blocks) -> bool:
+        """It is what the run would hold if no wrong state had ever won."""
+        return any(self.meet((step, state), loser) for loser in self.losers[:1])
+
     def knows(self, step: int, state: model.Blocks) -> bool:
         return self.is_right(step, state) or self.has_lost(step, state)
 
@@ -133,7 +137,7 @@ class Truth:
             run.tied = True
             return
         state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
-        faultless = run.has_lost(step, state) and not self._authors(run, (step, state))
+        faultless = run.lost_first(step, state) and not self._authors(run, (step, state))
         if not (self._wronged or faultless or run.is_right(step, state)):
             jurors = (each for each in copies if each in named and self.is_juror(view, each))
             self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
