@@ -26,6 +26,23 @@ The last is a fix, and needs only `AUDIT_SHARE` to be infinite. It was not kept,
 of every large run, against about 20 s of one worker's gradients for each flipped bit. A standby would have to hash at
 every step too. The second is no fix, and is as dear wherever the cores are in use.
 
+**Tried again, since a cost in speed alone is no reason.** With every step audited, 399 of 400 seeds kept every promise, and the other fails without it too. But the
+simulator's hosts all hash alike. On real processes, a member on three cores had 2 GB and steps of 0.4 s. Its standby had one core, and an `apply` of 0.33 s.
+
+| one run of 60 s each | mean step | the standby is behind, every 6 s, by |
+| --- | --- | --- |
+| Spots | 0.41 s | 2, 1, 1, 1, 1, 0, 1 steps |
+| Every byte after each gradient | 0.49 s | 6, 9, 11, 13, 14, 16 |
+| The same, with [the only juror's second look](only-jurors-flip-at-rest-wins.md) as it is for small states | 1.00 s | none |
+
+A standby checks itself against every verdict, so one that keeps up today would fall behind for good. The hash took a fifth of the member's step there, so
+a higher threshold than 2% has the same fault. A standby could skip verdicts while it is behind. That was not built: one that is always behind would then never be checked.
+
+**Streaming DiLoCo** commits once for each sync, and hashes the synced weights and their momentum: 27 GB for a 7B model. By the rate above that takes about 0.22 s on eight cores.
+A sync of the default settings across regions has 0.1 s left for its bytes, so it could not keep pace on any link. With `parts=25` it could, on faster links. This is arithmetic.
+An offer is made from one part, which syncs once in 40 s, and a turn takes 11 s. So about six in seven flips are found before their part's next sync.
+Checking just that part would be cheap, but the group's spots know nothing of parts. The live weights and the inner optimizer are larger, spoil offers just the same, and have no second copy to compare with.
+
 Not built: hashing while the sum travels, and holding the proposal until the roots have come. It saves time only where a sum
 takes as long as a hash, and it changes how every step is decided. Holding updates back until a turn has cleared them needs a way to undo `apply`.
 

@@ -6,9 +6,11 @@ Subject: States. Rank 2. Open.
 A bit of the lone founder flips at 1.83 s, and w2 copies that state. At 2.34 s the same bit flips back, and w3 copies the right state.
 The audit of step 2 goes to w2's state.
 
-**Cause.** The trace shows those states. The rest is inferred: [the rule for a sole juror](only-jurors-flip-at-rest-wins.md) prefers its
-earlier root if another worker holds it, and here the earlier root is the wrong one. It takes two flips of one bit within one step.
+**Cause.** At that audit w1 and w3 have one root, and w2 has another. Both copies are of this very step, so [the first root](../first-root.md) wins, and that is w2's.
+The first guess was the only juror's early root, but it gives none here.
 
-**Tried.** Nothing. The checker may also be too strict here, since it had already excused w2's copy.
+**No fix is possible.** Two stories were staged in the simulator. In each a worker copies the lone founder, a bit of the founder flips, and a second worker copies it.
+In one the same bit had flipped before the first copy. The audit was shown the same pattern of roots and the same lineages in both, and gave the same verdict.
+It was right in one and wrong in the other. The checker is left as strict as it is, so this seed goes on failing.
 
 **Test.** `tests/known/test_stories.py::test_a_founder_that_flips_twice_keeps_a_right_copy`

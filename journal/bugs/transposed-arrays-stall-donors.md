@@ -17,11 +17,16 @@ one row, so an array of a few huge rows gains little. PyTorch's tensors are stil
 
 **Option that lost.** Sending the arrays in their own order changes every hash and checkpoint.
 
-**Cost.** A join from a donor that computes in pure Python takes about 1.7 times as long. An
+**Cost.** A join from a donor that computes in pure Python took about 1.7 times as long. An
 independent test, by a model, joined one donor with 300 MB in Fortran order and a gradient of 0.3 s
 of pure Python, on three cores of a shared machine. Nine joins took 3.7 to 4.8 s, against 1.8 to
 3.9 s for six with this fix reverted. The runs' longest pauses, which are noisy, were 0.73 to 1.79 s
-against 0.37 and 0.92 s. With a donor that sleeps, joins took 1.6 to 2.3 s. The cause is not
-established: a switch interval of 0.1 ms did not help. No byte or hash changes.
+against 0.37 and 0.92 s. With a donor that sleeps, joins took 1.6 to 2.3 s. A switch interval of 0.1 ms did not help.
+
+**That cost is mostly gone.** Each slab gave the GIL up, and had to wait to get it back. A scan now
+copies neighboring slabs together, in runs that grow to 8 MiB. Beside a thread that spins, a hash of
+one array of 295 MB took 0.7 to 1.3 s at 028297a, 2.5 s by the slab, and 1.3 to 1.4 s in runs. For 18
+arrays of 17 MB it took 1.0 to 2.8 s, 2.9 to 4.2 s and 1.1 s. These are two to four hashes each, on four
+cores of a busy machine. Whole joins were not timed again. No byte or hash changes.
 
 **Test.** `tests/state/test_transposed.py`
