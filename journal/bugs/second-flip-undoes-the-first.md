@@ -10,7 +10,7 @@ The audit of step 2 goes to w2's state.
 The first guess was the only juror's early root, but it gives none here.
 
 **No fix is possible.** Two stories were staged in the simulator. In each a worker copies the lone founder, a bit of the founder flips, and a second worker copies it.
-In one the same bit had flipped before the first copy. The audit was shown the same pattern of roots and the same lineages in both, and gave the same verdict.
+In one the same bit had flipped before the first copy. Unlike the seed's, these copies were a step old at the audit. The audit was shown the same pattern of roots and the same lineages in both, and gave the same verdict.
 It was right in one and wrong in the other. The checker is left as strict as it is, so this seed goes on failing.
 
 **Test.** `tests/known/test_stories.py::test_a_founder_that_flips_twice_keeps_a_right_copy`
