@@ -55,6 +55,6 @@ def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it():
     world = one_open("xxx")
     world.pause("w0", 16, trainer_only=True)
     world.timeline.run(8)
-    world.pause("w0", 6)
-    world.timeline.run(40)
+    world.pause("w0", 40)
+    world.timeline.run(80)
     assert world.whole()

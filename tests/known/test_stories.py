@@ -46,18 +46,6 @@ def test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_
     assert all(world.workers[name].step > step for name in heirs)
 
 
-@known("A hidden member can be left with the only vote, and a dropped worker has to dial a juror.")
-def test_two_open_members_come_back_after_a_hang_and_a_short_cut():
-    world = one_open("xxy", open_count=2)
-    world.pause("w0", 9, trainer_only=True)
-    world.timeline.run(4.75)
-    world.cut(["w0", "h2"], ["w1", "h0", "h1"])
-    world.timeline.run(3)
-    world.heal()
-    world.timeline.run(30)
-    assert {"w0", "w1"} <= {*view(world).members}
-
-
 @known("Two members of the largest lab are a majority during the hang.")
 def test_the_largest_lab_may_die_while_the_only_open_member_hangs():
     world = one_open("xyyyyx")

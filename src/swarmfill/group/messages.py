@@ -154,6 +154,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """The sender can feed the records after this one."""
     calling: bool = False
     """The leader waits for an overdue answer to its roll call, so a voter should not go yet."""
+    lab: Text = ""
+    """From a hidden member: the first by name of itself and the hidden ones that it has dialled."""
 
 
 class Beat(Message, frozen=True):

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
 from swarmfill.group.log.records import Member
 
@@ -23,12 +23,14 @@ def choose(
     shrinking: bool = False,
     overdue: Collection[str] = (),
     hung: Collection[str] = (),
+    labs: Mapping[str, str] = {},
 ) -> tuple[str, ...]:
     """An odd number of seasoned members, spread over the regions, and as before if possible.
 
     Fresh members vote only when nobody else is left, and the `untried` after all others, the
     oldest first. `first` is kept if it is eligible at all. If `shrinking`, most are no suspects.
     The `overdue` yield a seat to another candidate, but never make the seats fewer.
+    Hidden members that have dialled each other have the same entry in `labs`.
     """
     pool = eligible(members, seasoned, current, suspects)
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
@@ -48,9 +50,8 @@ def choose(
             # It may be killed next. While it lives, it links two that cannot reach each other.
             if len(spares) > 1:
                 # The two are a majority, so their lab must be the one that can least be spared.
-                labs = Counter(members[name].region for name in spares)
-                largest = max(labs, key=labs.__getitem__)
-                pool += sorted(spares, key=lambda name: members[name].region != largest)[:2]
+                region = _largest(spares, lambda name: members[name].region)
+                pool += [*dict.fromkeys((*_largest(region, labs.get), *region, *spares))][:2]
             elif len(members) == 2:
                 pool = spares or pool
     count = seats(len(pool))
@@ -99,6 +100,12 @@ def _stable(
     live = [name for name in stable if name not in suspects]
     enough = len(stable if {*current} <= {*stable} else live) >= LEAST_STABLE
     return stable if enough and any(name not in hidden for name in live) else []
+
+
+def _largest(names: list[str], kind: Callable[[str], object]) -> list[str]:
+    """Those of the most common kind. A tie goes to the first."""
+    ((commonest, _),) = Counter(map(kind, names)).most_common(1)
+    return [name for name in names if kind(name) == commonest]
 
 
 def _sound(pool: list[str], suspects: Collection[str]) -> list[str]:

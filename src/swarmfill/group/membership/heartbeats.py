@@ -119,6 +119,7 @@ class Beats:
             taking=context.peers.is_sending(peer),
             kept=context.log.base.index,
             calling=bool(replica.office and replica.office.roll.overdue()),
+            lab=context.lab,
         )
 
     def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:

@@ -44,15 +44,18 @@ class Knocker:
         context, view, now = self._context, self._context.view, self._context.clock.now
         doors = {m: door for m, door in self._doors.items() if view.has(m.name, m.incarnation)}
         first_s = _FIRST_S if view.started else 0.0
-        newcomers = self._newcomers()
-        for name in view.members if context.voter else (*view.voters, *newcomers):
+        newcomers, near = self._newcomers(), self._near()
+        for name in view.members if context.voter else (*view.voters, *newcomers, *near):
             if name != context.me.name and view.members[name] not in doors:
                 doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
         self._doors, hidden, healed_at = doors, {*view.hidden}, context.peers.returned_at
+        reached = (m.name for m, door in doors.items() if door.reached and m.name in hidden)
+        context.lab = min((context.me.name, *reached)) if context.hidden else ""
         due = [
             (member, door)
             for member, door in doors.items()
             if now - door.since >= _RENEW_S
+            or (not door.knocked_at and member.name in near)
             or (
                 now - door.since >= _AGAIN_S
                 and (member.name not in hidden or healed_at > door.knocked_at)
@@ -69,6 +72,13 @@ class Knocker:
         if known is view.members or not known or self._context.me.name not in view.hidden:
             return []
         return [name for name, member in view.members.items() if known.get(name) != member]
+
+    def _near(self) -> list[str]:
+        """While hidden members vote beside the only other one, they find out who shares a lab."""
+        context, view = self._context, self._context.view
+        if not (context.hidden and len(view.members) - len(view.hidden) == 1 < len(view.voters)):
+            return []
+        return [name for name in view.hidden if view.members[name].region == context.me.region]
 
     def relinked(self, address: str) -> None:
         """Its link was replaced, perhaps because its address has lapsed."""
