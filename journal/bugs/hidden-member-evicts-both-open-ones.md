@@ -1,6 +1,6 @@
-# After a hang and a short cut, a hidden member evicts everybody and locks out the open ones
+# After a hang and a short cut, a hidden member evicted everybody and locked out the open ones
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
 **Found by** an independent test of the fixes to the group, by a model. Two members were open, and three in two labs were hidden. One
 open member's trainer hung, and it and a hidden voter were cut off from the rest for 3 s. That voter evicted everybody. One lab trained
@@ -11,6 +11,9 @@ on, and the others repeated "no juror vouched". There was one history. bd4d5ae d
 [a dropped worker has to dial a juror](dropped-open-member-cannot-return.md). In the simulator it took a cut that began 4.25 to 5.25 s
 into the hang, so that the resignation fell within it.
 
-**Tried.** Nothing.
+**Fix.** The hung member was let go because another open one seemed to be left. A suspect no longer counts as that. So the hung one
+stays, and the others come back through it once its trainer wakes.
 
-**Test.** `tests/known/test_stories.py::test_two_open_members_come_back_after_a_hang_and_a_short_cut`
+**Cost.** A hung open member is dropped later while every other open one is a suspect.
+
+**Test.** `tests/simulator/test_nat.py::test_two_open_members_come_back_after_a_hang_and_a_short_cut`

@@ -1,13 +1,14 @@
-# One of several joiners waits a whole step for its admission
+# One of several joiners pulls twice, and is admitted a step late
 
 Subject: Group. Rank 4. Open.
 
 **Found by** the simulator: `swarmfill lab simulate --seed 770001725 --trace` says "promise 5: w7 took 3.60 s to join". The limit is
 3.56 s. There is no fault, a step and a transfer each take 1.5 s, and seven workers join within about 2 s.
 
-**Cause.** Not established. w6 begins at 5.10 s and is admitted at 7.19 s, just after step 4. w7 begins 0.08 s later and is admitted at
-8.74 s, just after step 5 and after three later joiners. So it seems to miss one step's verification and to wait for the next.
+**Cause.** It is the pull that is late, and not the admission, as was first guessed. w6 and w7 begin 0.08 s apart, and both order step 3,
+for which the donors then have no room left. At 6.91 s w7 gives up with "no live donor holds all of step 3". It pulls that step again, from
+7.1 to 8.7 s, and is admitted within 0.1 s of that. So it pays for two transfers, and the simulated limit allows for one.
 
-**Tried.** Nothing.
+**Tried.** Nothing. The retry is right, and it is 0.04 s over the limit.
 
 **Test.** `tests/known/test_stories.py::test_a_join_among_several_is_quick_although_steps_are_slow`

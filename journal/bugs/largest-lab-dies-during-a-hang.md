@@ -10,4 +10,9 @@ and four are hidden. The open one's trainer hangs for 25 s, and the lab of four 
 **Tried.** Leaving the open member the only vote [stops the run at its death](hung-open-member-keeps-the-only-vote.md). One voter from
 each lab lost on paper: they would have no link once the open member was killed.
 
+**No rule survives both.** To that lab, the open member's death looks just like a cut between them. To the open member, so does the
+lab's death. If each went on after the other's death, both would go on after the cut, with two histories. So one of the two deaths must
+stop the run. A hang is often followed by a kill, and 028297a makes the same choice: it stops in this case too, in each of the
+[simulated layouts](spare-voters-span-two-labs.md) that has a largest lab.
+
 **Test.** `tests/known/test_stories.py::test_the_largest_lab_may_die_while_the_only_open_member_hangs`

@@ -17,7 +17,7 @@ def test_a_founder_that_flips_twice_keeps_a_right_copy():
     play(770004623)
 
 
-@known("The joiner is admitted only after the next step.")
+@known("The donors do not hold all of the step for it, so the joiner pulls twice.")
 def test_a_join_among_several_is_quick_although_steps_are_slow():
     play(770001725)
 
