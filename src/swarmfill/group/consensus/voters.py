@@ -50,8 +50,8 @@ def choose(
             # It may be killed next. While it lives, it links two that cannot reach each other.
             if len(spares) > 1:
                 # The two are a majority, so their lab must be the one that can least be spared.
-                region = _largest(spares, lambda name: members[name].region)
-                pool += [*dict.fromkeys((*_largest(region, labs.get), *region, *spares))][:2]
+                near = _largest(spares, lambda name: members[name].region)
+                pool += [*dict.fromkeys((*_largest(near, labs.get), *near, *spares))][:2]
             elif len(members) == 2:
                 pool = spares or pool
     count = seats(len(pool))
