@@ -150,19 +150,20 @@ def test_a_survivor_with_no_majority_saves_on_its_notice(lab, scheme, length):
     assert checkpoint.read(*lab.results(second), "read")[0].step
 
 
-def lone_member(config, scheme, folder):
-    job = Job(scheme, "plain")
+def lone_member(config, scheme, folder, length, killed):
+    job = Job(scheme, "plain", length=length)
     with job.replica.found(config) as worker:
         while not (folder / "standing").exists():
             job.step(worker)
             if worker.step > 8:
                 tell(folder / "trained")
-        worker.core._engine.sidecar._process.result().kill()
-        die()
+        if killed:
+            worker.core._engine.sidecar._process.result().kill()
+            die()
 
 
-def last_standby(config, scheme, layout, folder):
-    job, noticed, notice.WAIT_S = Job(scheme, layout), listen(), 0.1
+def last_standby(config, scheme, layout, folder, length):
+    job, noticed, notice.WAIT_S = Job(scheme, layout, length=length), listen(), 0.1
     hear(folder / "trained")
     with job.replica.standby(config) as spare:
         tell(folder / "standing")
@@ -171,17 +172,62 @@ def last_standby(config, scheme, layout, folder):
             threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGTERM)).start()
         worker = spare.wait()
         assert noticed.is_set()
+        assert not length or not list(worker.batches(torch.arange(length)))
         return worker.save(folder / "saved")
 
 
-@pytest.mark.parametrize(("scheme", "ranks"), [*((each, 1) for each in SCHEMES), ("replica", 2)])
-def test_a_standby_with_the_last_copy_saves_on_its_notice(lab, scheme, ranks):
-    first = lab.start(1, lone_member, lab.config("a"), scheme, lab.folder)
+@pytest.mark.parametrize(
+    ("scheme", "ranks", "length", "killed"),
+    [
+        *((each, 1, None, True) for each in SCHEMES),
+        ("replica", 2, None, True),
+        ("streaming", 1, 10**6, True),
+        ("streaming", 2, 10**6, False),
+        ("diloco", 1, 10**6, False),
+        ("diloco", 2, 10**6, True),
+    ],
+)
+def test_a_standby_with_the_last_copy_saves_on_its_notice(lab, scheme, ranks, length, killed):
+    first = lab.start(1, lone_member, lab.config("a"), scheme, lab.folder, length, killed)
     layout = "ddp" if ranks > 1 else "plain"
-    second = lab.start(ranks, last_standby, lab.config("b", "a"), scheme, layout, lab.folder)
+    second = lab.start(
+        ranks, last_standby, lab.config("b", "a"), scheme, layout, lab.folder, length
+    )
     lab.ends(first)
     tell(lab.folder / "dead")
     assert checkpoint.read(lab.results(second)[0], "read")[0].step
+
+
+class Fleeting:
+    """A data set whose storage goes away."""
+
+    away = False
+
+    def __len__(self):
+        return 4000
+
+    def __getitem__(self, index):
+        if self.away:
+            raise OSError("The storage is away.")
+        return index
+
+
+def in_an_outage(config, scheme, layout, path):
+    job, noticed, notice.WAIT_S = Job(scheme, layout, length=4000), listen(), 0.1
+    with job.replica.found(config) as worker:
+        for count, batch in enumerate(worker.batches(data := Fleeting())):
+            job.step(worker, batch)
+            if count == 8:
+                data.away = True
+                threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGTERM)).start()
+        assert noticed.is_set() and not job.sampler.skipped
+        return worker.save(path)
+
+
+@pytest.mark.parametrize(("scheme", "ranks"), [*((each, 1) for each in SCHEMES), ("streaming", 2)])
+def test_a_notice_ends_the_wait_for_the_storage(lab, scheme, ranks):
+    layout, path = "ddp" if ranks > 1 else "plain", lab.folder / "saved"
+    assert lab.run(ranks, in_an_outage, lab.config("a"), scheme, layout, path) == [path] * ranks
 
 
 def beside_a_repair(config, scheme, folder):

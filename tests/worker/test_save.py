@@ -1,5 +1,6 @@
 """A worker saves its own copy, as on a notice of preemption."""
 
+import contextlib
 import os
 import signal
 import threading
@@ -14,6 +15,7 @@ from swarmfill.group import events
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from swarmfill.worker import notice
+from tests.transfer.proxy import Proxy
 from tests.worker.test_rolling import Trainer, group  # noqa: F401
 
 
@@ -277,6 +279,33 @@ def test_a_notice_ends_the_replay_of_a_repair(group, tmp_path, noticed):  # noqa
         commit_until_used(worker)
         group.pass_steps(2)
         assert trainer.digest() == group.trainers["a"].digests[worker.step]
+
+
+@pytest.mark.timeout(60)
+def test_a_notice_ends_a_stay_for_a_checkpoint(group, tmp_path, noticed):  # noqa: F811
+    def crawl(progress):
+        """The pull goes on, or the donor would soon leave the step by itself."""
+        if progress.verified_bytes and not noticed.is_set():
+            os.kill(os.getpid(), signal.SIGTERM)
+        if finished.is_set():
+            raise InterruptedError
+
+    finished, group.budget_bytes = threading.Event(), 1 << 20
+    with (
+        group.enter("x", trainer := Trainer(seed=9)) as worker,
+        contextlib.closing(Proxy(worker.address, rate=2e5)) as slow,
+    ):
+        config = swarmfill.Config(credentials=group.keys["y"], neighbors=[slow.address])
+        pull = group.threads.submit(checkpoint.pull, config, tmp_path / "pulled", on_progress=crawl)
+        try:
+            while not noticed.is_set():
+                worker.commit(np.ones(4))
+            for _ in range(2):
+                worker.commit(np.ones(4))
+            assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
+        finally:
+            finished.set()
+    assert pull.exception()
 
 
 @pytest.mark.timeout(60)

@@ -67,6 +67,8 @@ class Training(ABC):
     _before_last_word: dict[str, Any] | None = None
     note = b""
     """For the sampler: the batches of this worker's share that its gradient leaves out."""
+    gave_up = False
+    """A notice has ended the latest worker's wait for its first batches, so it can only save."""
 
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
@@ -211,7 +213,7 @@ class Worker:
 
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
-        self._closed = self._gave_up = False
+        self._closed = False
         self._commits = 0
         self._seen = Seen()
         self._dealt_for: object = None
@@ -220,6 +222,7 @@ class Worker:
         """`batches` is in use, and the last batch that it began to load has been committed."""
         self._exit = _entered(training, core)
         self._exit.enter_context(training.training())
+        self._gave_up = training.gave_up
         training.seeded.keep()
 
     def commit(self, loss: torch.Tensor | float | None = None, weight: float = 1.0) -> Commit:
@@ -260,15 +263,19 @@ class Worker:
         """
         sampler = require_sampler(self._training)
         loader = Loader(sampler, dataset, options, seen=self._seen)
+        loader.gives_up = self.core._is_overdue
         return self._batches(sampler, loader.load)
 
     def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
         while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
-            self._deals, self._between_batches = True, False
+            self._deals, self._between_batches, began = True, False, time.monotonic()
             if not (batch := sampler.batch(*place)):
                 self._sit_out()
             elif isinstance(loaded := load(*place), Unreadable):
+                if not loaded.samples and self.core._is_overdue(began):
+                    self._gave_up = self._between_batches = True  # The batch is not to blame.
+                    return
                 self._training.put_back(self.core, faulty=True, samples=loaded.samples)
                 self._sit_out()
             else:

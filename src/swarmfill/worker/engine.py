@@ -371,7 +371,7 @@ class Engine:
         partial = scope is not None and len(scope) < len(names)
         self._hasher.drop()
         self._saver.withdraw()
-        with self._keeper.changing(), self._reseeder.applying(self._state):
+        with self._keeper.changing(self.notice.is_overdue), self._reseeder.applying(self._state):
             torn, self._torn = self._torn, True
             self._apply(Update.of(stepped, names if scope is None else scope, partial, self.means))
             self._torn = torn

@@ -18,7 +18,7 @@ from swarmfill.config import Config
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
-from swarmfill.torch.member import Training, Worker
+from swarmfill.torch.member import GaveUp, Training, Worker
 from swarmfill.torch.memory import kept_from_children
 from swarmfill.torch.numbers import as_number
 from swarmfill.torch.ranks.spread import spread_inner
@@ -116,13 +116,17 @@ class LocalTraining(Training, Generic[D]):
     def training(self) -> Iterator[None]:
         self.state.keep_seeded()
         self._finished, self.state.in_step = False, True
+        self.gave_up = False
         self._delegate = delegate = self._new_delegate(self._core)
         self.state.before_load = delegate.before_reload
         delegate.start()
         atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
             with self._inner.guarded(), kept_from_children(self._own_tensors):
-                self._begin(delegate)
+                try:
+                    self._begin(delegate)
+                except GaveUp:
+                    self.gave_up = True
                 yield
         finally:
             atexit.unregister(delegate.close)

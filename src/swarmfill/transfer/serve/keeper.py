@@ -28,6 +28,13 @@ _BRIEF_S = 0.1
 """The group is told of a longer wait, so that it does not take the trainer for hung."""
 _REMEMBERED_JOINS = 256
 
+_GivesUp = Callable[[float], bool]
+"""Is told since when the trainer has waited."""
+
+
+def _never(_: float) -> bool:
+    return False
+
 
 class _Job(NamedTuple):
     window: Window | None
@@ -88,9 +95,13 @@ class Keeper:
             self._lock.notify_all()
 
     @contextlib.contextmanager
-    def changing(self) -> Iterator[None]:
-        """Waits for what is left of any read. Nothing is read again until `publish`."""
-        self._end_window(self._agenda.oldest + 1)
+    def changing(self, gives_up: _GivesUp = _never) -> Iterator[None]:
+        """Waits for what is left of any read. Nothing is read again until `publish`.
+
+        Once it `gives_up` on a stay, the pulls under way lose this donor.
+        """
+        if not self._end_window(self._agenda.oldest + 1, gives_up):
+            self.withdraw()
         began = time.monotonic()
         yield
         self._apply_s = time.monotonic() - began
@@ -117,10 +128,10 @@ class Keeper:
         self._layouts.close()
         self._channel.close()
 
-    def _end_window(self, next_step: int) -> None:
+    def _end_window(self, next_step: int, gives_up: _GivesUp = _never) -> bool:
         agenda = self._agenda
         if not (window := agenda.window):
-            return
+            return True
         began, joins, step = time.monotonic(), set[bytes](), window.reader.step
 
         def stays() -> bool:
@@ -141,30 +152,36 @@ class Keeper:
             self._lock.notify_all()
         if not over:
             window.reader.end()
-            self._wait(is_over, stays)
+            over = self._wait(is_over, stays, lambda: gives_up(began))
         for join in joins - {b""}:
             self._pauses_s[join] = self._pauses_s.pop(join, 0.0) + time.monotonic() - began
             self.max_pause_s = max(self.max_pause_s, self._pauses_s[join])
         while len(self._pauses_s) > _REMEMBERED_JOINS:
             del self._pauses_s[next(iter(self._pauses_s))]
+        return over
 
-    def _wait(self, is_over: Callable[[], bool], stays: Callable[[], bool]) -> None:
+    def _wait(
+        self, is_over: Callable[[], bool], stays: Callable[[], bool], gives_up: Callable[[], bool]
+    ) -> bool:
         def ends_within(limit_s: float) -> bool:
             with self._lock:
                 return self._lock.wait_for(is_over, limit_s)
 
         if ends_within(_BRIEF_S):
-            return
+            return True
         if stays():
             log.warning(
                 "Training waits for a checkpoint or a joiner whose copy the donors' spare memory "
                 "cannot hold, or for a joiner to catch a layout that changes at every step."
             )
         self._on_freezing(True)
-        while not ends_within(1.0):
+        while not (over := ends_within(1.0)):
             if stays():  # A stay lasts only while its pull advances, so it is no hang.
+                if gives_up():
+                    break
                 self._on_freezing(True)
         self._on_freezing(False)
+        return over
 
     # The keeper's threads.
 
