@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill import Sampler
-from tests.worker.test_blame import Leases, beside_two_fatal_samples
+from tests.worker.test_blame import Leases, beside_two_fatal_samples, outlasts
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last worker is spared it.")
@@ -19,3 +19,9 @@ def test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The deaths look like preemptions.")
 def test_two_samples_that_kill_silently_spare_the_last_of_five_workers():
     beside_two_fatal_samples(20, raises=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lease is not taken back for it.")
+def test_the_last_worker_gives_back_a_later_epochs_batch_with_a_sample_that_has_raised():
+    for sample in range(202):
+        outlasts(Leases(Sampler(202, 4, epochs=3), "ab", held=10), {sample})

@@ -283,13 +283,29 @@ def test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches(size, he
 
 def beside_two_fatal_samples(gap, raises):
     """Five workers meet them so many batches apart. The last must not die."""
-    group, fatal = Leases(Sampler(12_000, 8, shuffle=False), "abcde", held=1), {800, 800 + 8 * gap}
+    group = Leases(Sampler(12_000, 8, shuffle=False), "abcde", held=1)
+    outlasts(group, {800, 800 + 8 * gap}, raises)
+    assert group.sampler.skipped <= 16
+
+
+def outlasts(group, fatal, raises=True):
     while not group.sampler.done and group.step < 5000:
         hands = {name: group.in_hand(name) for name in group.names}
         dying = {name: b.seed if raises else None for name, b in hands.items() if fatal & {*b}}
         assert len(dying) < len(hands)
         group.play(dying)
-    assert group.sampler.done and group.sampler.skipped <= 16
+    assert group.sampler.done
+
+
+@pytest.mark.parametrize("gap", [1, 4, 8])
+def test_one_exception_spares_the_last_worker_whoever_else_has_died(gap):
+    outlasts(Leases(Sampler(1200, 8, shuffle=False), "abc", held=1), {800, 800 + 8 * gap})
+
+
+@pytest.mark.parametrize("held", [4, 10])
+def test_a_sample_that_raises_is_not_lent_in_two_epochs_batches_at_once(held):
+    for sample in range(0, 202, 3):
+        outlasts(Leases(Sampler(202, 4, epochs=3), "abc", held), {sample})
 
 
 @pytest.mark.parametrize("gap", [3, 10, 20, 40, 80])

@@ -308,7 +308,7 @@ def _spares_last_worker(record: Record, case: Case, size: int) -> bool:
     if size > 1 or not (lost > 1 or case["raised"]):
         return False
     calm = record["departures"] <= lost or _beyond_chance(record, case, lost + 1)
-    return calm or case["raised"] > 1 or case["reprieved_at"] > 0
+    return calm or case["raised"] > 0 or case["reprieved_at"] > 0
 
 
 def _beyond_chance(record: Record, case: Case, lost: int) -> bool:

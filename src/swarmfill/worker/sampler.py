@@ -179,7 +179,7 @@ class Sampler:
             cases = list(filter(None, (self._case(ready, at) for at in range(count - len(drawn)))))
             if not cases:
                 break
-            drawn += self._withdraw(cases)
+            drawn += self._withdraw(cases, drawn)
         return drawn
 
     def account(
@@ -217,9 +217,9 @@ class Sampler:
         """Whether all of its samples have been given up."""
         return bool(self._left_out(case)) and not self._indices(case)
 
-    def _withdraw(self, dealt: Sequence[Case]) -> list[Case]:
+    def _withdraw(self, dealt: Sequence[Case], drawn: Sequence[Case] = ()) -> list[Case]:
         """Those that are barred stay behind."""
-        state, is_barred = self.state, self._barring()
+        state, is_barred = self.state, self._barring(drawn)
         free = {c["start"]: c for c in dealt if not is_barred(c)}
         kept = {c["start"]: c for c in (*state["returned"], *dealt) if c["start"] not in free}
         state["returned"] = [kept[start] for start in sorted(kept)]
@@ -238,7 +238,7 @@ class Sampler:
         return int((rank + self.state["steps"]) % size * self.state["inner_steps"])
 
     def _ready(self, size: int, drawn: Sequence[Case] = ()) -> list[Case]:
-        record, step, is_barred = self.state["record"], self.state["steps"], self._barring()
+        record, step, is_barred = self.state["record"], self.state["steps"], self._barring(drawn)
         leased = self.state["open"] is not None  # A lease is kept until its worker has gone.
         batches = self.state["inner_steps"] if leased else 1
         ready = [
@@ -248,8 +248,16 @@ class Sampler:
             and not blame.waits(record, case, step, size, self._is_pressing(case), batches)
             and (leased or not blame.awaits_farewell(record, case, size))
             and not is_barred(case)
+            and not (case["raised"] and self._is_lent_in_another_epoch(case, drawn))
         ]
         return self._with_one_half(ready, drawn)
+
+    def _is_lent_in_another_epoch(self, case: Case, drawn: Sequence[Case]) -> bool:
+        """Whether any of its samples is. The two batches could end two workers at once."""
+        epoch, samples = case["start"] // self.length, set(self._indices(case))
+        leased = (each for entry in self.state["leases"].values() for each in Lease.of(entry).cases)
+        others = (c for c in itertools.chain(drawn, leased) if c["start"] // self.length != epoch)
+        return any(not samples.isdisjoint(self._indices(each)) for each in others)
 
     def _with_one_half(self, ready: list[Case], drawn: Sequence[Case]) -> list[Case]:
         """Halves that were tried at once could end every worker that is left."""
@@ -309,12 +317,15 @@ class Sampler:
     def _exists(self, position: int) -> bool:
         return self.state["epochs"] is None or position < self.state["epochs"] * self.length
 
-    def _barring(self) -> Callable[[Case], bool]:
+    def _barring(self, drawn: Sequence[Case] = ()) -> Callable[[Case], bool]:
         """Tells the batches that have a sample of an earlier epoch's that may be killing workers.
 
-        Those would cost more workers before the verdict.
+        Those would cost more workers before the verdict. A batch on which one has raised an
+        exception bars them while it is lent too.
         """
         suspects = list(filter(blame.is_suspect, self.state["returned"]))
+        lent = itertools.chain(drawn, *(each["batches"] for each in self.state["leases"].values()))
+        suspects += (case for case in lent if not isinstance(case, list) and case["raised"])
 
         @functools.cache
         def samples_before(epoch: int) -> set[int]:
