@@ -17,6 +17,7 @@ from torch.optim import lr_scheduler
 import swarmfill
 from swarmfill.errors import NotReproducible, UnsupportedValue
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, optim
+from swarmfill.torch.local.anchors import keys_of_copies
 from tests.torch.nodes import spread, whole
 from tests.torch.support import send, together
 from tests.torch.test_streaming import wait_for
@@ -162,6 +163,38 @@ def test_a_copy_that_was_made_before_a_restore_does_not_undo_it(configs, tmp_pat
     with second.replica.found(configs[0], step=step) as worker:
         second.step(worker, 0.0)
     torch.testing.assert_close(second.weights(), first.weights())
+
+
+class Anchored(torch.optim.Optimizer):
+    """It decays towards the first weights, as L2-SP does."""
+
+    def __init__(self, params, lr):
+        super().__init__(params, {"lr": lr})
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for param in group["params"]:
+                first = self.state[param].setdefault("first", param.detach().clone())
+                param.sub_(group["lr"] * (param.grad + param - first))
+
+
+@both_dilocos
+def test_no_sync_moves_the_weights_that_an_optimizer_decays_towards(configs, scheme):
+    job = Job(scheme, Anchored)
+    with job.replica.found(configs[0]) as worker:
+        first = job.weights()
+        job.run(worker, 24)
+    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
+
+
+@pytest.mark.parametrize("slow", ["MADGRAD", "Lookahead"])
+def test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one(slow):
+    third, params = pytest.importorskip("pytorch_optimizer"), nn.Linear(5, 3).parameters()
+    if slow == "MADGRAD":
+        assert keys_of_copies(third.MADGRAD(params, momentum=0.99))
+    else:
+        assert keys_of_copies(third.Lookahead(torch.optim.SGD(params), k=200))
 
 
 class Early(Listing):

@@ -42,7 +42,7 @@ class FirstBuffers:
         unmatched = set(local)
         for owner, root in roots.items():
             for prefix, module in modules_of(root):
-                for key in sorted(module._non_persistent_buffers_set & module._buffers.keys()):
+                for key in sorted(module._non_persistent_buffers_set & {*module._buffers.keys()}):
                     name, buffer = f"{owner}.{prefix}{key}", module._buffers[key]
                     path = name.removeprefix("model.")
                     patterns = {each for each in local if fnmatchcase(path, plain(each))}
@@ -124,7 +124,7 @@ class FirstBuffers:
 
     def _persistent(self) -> Iterable[torch.Tensor]:
         for module in (each for root in self._roots.values() for each in root.modules()):
-            for key, tensor in (module._parameters | module._buffers).items():
+            for key, tensor in (*module._parameters.items(), *module._buffers.items()):
                 if tensor is not None and key not in module._non_persistent_buffers_set:
                     yield tensor
 

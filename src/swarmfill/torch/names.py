@@ -27,7 +27,7 @@ def modules_of(root: torch.nn.Module) -> Iterator[tuple[str, torch.nn.Module]]:
 def peeled(model: torch.nn.Module) -> list[torch.nn.Module]:
     """The model, and then what each wrapper around the whole of it holds. The last is bare."""
     keys = ("module",) if isinstance(model, DistributedDataParallel) else (COMPILED, CHECKPOINTED)
-    inner = (each for key in keys if (each := model._modules.get(key)) is not None)
+    inner = (each for key, each in model._modules.items() if key in keys and each is not None)
     return [model, *(layer for each in inner for layer in peeled(each))]
 
 
@@ -42,7 +42,7 @@ def accept_plain_names(model: torch.nn.Module) -> None:
     for root in (*wrappers, bare):
         keys: dict[str, str] = {}
         for path, module in root.named_modules():
-            for key in module._parameters:
+            for key, _ in module._parameters.items():  # TorchScript's has no `__iter__`.
                 own = plain(f"{path}.{key}" if path else key, (CHECKPOINTED,))
                 keys[names.get(id(module), "") + key] = own
         if moved := {name: key for name, key in keys.items() if name != key}:

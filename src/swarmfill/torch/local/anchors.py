@@ -28,6 +28,7 @@ Key = tuple[int, Any]
 _KNOWN = ("torch.", "swarmfill.")
 _STEPS = 12
 _CLOSE = 0.1
+_TINY_RATE, _LONG_STEPS, _STILL = 1e-10, 256, 0.01
 _REMEDY = "Nothing was started. Use one that keeps them in its state, or train in float32."
 
 
@@ -54,7 +55,21 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
             f"it moves the weights back to values of its own, and so undoes each sync. {_REMEDY}"
         )
         raise UnsupportedValue(type(optimizer).__name__, reason)
-    return keys
+    return frozenset(key for key in keys if not _is_reference(optimizer, key, keys - {key}))
+
+
+def _is_reference(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
+    """Whether it is a constant of the objective, such as the pretrained weights of L2-SP.
+
+    That pulls in proportion to the rate. A working copy changes, or pulls back at any rate.
+    """
+    try:
+        with torch.enable_grad():
+            here, there = (_Trial(optimizer, far, False, _TINY_RATE) for far in (0, 1))
+            return here.stays(key, others, there)
+    except Exception:
+        log.debug("The inner optimizer cannot be tried at a tiny rate.", exc_info=True)
+        return False
 
 
 def _undoes(optimizer: Optimizer, keys: frozenset[Key], decays: bool) -> bool:
@@ -108,12 +123,16 @@ def copies_in(
 class _Trial:
     """A copy of the optimizer, after one step from weights that are so `far` from the usual."""
 
-    def __init__(self, optimizer: Optimizer, far: int, decays: bool = True) -> None:
+    def __init__(
+        self, optimizer: Optimizer, far: int, decays: bool = True, rate: float | None = None
+    ) -> None:
         self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
         self._params: list[torch.Tensor] = []
         for group, real in zip(groups, optimizer.param_groups, strict=True):
             if not decays and group.get("weight_decay"):
                 group["weight_decay"] = 0.0
+            if rate and group.get("lr") is not None:
+                group["lr"] = group["lr"] * 0 + rate  # It may be a tensor.
             for like in real["params"][:1]:
                 values, shift = (self._noise(like) * 64 for _ in range(2))
                 group["params"] = [trial.parameter(values + far * shift, like)]
@@ -136,10 +155,29 @@ class _Trial:
             for each in (param.detach(), *copies_in(self._optimizer, keys, param)):
                 each.add_(shift.to(each.device))
 
+    def stays(self, key: Key, others: frozenset[Key], to: _Trial) -> bool:
+        """Whether it and the weights both stay as they are, after a move that leaves it out."""
+
+        def held() -> torch.Tensor:
+            own = frozenset([key])
+            return _joined(
+                c for each in self._params for c in copies_in(self._optimizer, own, each)
+            )
+
+        first, before = held(), _joined(self._params)
+        self.move(others, to)
+        moved = _joined(self._params)
+        for _ in range(_LONG_STEPS):
+            self._step()
+            still = (_joined(self._params) - moved).norm() < (moved - before).norm() * _STILL
+            if not (still and torch.equal(held(), first)):
+                return False
+        return True
+
     def end(self) -> torch.Tensor:
         for _ in range(_STEPS):
             self._step()
-        return torch.cat([each.detach().flatten().float().cpu() for each in self._params])
+        return _joined(self._params)
 
     def _step(self) -> None:
         self._steps += 1
@@ -149,6 +187,10 @@ class _Trial:
 
     def _noise(self, like: torch.Tensor) -> torch.Tensor:
         return trial.noise(self._bits, [4] * max(like.ndim, 1), like.dtype, like.device)
+
+
+def _joined(tensors: Iterable[torch.Tensor]) -> torch.Tensor:
+    return torch.cat([each.detach().flatten().float().cpu() for each in tensors])
 
 
 def _entries(layer: Any, params: Iterable[torch.Tensor]) -> Iterator[tuple[Any, Any, torch.Tensor]]:
