@@ -10,6 +10,7 @@ import pytest
 pytest.importorskip("torch")
 
 import torch
+from torch.nn.utils import parametrize
 
 import swarmfill
 from swarmfill import Sampler, Update
@@ -159,3 +160,15 @@ def test_a_pytorch_without_its_private_symbols_is_refused_by_name():
 def test_the_adapter_imports_on_a_pytorch_without_its_private_symbols():
     done = subprocess.run([sys.executable, "-c", WITHOUT_SYMBOLS], capture_output=True, timeout=120)
     assert not done.returncode, done.stderr[-300:]
+
+
+@known("A version cannot tell a write that changed nothing.", swarmfill.errors.NotReproducible)
+def test_a_frozen_weight_may_be_parametrized_for_each_forward_pass(configs):  # noqa: F811
+    """As PEFT's LoRA does with `target_parameters`."""
+    model = torch.nn.Linear(2, 2)
+    model.weight.requires_grad_(False)
+    with Replica(model, torch.optim.SGD([model.bias])).found(configs[0]) as worker:
+        parametrize.register_parametrization(model, "weight", torch.nn.Identity())
+        model(torch.ones(2)).sum().backward()
+        parametrize.remove_parametrizations(model, "weight", leave_parametrized=False)
+        worker.commit()
