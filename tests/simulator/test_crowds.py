@@ -170,3 +170,17 @@ def test_a_checkpoint_that_would_trickle_for_long_is_refused_and_training_goes_o
     world.run_until(lambda: checkpoint.lane.dead, "training still waits for it")
     take_steps(world, 3)
     assert said("bytes a second") and len(world.checker.step_times) > steps
+
+
+def test_a_joiner_waits_for_the_room_that_a_slow_checkpoint_holds():
+    budget_bytes = sum(PARTS) * 2 // 5
+    world = tight_group(3, budget_bytes, part_bytes=PARTS)
+    world.job = dataclasses.replace(world.job, transfer_s=240.0)
+    checkpoint = Checkpoint(world, "a", ("w1",))
+    world.fault("the checkpoint", "is slow")
+    world.timeline.run(22)
+    said, joiner = listen(world), world.join(Host("j0"))
+    world.timeline.run(35)
+    assert not (said("fails") or checkpoint.lane.dead)
+    world.job = dataclasses.replace(world.job, transfer_s=0.2)
+    world.run_until(lambda: checkpoint.pulled and joiner.training, "the join did not end")

@@ -132,6 +132,7 @@ class Join:
         self._failure: Exception | None = None
         self._copied = False
         """Some donor has had shards to send."""
+        self._crowded = False
         self._held_since = math.inf
         self._reported: tuple[float, int, bool] = now, 0, False
         self._suppliers: dict[str, Member] = {}
@@ -284,6 +285,10 @@ class Join:
         ):
             raise self._refusal("no member can serve")
         crowded = any(each.position and each.position.kept for each in roster.donors)
+        crowded |= any(each.opened and each.opened.occupied for each in roster.donors)
+        if self._crowded and not crowded:  # What it has waited for room is no silence.
+            self._queued_at = now
+        self._crowded = crowded
         blocked = self._copied and not self._ledger.used
         patience_s = PATIENCE_S if blocked else ROOM_S if crowded else FIRST_ANSWER_S
         if self._sink and now - max(self._moved_at, self._queued_at) > patience_s:

@@ -274,7 +274,7 @@ class Desk:
     def _opened(self, pool: Pool, visit: Visit) -> wire.Opened:
         made, membership = pool.made, self._membership
         served = [each for each in self.visits if each.outlet]
-        own = visit.request.address
+        own, holds = visit.request.address, visit.account.holds.values() if visit.account else ()
         fellows = [each for each in self._joiners if each != own] if self.overtaxed and own else []
         return wire.Opened(
             visit.number,
@@ -291,6 +291,7 @@ class Desk:
             tuple(fellows),
             self._extra(pool, visit),
             bool(self._stay) and visit.stay is None,
+            bool(self._kept_since) and not any(each.take.terms.kept for each in holds),
         )
 
 
