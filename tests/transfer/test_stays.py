@@ -16,9 +16,11 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Server, root_of, standalone, wire
 from swarmfill.transfer.division import Shape
 from swarmfill.transfer.fetch import join, whole
+from swarmfill.transfer.fetch.check import LAST_VOTE_S, Outlook
 from swarmfill.transfer.fetch.cover import Choice
 from swarmfill.transfer.fetch.join import Join
 from swarmfill.transfer.fetch.ledger import Ledger
+from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import Terms
 from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.agenda import Agenda, Window
@@ -220,3 +222,18 @@ def test_a_standby_does_not_vouch_for_a_live_group_by_itself(rig):
         refused,
     ):
         puller.pull(Tree(blank(STATE)))
+
+
+def test_a_joiner_waits_for_a_witness_while_it_stays_for_another_pull_and_no_longer():
+    def wait():
+        joiner.now += 1
+        joiner._queued_at = min(joiner.now, 100)  # As `Join` notes a member that stays.
+        yield
+
+    joiner = types.SimpleNamespace(now=0, _queued_at=0, _farthest_s=0, _wait=wait, _watch=id)
+    joiner._refusal, joiner._ledger = JoinRefused, types.SimpleNamespace(step=7)
+    joiner.roster = types.SimpleNamespace(slow=set())
+    check = types.SimpleNamespace(outlook=lambda: Outlook.WAITING, work_s=int, awaited=tuple)
+    with pytest.raises(JoinRefused, match="too few members vouched"):
+        list(Rolling._witnesses(joiner, check))
+    assert joiner.now == 100 + LAST_VOTE_S + 1
