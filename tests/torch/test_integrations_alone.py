@@ -192,6 +192,42 @@ def test_the_stand_in_for_a_folder_ends_as_the_folder_would(
     assert content(ours) == content(plain)
 
 
+def write_beside(folder, step):
+    (home := Path(folder).parent / "heads").mkdir(exist_ok=True)
+    (home / str(step)).touch()
+    with (home.parent / "log").open("a") as file:
+        file.write(str(step))
+
+
+def test_what_a_subclass_writes_beside_its_checkpoint_is_kept(group):
+    class WithHead(Trainer):
+        def _save(self, output_dir, state_dict=None):
+            super()._save(output_dir, state_dict)
+            write_beside(output_dir, self.state.global_step)
+
+    trainer = trainer_of(group(), max_steps=3, save_steps=1, save_total_limit=1)
+    trainer.__class__ = WithHead
+    trainer.train()
+    assert sorted(os.listdir("out")) == ["checkpoint-3", "heads", "log"]
+    assert (Path("out/log").read_text(), sorted(os.listdir("out/heads"))) == ("123", [*"123"])
+
+
+@pytest.mark.parametrize("name", ["a new name", "one name", "automatic"])
+def test_what_a_hook_writes_beside_a_checkpoint_is_kept(group, name):
+    def turn(loop, batch):
+        loop.usual(batch)
+        if own.step <= 3:
+            accelerator.save_state(f"checkpoints/{own.step if name == 'a new name' else 'last'}")
+
+    accelerator = (loop := Loop(own := group())).accelerator
+    accelerator.project_configuration.set_directories(".")
+    accelerator.project_configuration.automatic_checkpoint_naming = name == "automatic"
+    accelerator.register_save_state_pre_hook(lambda _, __, folder: write_beside(folder, own.step))
+    loop.run(turn)
+    assert sorted(os.listdir("checkpoints/heads")) == [*"123"]
+    assert Path("checkpoints/log").read_text() == "123"
+
+
 def test_a_checkpoint_for_a_preemption_resumes(group):
     class Notice(transformers.TrainerCallback):
         def on_step_begin(self, args, state, control, **_):

@@ -8,6 +8,7 @@ import math
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -186,8 +187,10 @@ class Accelerator(accelerate.Accelerator):
             project.automatic_checkpoint_naming = False
             as_path = isinstance(output_dir, Path) and not automatic  # As the hooks expect it.
             folder = draft.folder if as_path else str(draft.folder)
+            place = Path(self.project_dir, "checkpoints", _NUMBERED) if automatic else output_dir
             try:
-                super(Accelerator, self).save_state(folder, *args, **kwargs)
+                with self._showing_hooks(draft, Path(place).absolute().parent):
+                    super(Accelerator, self).save_state(folder, *args, **kwargs)
             finally:
                 project.automatic_checkpoint_naming = automatic
             draft.finish()
@@ -273,6 +276,13 @@ class Accelerator(accelerate.Accelerator):
         stepped = optim.Optimizer, optim.lr_scheduler.LRScheduler, AcceleratedScheduler, Idle
         ours = self._progress, self.scaler, *modules
         return isinstance(registered, stepped) or any(registered is each for each in ours)
+
+    def _showing_hooks(self, draft: folders.Draft, around: Path) -> AbstractContextManager[None]:
+        """A hook may write beside the folder that it is given."""
+        if not self._save_model_state_pre_hook:
+            return nullcontext()
+        around.mkdir(parents=True, exist_ok=True)
+        return draft.posing_as(around, hiding=draft.folder.name, folders=False)
 
     def _numbered(self) -> dict[Path, int]:
         return folders.numbered(Path(self.project_dir, "checkpoints"), _NUMBERED)

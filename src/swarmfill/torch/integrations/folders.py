@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import itertools
 import json
 import logging
@@ -112,12 +113,17 @@ class Draft:
             raise
 
     @contextlib.contextmanager
-    def posing_as(self, home: Path, hiding: str) -> Iterator[None]:
-        """`root` has links to the files in `home`, and what is put there goes to `home` after."""
+    def posing_as(self, home: Path, hiding: str, folders: bool = True) -> Iterator[None]:
+        """`root` has links to the files in `home`, and what is put there goes to `home` after.
+
+        It lacks the names that begin with `hiding`, and without `folders` it has only the
+        plain files that `ls` would show.
+        """
         home, root = home.absolute(), self.root.absolute()
         linked: dict[Path, int | None] = {}
-        for each in home.iterdir():
-            if not each.name.startswith((hiding, _DRAFT)):
+        for each in home.glob("*"):
+            hidden = each.name.startswith((hiding, _DRAFT)) or each.name in (_HELD, _MERGING)
+            if not hidden and (folders or (os.path.isfile(each) and each.name[0] != ".")):
                 _show(each, root / each.name, root, linked)
         yield
         _fill_renamed(root, {home / p.relative_to(root): p for p in linked if linked[p] is None})
@@ -253,7 +259,12 @@ def _bring_home(path: Path, root: Path, home: Path) -> None:
         for each in list(path.iterdir()):
             _bring_home(each, root, home)
         return
-    path.replace(place)
+    try:
+        path.replace(place)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        shutil.move(path, place)
 
 
 def _merging(target: Path) -> list[Path]:

@@ -187,10 +187,12 @@ class Saving(transformers.Trainer):
 
     @contextlib.contextmanager
     def _showing_subclasses(self, draft: folders.Draft) -> Iterator[None]:
-        """One that adds to a checkpoint may look for it in `args.output_dir`."""
+        """One that adds to a checkpoint may look for it in `args.output_dir`, or write beside it."""
         below = getattr(super()._save_checkpoint, "__func__", None)
         if below is transformers.Trainer._save_checkpoint:
-            yield
+            hiding = _PREFIX if self._saves_more() else ""  # Every name begins with that.
+            with draft.posing_as(draft.root.parent, hiding):
+                yield
             return
         self._shown_for = home = self.args.output_dir
         try:
@@ -199,6 +201,15 @@ class Saving(transformers.Trainer):
                 yield
         finally:
             self.args.output_dir, self._shown_for = home, None
+
+    def _saves_more(self) -> bool:
+        """Whether the program's own code is given the checkpoint's folder."""
+        return any(
+            name.startswith(("_save", "save_model")) and name != "_save_checkpoint"
+            for kind in type(self).__mro__
+            if kind not in (Saving, transformers.Trainer)
+            for name in vars(kind)
+        )
 
     def save_model(self, output_dir: str | None = None, *args: Any, **kwargs: Any) -> None:
         """It stores `args` too, which must name the real folder."""

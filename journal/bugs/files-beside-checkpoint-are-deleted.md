@@ -1,0 +1,21 @@
+# What a save wrote beside its checkpoint's folder was deleted
+
+Subject: Connectors. Rank 2. Fixed.
+
+**Found by.** An independent test of the clients and connectors, by a model. 028297a did not have it.
+
+**How it showed.** A `Trainer` subclass's `_save`, or a hook of Accelerate's `save_state`, wrote to `dirname(output_dir)/projector/`. None of those files was left.
+
+**Cause.** They are given a folder inside the draft, and the rest of the draft is removed.
+
+**Fix.** Both use [the stand-in](subclass-cannot-add-to-checkpoint.md), which moves such files to the real folder. A subclass with a saving method of its own sees
+that folder's other files too. A hook of Accelerate sees only its plain, visible files, since that folder may be a home directory.
+
+**Options that lost.** Only to move the files would replace a log that the code has appended to with its last line.
+
+**Cost.** Such a subclass [pays for each file under `output_dir`](stand-in-walks-the-folder.md), and a save with hooks for each file beside the checkpoint. A draft that a kill
+has left holds links to them until a later save removes it. Under Accelerate, a file that a hook appends to in a folder beside the checkpoint is replaced, and the hook's
+folder is named `checkpoint-STEP`, whatever name was asked for.
+
+**Test.** `tests/torch/test_integrations_alone.py::test_what_a_subclass_writes_beside_its_checkpoint_is_kept` and
+`test_what_a_hook_writes_beside_a_checkpoint_is_kept`
