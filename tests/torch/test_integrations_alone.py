@@ -1332,6 +1332,64 @@ def test_a_lightning_modules_own_choices_are_followed(group, frequency):
     assert_near(fit(group(), module), fit(None, module))
 
 
+def test_an_average_over_epochs_has_the_one_that_max_steps_cuts_short(group):
+    options = {"callback": Averaged, "max_steps": 8}
+    assert_near(fit(group(), **options), fit(None, **options))
+
+
+@pytest.mark.parametrize("first", [0, 2])
+@pytest.mark.parametrize(
+    ("kind", "hook"),
+    [(callbacks.EMAWeightAveraging, "on_train_batch_end"), (Averaged, "on_train_epoch_end")],
+)
+def test_an_average_whose_hook_leaves_out_an_update_is_refused(group, kind, hook, first):
+    def gated(self, trainer, *rest):
+        if trainer.current_epoch >= first:
+            getattr(kind, hook)(self, trainer, *rest)
+
+    late = type("Late", (kind,), {hook: gated})
+    if first:
+        with pytest.raises(ConfigError, match=f"{hook} of Late.*should_update"):
+            fit(group(), callback=late)
+    else:
+        assert_near(fit(group(), callback=late), fit(None, callback=late))
+
+
+@pytest.mark.xfail(reason="The average is lent by name.", raises=AssertionError, strict=True)
+def test_a_parameter_in_a_plain_list_is_validated_with_its_average(group):
+    class Listing(Module):
+        def on_train_start(self):
+            self.listed = [*self.parameters()]
+
+        def validation_step(self, batch):
+            self.seen.append(round(sum(each.sum() for each in self.listed).item(), 2))
+
+    options = {"callback": callbacks.EMAWeightAveraging, "num_sanity_val_steps": 0}
+    assert fit(group(), Listing, **options).seen == fit(None, Listing, **options).seen
+
+
+@pytest.mark.parametrize(
+    ("options", "hook", "refused"),
+    [
+        ({}, "on_train_epoch_end", True),
+        ({"max_steps": 8}, "on_train_epoch_end", False),
+        ({}, "on_train_end", False),
+    ],
+)
+def test_a_limit_that_is_raised_during_the_run_is_refused_if_it_matters(
+    group, options, hook, refused
+):
+    def extend(trainer, _):
+        trainer.fit_loop.max_epochs = 5
+
+    callback = functools.partial(callbacks.LambdaCallback, **{hook: extend})
+    if refused:
+        with pytest.raises(ConfigError, match="max_epochs"):
+            fit(group(), callback=callback)
+    else:
+        assert_near(*(fit(each, callback=callback, **options) for each in (group(), None)))
+
+
 def test_an_average_over_epochs_ends_as_lightnings(group):
     assert_near(fit(group(), callback=Averaged), fit(None, callback=Averaged))
 

@@ -35,7 +35,7 @@ __all__ = ["Group", "Strategy"]
 require_names(
     lightning,
     {
-        _FitLoop: "on_iteration_done",
+        _FitLoop: "on_iteration_done _should_accumulate",
         call: "_call_callback_hooks _call_lightning_module_hook",
         callbacks.EarlyStopping: "_should_skip_check",
     },
@@ -216,12 +216,25 @@ class Strategy(SingleDeviceStrategy):
             self._follow_steps(group.step)
         group.end()
 
+    def _require_limits(self) -> None:
+        """For a loop that begins an epoch. The group's run has the limits that it began with."""
+        replica, limits = self.group.replica, (self._trainer.max_steps, self._trainer.max_epochs)
+        counts = self.group.step, replica.sampler.epoch
+        goes_on = not any(0 <= limit <= at for limit, at in zip(limits, counts, strict=True))
+        if limits != self._limits and goes_on and not (replica.steps_left() or replica.stopped):
+            raise ConfigError(
+                f"max_epochs or max_steps was raised during the run, which ended as planned at "
+                f"step {self.group.step}. save_checkpoint() still works. Give the Trainer the "
+                "higher limit from the start, or call fit() again."
+            )
+
     def _batches(self) -> Iterator[Any]:
         """Those of one epoch. The loop goes by its counts, so they are set to the group's."""
         group, loop, accumulate = self.group, self._trainer.fit_loop, self._accumulate
         progress = loop.epoch_loop.batch_progress
         if group.share:
             raise _skipped_epoch(group.step)
+        self._require_limits()
         self._follow_epochs(started=True)
         group.begin_epoch()
         self._validation.begin_epoch()
