@@ -8,7 +8,7 @@ Subject: Connectors. Rank 2. Open.
 
 **Cause.** Lightning writes the average into the parameters. Joiners may be reading those, so a worker lends the modules the average's tensors by name.
 
-**Tried.** Nothing was built, for lack of time. To write in place, as 028297a did, would offer joiners the average as the group's weights. The copy that a schedule-free
-optimizer's `eval()` works on may serve here too.
+**Tried.** Nothing was built, for lack of time. To write in place, as 028297a did, would offer joiners the average as the group's weights. To point each parameter at the
+average's memory was not tried, and may do the same.
 
 **Test.** `tests/torch/test_integrations_alone.py::test_a_parameter_in_a_plain_list_is_validated_with_its_average`

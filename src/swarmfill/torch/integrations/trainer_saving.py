@@ -187,7 +187,7 @@ class Saving(transformers.Trainer):
 
     @contextlib.contextmanager
     def _showing_subclasses(self, draft: folders.Draft) -> Iterator[None]:
-        """One that adds to a checkpoint may look for it in `args.output_dir`, or write beside it."""
+        """One may look for the checkpoint in `args.output_dir`, or write beside it."""
         below = getattr(super()._save_checkpoint, "__func__", None)
         if below is transformers.Trainer._save_checkpoint:
             hiding = _PREFIX if self._saves_more() else ""  # Every name begins with that.
