@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill import Sampler
+from swarmfill.worker.bans import Bans
 from tests.worker.test_blame import Leases, beside_two_fatal_samples, outlasts
 
 
@@ -25,3 +26,12 @@ def test_two_samples_that_kill_silently_spare_the_last_of_five_workers():
 def test_the_last_worker_gives_back_a_later_epochs_batch_with_a_sample_that_has_raised():
     for sample in range(202):
         outlasts(Leases(Sampler(202, 4, epochs=3), "ab", held=10), {sample})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Bans count as of the report.")
+def test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipped():
+    group = Leases(Sampler(400, 4), "ab")
+    group.play()
+    Bans(group.sampler.state).ban(group.in_hand("a")[:1])
+    group.play()
+    assert group.sampler.skipped == 0
