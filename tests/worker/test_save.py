@@ -305,7 +305,7 @@ def test_a_notice_ends_a_stay_for_a_checkpoint(group, tmp_path, noticed):  # noq
             assert_holds(worker.save(tmp_path / "own"), worker.step, trainer)
         finally:
             finished.set()
-    assert pull.exception()
+        assert pull.exception()  # While its donor is there, or it would wait for another.
 
 
 @pytest.mark.timeout(60)
