@@ -27,7 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [An orderly leave stopped the run while the heir was sending a gradient](leave-behind-a-slow-gradient-ends-run.md) | Fixed |
 | 1 | [Behind NAT, an evaluation on the only open member stopped the run for good](busy-open-member-ends-the-run.md) | Fixed |
 | 1 | [Beside stable standbys, a change of the gradients' length was refused for ever](length-change-beside-stable-standbys.md) | Fixed |
-| 1 | [Dead voters are not replaced while the other voters' uplinks are full](vote-waits-behind-a-gradient.md) | Open |
+| 1 | [Dead voters were not replaced while the other voters' uplinks were full](vote-waits-behind-a-gradient.md) | Fixed |
 | 1 | [Leavers are killed before heirs on slow downlinks have the votes or the last step](leavers-killed-before-slow-heirs-hear.md) | Open |
 | 1 | [Leavers kept their votes until slow gradients had crossed, so the end of their notice stopped the run](leavers-outstay-their-notice.md) | Fixed |
 | 1 | [Losing the largest hidden lab while the only open member hangs stops the run](largest-lab-dies-during-a-hang.md) | Open |
@@ -38,6 +38,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Stable standbys that fell behind together all threw their votes away](busy-stable-standbys-end-the-run.md) | Fixed |
 | 1 | [The last open member kept the only vote while its trainer hung, so killing it stopped the run](hung-open-member-keeps-the-only-vote.md) | Fixed |
 | 1 | [The last step was lost if a voter had skipped it, and another was still receiving it](voter-that-jumped-counts-as-a-holder.md) | Fixed |
+| 1 | [The two spare voters of a hang could be in two labs of one region](spare-voters-span-two-labs.md) | Fixed |
 | 1 | [Two labs with one private subnet stopped the run for good](two-labs-one-subnet-stop-the-run.md) | Fixed |
 | 1 | [Under DiLoCo a joiner had no vote until its first round ended](diloco-joiners-get-no-vote.md) | Fixed |
 | 1 | [Votes went to newcomers that nobody could dial](proposer-dies-beside-hidden-voters.md) | Fixed |
@@ -64,7 +65,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
-| 3 | [After a hang and a short cut, a hidden member evicts everybody and locks out the open ones](hidden-member-evicts-both-open-ones.md) | Open |
+| 3 | [After a hang and a short cut, a hidden member evicted everybody and locked out the open ones](hidden-member-evicts-both-open-ones.md) | Fixed |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
 | 3 | [On an overloaded machine, members that could be dialled were called hidden](lagging-worker-finds-members-hidden.md) | Fixed |
 | 3 | [On too few cores, no sum in stripes ever ended](starved-members-finish-no-sum.md) | Fixed |
@@ -83,7 +84,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
-| 4 | [One of several joiners waits a whole step for its admission](joiner-waits-a-step-for-admission.md) | Open |
+| 4 | [One of several joiners pulls twice, and is admitted a step late](joiner-waits-a-step-for-admission.md) | Open |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
@@ -133,9 +134,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Open |
 | 3 | [A founder whose first arrays were read-only died at its first reload](founder-from-mapped-file-dies.md) | Fixed |
 | 3 | [A group that had shrunk under a budget could never be joined again](budget-group-cannot-grow-back.md) | Fixed |
+| 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
+| 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
+| 3 | [A resumed checkpoint stopped training for its whole length, with memory to spare](resumed-pull-stops-training.md) | Fixed |
 | 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
@@ -145,6 +149,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
+| 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
 
 ## Operators
@@ -162,6 +167,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A lock on the checkpoint's folder hung every writer](locked-folder-hangs-pull.md) | Fixed |
 | 1 | [A notice during the repair after `recover` saved the rejected bytes as `FILE`](abandoned-repair-saves-rejected-bytes.md) | Fixed |
 | 1 | [A notice of preemption was never acted on while `commit` waited for a lost majority](notice-while-commit-waits.md) | Fixed |
+| 1 | [A notice that came while training waited for a `pull` ended with no checkpoint](notice-during-a-stay.md) | Fixed |
 | 1 | [A run founded by mistake ended the real run's checkpoints](stray-run-ends-the-real-runs-checkpoints.md) | Fixed |
 | 1 | [A woken worker's save put a former, ruined run back in `FILE`](woken-worker-saves-former-run.md) | Fixed |
 | 1 | [After a refused repair, `save` wrote the rejected bytes as a step of the new run](refused-repair-saves-rejected-bytes.md) | Fixed |
@@ -173,6 +179,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Ranks saw a notice at different steps, and hung](preemption-notice-under-torchrun.md) | Fixed |
 | 1 | [Restarts filled the disk, and every later save failed](restarts-fill-disk-and-save-fails.md) | Fixed |
 | 1 | [Saves filled the disk with files that nothing might delete](small-disk-wedged-by-saves.md) | Fixed |
+| 1 | [Under DiLoCo with a sampler, a standby could not save the run's last copy on its notice](diloco-standby-cannot-save-the-last-copy.md) | Fixed |
 | 1 | [Under DiLoCo, a notice in a repair whose donors had died ended with no checkpoint](notice-in-failed-repair-hangs-diloco.md) | Fixed |
 | 1 | [Under a limit on address space, a state with NaN replaced a good file](memory-limit-lets-nan-replace-file.md) | Fixed |
 | 1 | [With no `flock`, saves at the same moment overwrote the last confirmed checkpoint](lockless-saves-overwrite-the-confirmed.md) | Fixed |
@@ -190,18 +197,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A damaged file was kept among the good earlier ones](damaged-file-among-the-earlier.md) | Fixed |
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
-| 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Open |
+| 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
+| 2 | [A notice went unheard while `batches` waited for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Open |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
+| 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Open |
 | 2 | [A standby that was behind did not hear its notice](lagging-standby-never-hears-its-notice.md) | Fixed |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
 | 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
+| 2 | [Any state took the name of a checkpoint that the writer was not allowed to read](unreadable-file-is-replaced.md) | Fixed |
 | 2 | [Commands run by root under a strict umask locked the service out of its credentials](root-umask-locks-worker-out.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
 | 2 | [No TLS key was ever updated](tls-keys-never-updated.md) | Fixed |
@@ -210,10 +220,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Of two runs that train, `pull` can save the one that was given up](two-live-runs-look-alike.md) | Open |
 | 2 | [On a machine that has never trained, the shipped job takes a bare mount point that is not in fstab for a new volume](new-machine-beside-bare-mount-point.md) | Open |
 | 2 | [Once a sound state had gained an infinity, each pull deleted the one before](lasting-infinity-deletes-history.md) | Fixed |
-| 2 | [One pull during a stall hands the timer to a lone stray](one-stall-hands-the-timer-to-a-stray.md) | Open |
+| 2 | [One pull during a stall hands the timer to a lone stray](one-stall-hands-the-timer-to-a-stray.md) | Fixed |
 | 2 | [One pull straight to a volume made the timer replace its link](direct-pull-cuts-link-to-volume.md) | Fixed |
 | 2 | [One unreadable sector killed `restore` and every `pull`](bad-sector-kills-pull.md) | Fixed |
 | 2 | [The shipped job began at step 0 beside a link to a volume that was not mounted](unmounted-checkpoint-founds-at-zero.md) | Fixed |
+| 2 | [The shipped units could not save through a link to a volume](units-cannot-write-to-a-linked-volume.md) | Fixed |
 | 2 | [Two operators whose calls share no survivor start two runs](two-operators-start-two-runs.md) | Open |
 | 2 | [With no file left to create, `pull` stopped saving for good](no-inode-stops-saving.md) | Fixed |
 | 2 | [With room for two checkpoints, one `worker.save` ends all saving](one-save-stops-all-checkpoints.md) | Open |
@@ -229,14 +240,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A checkpoint over a slow link stopped training, with memory to spare](checkpoint-stops-training.md) | Fixed |
 | 3 | [A dropped worker whose trainer hung blocked every `recover`](hung-leftover-blocks-recover.md) | Fixed |
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
+| 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
 | 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
-| 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Open |
+| 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
+| 3 | [`pull` ended in `KeyError` if a worker was replaced while it surveyed a stopped group](pull-crashes-on-a-replaced-worker.md) | Fixed |
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
+| 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
 | 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
@@ -272,11 +286,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [Two preemptions cut sound batches in half, and a loop that needed full ones lost every worker](two-preemptions-halve-sound-batches.md) | Fixed |
 | 1 | [Under Accelerate, one sample that raised ended every worker](accelerate-exception-counts-as-good-order.md) | Fixed |
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
+| 1 | [Under the DiLoCos, one bad sample in two epochs' batches ended every worker](fatal-sample-lent-in-two-epochs.md) | Fixed |
+| 1 | [With two bad samples, the last worker got a batch on which another had raised an exception](two-raising-samples-end-the-last-worker.md) | Fixed |
 | 1 | [`Lookahead` pulled a restored model back to its random start](lookahead-undoes-restore.md) | Fixed |
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
+| 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
 | 2 | [A founder's far too high rate counts in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Open |
 | 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |
 | 2 | [A gradient that an exception left behind counted in the next run](gradient-of-an-ended-block-counts-twice.md) | Fixed |
@@ -291,20 +308,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A sample that took 2 s longer than the rest was never used, and never counted](slow-sample-is-never-used.md) | Fixed |
 | 2 | [A scheduler that holds another was copied with the whole model, and froze the rate](nested-scheduler-is-deep-copied.md) | Fixed |
 | 2 | [A second `found` in one process trained a round's samples twice](founding-again-trains-samples-twice.md) | Fixed |
-| 2 | [A second `found` under streaming drops a sync that landed while the worker left](founding-again-drops-the-last-sync.md) | Open |
+| 2 | [A second `found` under streaming dropped a sync that landed while the worker left](founding-again-drops-the-last-sync.md) | Fixed |
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
 | 2 | [A worker whose gradients are wild at the group's rate is not held back](wild-gradients-pass.md) | Open |
 | 2 | [A worker with the same program was refused when its schedule restarted](same-program-refused-at-schedules-restart.md) | Fixed |
-| 2 | [A write that was undone makes a second `found` train a round twice](evaluation-before-founding-again-repeats-samples.md) | Open |
+| 2 | [A write that was undone made a second `found` train a round twice](evaluation-before-founding-again-repeats-samples.md) | Fixed |
 | 2 | [A wrong rate passed in a parameter group that did not have the highest](wrong-rate-in-a-lower-group.md) | Open |
 | 2 | [After a notice that was survived, the next did not reach the other ranks](second-notice-stays-with-one-rank.md) | Fixed |
 | 2 | [After a roll-back in one process, `found` added syncs that the worker had missed before](rollback-adds-missed-syncs.md) | Fixed |
 | 2 | [After an error in `after_step`, a half-changed state was saved](saved-hook-runs-twice.md) | Fixed |
 | 2 | [After an error in the middle of an optimizer's step, no worker can save](half-a-step-cannot-be-saved.md) | Open |
-| 2 | [An empty joiner's `Lookahead` pulls the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Open |
+| 2 | [An empty joiner's `Lookahead` pulled the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Fixed |
 | 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Open |
 | 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
+| 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
@@ -317,6 +335,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
+| 2 | [The last worker keeps a batch that it was lent before that became a danger](last-worker-keeps-a-lent-fatal-sample.md) | Open |
+| 2 | [Two fatal samples can end every worker of a small group that nobody refills](two-silent-samples-end-the-last-worker.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
@@ -341,12 +361,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A loader's process could free pinned memory that a join had left as garbage](pinned-stage-is-garbage.md) | Fixed |
 | 3 | [A loader's processes kept a second copy of the synced weights](loader-doubles-the-synced-state.md) | Fixed |
 | 3 | [A member that lagged kept its batches while all others idled](lagging-member-keeps-its-batches.md) | Fixed |
+| 3 | [A model with a TorchScript module ended in a bare `TypeError`](torchscript-module-bare-error.md) | Fixed |
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queues behind the trainer's stream](stuck-stream-holds-up-group.md) | Open |
+| 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Open |
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
 | 3 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Open |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
@@ -358,6 +380,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
+| 4 | [Under DiLoCo, `skipped` can count samples that were trained on](skipped-counts-trained-samples.md) | Open |
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
 | 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
 | 4 | [With two samplers in the state, a sound gradient after a `poll` was left out](second-sampler-drops-gradient-after-poll.md) | Fixed |
@@ -369,6 +392,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A Lightning resume skipped the last epoch](lightning-resume-skips-last-epoch.md) | Fixed |
 | 1 | [A `Trainer` subclass that added a file to its checkpoint ended the whole run](subclass-cannot-add-to-checkpoint.md) | Fixed |
 | 1 | [A `break` in one Accelerate epoch ended the whole run in silence](accelerate-break-ends-the-run.md) | Fixed |
+| 1 | [A `max_epochs` that a hook had raised was ignored](lightning-raised-max-epochs-ignored.md) | Fixed |
+| 1 | [A callback could not call a checkpoint off, and the best one was rotated away](trainer-ignores-veto-of-save.md) | Fixed |
 | 1 | [A kill during `save_state` over an earlier folder left a mix of two steps](killed-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [A kill during rotation left only a checkpoint that was refused](trainer-killed-while-rotating.md) | Fixed |
 | 1 | [A new writer began Accelerate's checkpoint numbers again at 0](accelerate-checkpoint-numbers.md) | Fixed |
@@ -376,6 +401,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A replacement deleted the best checkpoint](trainer-replacement-deletes-best.md) | Fixed |
 | 1 | [A resume with another number of workers ran past its schedule, or short of it](resume-with-more-workers.md) | Fixed |
 | 1 | [A schedule-free run was exported at its training point](export-of-schedule-free-run.md) | Fixed |
+| 1 | [A second `fit` after a reset of the epochs trained nothing](lightning-fit-after-reset-trains-nothing.md) | Fixed |
 | 1 | [A stage that ended by `break` was joined by the next stage](stage-ended-by-break-is-joined.md) | Fixed |
 | 1 | [A writer that was paused among `save_state`'s renames later spoiled a newer checkpoint](paused-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [An exported LoRA model loaded as random weights](export-of-lora-is-random.md) | Fixed |
@@ -391,21 +417,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [With val_check_interval, Lightning never validated or saved the end of the run](lightning-final-model-not-saved.md) | Fixed |
 | 1 | [Workers joined the end of the first stage's run in place of the second](second-stage-joins-the-first.md) | Fixed |
 | 2 | [A Lightning hook's look at the training loader shifted `current_epoch`, or ended the run](lightning-look-shifts-the-epoch.md) | Fixed |
-| 2 | [A Lightning joiner may count one validation twice in a program's own callback](lightning-joiner-counts-a-validation-twice.md) | Open |
+| 2 | [A Lightning joiner may count one validation twice in a program's own callback](lightning-joiner-counts-a-validation-twice.md) | Fixed |
 | 2 | [A Lightning scheduler's `frequency` was counted in steps](lightning-frequency-counts-batches.md) | Fixed |
 | 2 | [A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled](stand-in-folder-breaks-subclass.md) | Fixed |
 | 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
-| 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Open |
+| 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
 | 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Open |
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
 | 2 | [A loader that reorders its batches, or changes in a later epoch, passed its trial](loaders-own-order-ignored-again.md) | Fixed |
 | 2 | [A loader that tells its collator the epoch passed its trial](loader-sets-its-collator-unseen.md) | Fixed |
-| 2 | [A loader's `__iter__` that changes its collator from outside goes unseen](loader-changes-outer-state-unseen.md) | Open |
+| 2 | [A loader's `__iter__` that changes its collator from outside goes unseen](loader-changes-outer-state-unseen.md) | Fixed |
 | 2 | [A loader's own sampler or `__iter__` was replaced in silence](sampler-of-own-is-replaced.md) | Fixed |
+| 2 | [A parameter that is reached through a plain list is validated without its average](listed-parameter-misses-its-average.md) | Open |
 | 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
 | 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Open |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
@@ -428,6 +455,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [One optimizer's step also moved those that the loop did not step](accelerate-steps-every-optimizer.md) | Fixed |
 | 2 | [Reseeding the joiners made workers disagree on the data](reseeded-joiners-shuffle-apart.md) | Fixed |
 | 2 | [The group applied a gradient that Lightning's `optimizer_step` had rejected](lightning-applies-a-rejected-gradient.md) | Fixed |
+| 2 | [The group's average was not Lightning's for a gated hook, or an epoch that was cut short](lightning-average-differs.md) | Fixed |
 | 2 | [The hooks of `save_state` got a `Path` in the place of the program's `str`](save-hook-gets-a-path.md) | Fixed |
 | 2 | [The tools' checkpoints did not carry the revocations](tools-checkpoints-lack-revocations.md) | Fixed |
 | 2 | [Under Accelerate, a change of `gradient_accumulation_steps` was ignored](accelerate-accumulation-change-ignored.md) | Fixed |
@@ -437,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Under Accelerate, the argument of `scheduler.step` was dropped](accelerate-scheduler-argument-ignored.md) | Fixed |
 | 2 | [Under Lightning, a worker with no batch in an epoch could stop a run that was improving](idle-epoch-counts-an-old-metric.md) | Fixed |
 | 2 | [What a callback did to the data set at an epoch's start came late](trainer-epoch-callback-comes-late.md) | Fixed |
+| 2 | [What a save wrote beside its checkpoint's folder was deleted](files-beside-checkpoint-are-deleted.md) | Fixed |
 | 2 | [With `drop_last`, one bad sample cost its whole batch](drop-last-drops-sound-batches.md) | Fixed |
 | 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
@@ -444,6 +473,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`export --force` deleted a program's own `config.json`](export-deletes-own-config.md) | Fixed |
 | 2 | [`export --force` of a LoRA run kept an older model's `config.json`](export-leaves-an-older-models-config.md) | Fixed |
 | 2 | [`export --force` of an adapter or a wrapper deleted a program's own `config.json`](export-deletes-own-config-beside-adapter.md) | Fixed |
+| 2 | [`on_save` was never called for a subclass that writes its checkpoints by itself](trainer-on-save-not-called.md) | Fixed |
 | 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
 | 3 | [A Lightning joiner died if its first epoch had no batch left for it](joiner-has-no-metric-to-stop-by.md) | Fixed |
 | 3 | [A Lightning replacement did not validate its first epoch, and died for lack of a metric](replacement-skips-an-epochs-validation.md) | Fixed |
