@@ -66,6 +66,7 @@ Few of the failures were in new code: a busier suite reached old races.
 | `unknown encoding: idna` where a lack of memory was expected. | The cap hit the sidecar's last imports. | The test first asks for its status. |
 | Every link to one member was dropped, 71 times. | The lead had passed to the member whose total the test spoils. | It spoils one that does not lead. |
 | A standby of two ranks was refused, since its replay did not gain on the group. | The test's founder never rested. With two busy loops on the standby's core it failed 3 times in 3. | The founder rests 0.1 s between steps, and it passed beside eight. |
+| The test of a standby's last copy waited 200 s for its founder to end. | The same: the standby had been refused, and the founder, which never rested, waited for it. With two busy loops on the standby's core, 4 of its 8 cases failed. A pull's last wait in another test was blamed first. | The same rest, and all 8 passed. |
 | A pull of an 80 MB value got no answer in 30 s. | The donor compresses a description, and noise takes it 3 s on an idle core. | I first made the value repeat, which only hid it. The donor no longer compresses a description of over 16 MiB. |
 
 Two tests came near the limit of 300 s on two busy cores. The stand-in's twelve group tests ran as one, and are now three.

@@ -157,6 +157,7 @@ def lone_member(config, scheme, folder, length, killed):
             job.step(worker)
             if worker.step > 8:
                 tell(folder / "trained")
+                time.sleep(0.1)  # Or a standby on a busy core could not gain on it.
         if killed:
             worker.core._engine.sidecar._process.result().kill()
             die()

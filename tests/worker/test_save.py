@@ -299,6 +299,7 @@ def test_a_notice_ends_a_stay_for_a_checkpoint(group, tmp_path, noticed):  # noq
         pull = group.threads.submit(checkpoint.pull, config, tmp_path / "pulled", on_progress=crawl)
         try:
             while not noticed.is_set():
+                assert not pull.done(), pull.result()
                 worker.commit(np.ones(4))
             for _ in range(2):
                 worker.commit(np.ones(4))
