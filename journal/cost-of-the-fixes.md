@@ -1,4 +1,4 @@
-# What the fixes cost a join
+# What the fixes cost a join and a step
 
 Each entry in [bugs/](bugs/README.md) says what its fix cost in availability, format or protocol. This one has their sum in time, for a
 join of 300 MB. The command was `python benchmarks/joins.py scenarios/mixed.json scenarios/far.json`, with the lab's own trainer on
@@ -21,3 +21,15 @@ The same command ran again after the later fixes. Its host was busy during the f
 | the group's longest step, in `far.json` | 560, 450, 535 | 731, 477, 437 |
 
 No cost to a join shows above that noise.
+
+A third comparison added a step with nobody joining: `python -m benchmarks.audits --gb 0.3 --steps 150 --step-ms 100`, whose three
+trainers wait for 100 ms in each step. The processors waited 54 s in all during the second run of 591126c, and up to 17 s in the others.
+
+| ms, in each of three runs | 028297a | 591126c |
+| --- | --- | --- |
+| p95 join | 750, 842, 866 | 798, 981, 751 |
+| the group's longest step, in `far.json` | 465, 497, 529 | 445, 746, 459 |
+| median step with nobody joining | 106.7, 107.6, 107.4 | 108.6, 107.7, 107.4 |
+| ... p99 | 113.8, 112.7, 116.9 | 113.7, 112.5, 112.1 |
+
+Neither shows a cost above the noise. Large states and PyTorch were not compared.
