@@ -1,4 +1,4 @@
-# A parameter that is reached through a plain list is validated without its average
+# A parameter that is not reached through its module is validated without its average
 
 Subject: Connectors. Rank 2. Open.
 
@@ -8,7 +8,11 @@ Subject: Connectors. Rank 2. Open.
 
 **Cause.** Lightning writes the average into the parameters. Joiners may be reading those, so a worker lends the modules the average's tensors by name.
 
-**Tried.** Nothing was built, for lack of time. To write in place, as 028297a did, would offer joiners the average as the group's weights. To point each parameter at the
-average's memory was not tried, and may do the same.
+**Fixed in part.** A module's attribute that is a list, tuple or dict of nothing but the model's tensors is lent too. It is replaced by a copy, since an optimizer may share it.
+A parameter in a closure, in another object, or in a nested or mixed container is still missed.
 
-**Test.** `tests/torch/test_integrations_alone.py::test_a_parameter_in_a_plain_list_is_validated_with_its_average`
+**Options that lost.** Neither was built. The group's state is read through the parameters, so to write in place, as 028297a did, or to point them at the average's
+memory, changes what a donor serves. A donor notices such a swap only on the CPU, and serves nothing while it lasts.
+
+**Test.** `tests/torch/test_integrations_alone.py::test_a_parameter_in_a_plain_object_is_validated_with_its_average` is expected to fail.
+`test_a_parameter_in_a_plain_list_is_validated_with_its_average` shows the part that is fixed.

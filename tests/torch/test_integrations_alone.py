@@ -228,6 +228,56 @@ def test_what_a_hook_writes_beside_a_checkpoint_is_kept(group, name):
     assert Path("checkpoints/log").read_text() == "123"
 
 
+def saving_with(own, hook, name="step{}"):
+    def turn(loop, batch):
+        loop.usual(batch)
+        if own.step <= 3:
+            loop.accelerator.save_state(name and f"checkpoints/{name.format(own.step)}")
+
+    loop = Loop(own)
+    loop.accelerator.project_configuration.set_directories(".")
+    loop.accelerator.project_configuration.automatic_checkpoint_naming = not name
+    loop.accelerator.register_save_state_pre_hook(lambda _, __, folder: hook(Path(folder)))
+    loop.run(turn)
+
+
+@pytest.mark.xfail(reason="A hook is shown no folders.", raises=AssertionError, strict=True)
+def test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint(group):
+    def note(folder):
+        (folder.parent / "logs").mkdir(exist_ok=True)
+        with (folder.parent / "logs/saves").open("a") as file:
+            file.write(str(own.step))
+
+    saving_with(own := group(), note)
+    assert Path("checkpoints/logs/saves").read_text() == "123"
+
+
+def test_a_hook_replaces_a_folder_beside_a_checkpoint(group):
+    def renew(folder):
+        if (last := folder.parent / "last").exists():
+            shutil.rmtree(last)
+        last.mkdir()
+        (last / "step").write_text(str(own.step))
+
+    saving_with(own := group(), renew)
+    assert Path("checkpoints/last/step").read_text() == "3"
+
+
+@pytest.mark.parametrize(
+    ("name", "last"), [("step{}", "step3"), ("last/", "last"), (None, "checkpoint_2")]
+)
+def test_a_hook_is_given_a_folder_of_the_name_that_was_asked_for(group, name, last):
+    def mark(folder):
+        Path(f"{folder}.json").write_text(str(own.step))
+        (folder.parent / "link").unlink(missing_ok=True)
+        (folder.parent / "link").symlink_to(folder.absolute())
+
+    saving_with(own := group(), mark, name)
+    assert Path(f"checkpoints/{last}.json").read_text() == "3"
+    assert Path("checkpoints/link").samefile(f"checkpoints/{last}")
+    assert folders.stamp_of(Path("checkpoints/link")).step == 3
+
+
 def test_a_checkpoint_for_a_preemption_resumes(group):
     class Notice(transformers.TrainerCallback):
         def on_step_begin(self, args, state, control, **_):
@@ -1219,6 +1269,14 @@ def fit(group, module=Judged, loader=None, resume=None, callback=None, **options
     return module
 
 
+def gated(kind, hook, first):
+    def late(self, trainer, *rest):
+        if trainer.current_epoch >= first:
+            getattr(kind, hook)(self, trainer, *rest)
+
+    return type("Late", (kind,), {hook: late})
+
+
 class Averaged(callbacks.WeightAveraging):
     def should_update(self, step_idx=None, epoch_idx=None):
         return epoch_idx is not None
@@ -1342,30 +1400,50 @@ def test_an_average_over_epochs_has_the_one_that_max_steps_cuts_short(group):
     ("kind", "hook"),
     [(callbacks.EMAWeightAveraging, "on_train_batch_end"), (Averaged, "on_train_epoch_end")],
 )
-def test_an_average_whose_hook_leaves_out_an_update_is_refused(group, kind, hook, first):
-    def gated(self, trainer, *rest):
-        if trainer.current_epoch >= first:
-            getattr(kind, hook)(self, trainer, *rest)
+def test_a_lone_workers_hook_may_leave_out_an_update_of_its_average(group, kind, hook, first):
+    late = gated(kind, hook, first)
+    ours, plain = fit(group(), callback=late), fit(None, callback=late)
+    assert ours.seen == plain.seen
+    assert_near(ours, plain)
 
-    late = type("Late", (kind,), {hook: gated})
-    if first:
-        with pytest.raises(ConfigError, match=f"{hook} of Late.*should_update"):
-            fit(group(), callback=late)
-    else:
-        assert_near(fit(group(), callback=late), fit(None, callback=late))
+
+def test_nobody_joins_a_lone_worker_that_keeps_its_average_by_itself(group):
+    (joiner := group()).founds = False
+    with pytest.raises(ConfigError, match=r"Late has its own on_train_epoch_end.*should_update"):
+        fit(joiner, callback=gated(Averaged, "on_train_epoch_end", 2))
+
+
+@pytest.mark.parametrize("step", [3, 6, 8, 18])
+def test_an_average_over_epochs_has_the_one_that_a_request_to_stop_cuts_short(group, step):
+    class Stopping(Judged):
+        def on_train_batch_end(self, *_):
+            self.trainer.should_stop |= self.global_step == step
+
+    assert_near(*(fit(each, Stopping, callback=Averaged) for each in (group(), None)))
+
+
+def validated_through(group, hold, read):
+    class Holding(Module):
+        def on_train_start(self):
+            self.held = hold(dict(self.named_parameters()))
+
+        def validation_step(self, batch):
+            self.seen.append(round(sum(each.sum() for each in read(self.held)).item(), 2))
+
+    module = fit(group, Holding, callback=callbacks.EMAWeightAveraging, num_sanity_val_steps=0)
+    return module.seen, [*map(id, read(module.held))] == [*map(id, module.parameters())]
+
+
+@pytest.mark.parametrize("kind", [list, tuple, dict])
+def test_a_parameter_in_a_plain_list_is_validated_with_its_average(group, kind):
+    way = (dict, dict.values) if kind is dict else (lambda named: kind(named.values()), iter)
+    assert validated_through(group(), *way) == validated_through(None, *way)
 
 
 @pytest.mark.xfail(reason="The average is lent by name.", raises=AssertionError, strict=True)
-def test_a_parameter_in_a_plain_list_is_validated_with_its_average(group):
-    class Listing(Module):
-        def on_train_start(self):
-            self.listed = [*self.parameters()]
-
-        def validation_step(self, batch):
-            self.seen.append(round(sum(each.sum() for each in self.listed).item(), 2))
-
-    options = {"callback": callbacks.EMAWeightAveraging, "num_sanity_val_steps": 0}
-    assert fit(group(), Listing, **options).seen == fit(None, Listing, **options).seen
+def test_a_parameter_in_a_plain_object_is_validated_with_its_average(group):
+    way = lambda named: SimpleNamespace(**named), lambda held: vars(held).values()
+    assert validated_through(group(), *way) == validated_through(None, *way)
 
 
 @pytest.mark.parametrize(

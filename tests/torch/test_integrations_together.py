@@ -25,7 +25,15 @@ from tests.torch.test_integrations import (
     trainer_of,
     transformers,
 )
-from tests.torch.test_integrations_alone import Judged, Loop, clips_by_value, fit, numbering
+from tests.torch.test_integrations_alone import (
+    Averaged,
+    Judged,
+    Loop,
+    clips_by_value,
+    fit,
+    gated,
+    numbering,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -125,6 +133,23 @@ def test_a_checkpoint_that_was_called_off_is_not_made_up_when_its_writer_goes(al
     options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "save_total_limit": 1}
     trainer = trainer_of(alone(), max_steps=6, **options)
     trainer.add_callback(hooks(on_evaluate=decide, on_step_end=depart))
+    trainer.train()
+    assert os.listdir("out") == ["checkpoint-2"]
+
+
+@pytest.mark.xfail(reason="No hook runs before it.", raises=AssertionError, strict=True)
+def test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluations(alone):  # noqa: F811
+    def decide(step, control):
+        control.should_save &= step == 2
+
+    def sit_out_step_4_and_lose_its_writer(step, _):
+        if step == 5:
+            trainer._due = trainer.group.stamp._replace(step=4, writer="another")
+            trainer._orphaned = True
+
+    options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "save_total_limit": 1}
+    trainer = trainer_of(alone(), max_steps=6, **options)
+    trainer.add_callback(hooks(on_evaluate=decide, on_step_end=sit_out_step_4_and_lose_its_writer))
     trainer.train()
     assert os.listdir("out") == ["checkpoint-2"]
 
@@ -377,6 +402,33 @@ def test_lightning_validates_the_end_of_an_epoch_that_is_shorter_than_planned(to
 
     (end, first), (_, second) = together(work)
     assert max(first, second) == end
+
+
+@pytest.mark.parametrize("first", [0, 2])
+@pytest.mark.parametrize("hook", ["on_train_batch_end", "on_train_epoch_end"])
+def test_an_average_whose_hook_leaves_out_an_update_is_refused(together, hook, first):
+    kind = Averaged if "epoch" in hook else lightning.pytorch.callbacks.EMAWeightAveraging
+
+    def work(group, _):
+        if not first:
+            return fit(group(), callback=gated(kind, hook, first)).state_dict()
+        with pytest.raises(ConfigError, match=f"{hook} of Late.*should_update"):
+            fit(group(), callback=gated(kind, hook, first))
+        return {}
+
+    torch.testing.assert_close(*together(work), rtol=0, atol=0)
+
+
+def test_workers_that_stop_early_within_an_epoch_end_with_one_average(together):
+    def both():
+        return [Averaged(), lightning.pytorch.callbacks.EarlyStopping("loss", 9.0, 1)]
+
+    def work(group, _):
+        module = fit(group(), callback=both, val_check_interval=2, check_val_every_n_epoch=None)
+        assert (module.global_step, module.trainer.callbacks[0]._average_model.n_averaged) == (2, 1)
+        return module.state_dict()
+
+    torch.testing.assert_close(*together(work), rtol=0, atol=0)
 
 
 @pytest.mark.parametrize("stops", [False, True], ids=["average", "early stopping"])

@@ -8,7 +8,7 @@ import math
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -186,10 +186,10 @@ class Accelerator(accelerate.Accelerator):
         def write(draft: folders.Draft) -> None:
             project.automatic_checkpoint_naming = False
             as_path = isinstance(output_dir, Path) and not automatic  # As the hooks expect it.
-            folder = draft.folder if as_path else str(draft.folder)
-            place = Path(self.project_dir, "checkpoints", _NUMBERED) if automatic else output_dir
+            place = self._next_numbered() if automatic else Path(output_dir)
             try:
-                with self._showing_hooks(draft, Path(place).absolute().parent):
+                with self._showing_hooks(draft, place.absolute()):
+                    folder = draft.folder if as_path else str(draft.folder)
                     super(Accelerator, self).save_state(folder, *args, **kwargs)
             finally:
                 project.automatic_checkpoint_naming = automatic
@@ -277,12 +277,21 @@ class Accelerator(accelerate.Accelerator):
         ours = self._progress, self.scaler, *modules
         return isinstance(registered, stepped) or any(registered is each for each in ours)
 
-    def _showing_hooks(self, draft: folders.Draft, around: Path) -> AbstractContextManager[None]:
-        """A hook may write beside the folder that it is given."""
+    @contextmanager
+    def _showing_hooks(self, draft: folders.Draft, place: Path) -> Iterator[None]:
+        """A hook may write beside the folder that it is given, and use that folder's name."""
         if not self._save_model_state_pre_hook:
-            return nullcontext()
-        around.mkdir(parents=True, exist_ok=True)
-        return draft.posing_as(around, hiding=draft.folder.name, folders=False)
+            yield
+            return
+        place.parent.mkdir(parents=True, exist_ok=True)
+        hiding = draft.folder.name
+        with draft.named(place.name), draft.posing_as(place.parent, hiding, folders=False):
+            yield
+
+    def _next_numbered(self) -> Path:
+        after = (each + 1 for each in self._numbered().values())
+        number = max([self.project_configuration.iteration, *after])
+        return Path(self.project_dir, "checkpoints", f"{_NUMBERED}{number}")
 
     def _numbered(self) -> dict[Path, int]:
         return folders.numbered(Path(self.project_dir, "checkpoints"), _NUMBERED)

@@ -20,33 +20,43 @@ class Averaging:
         self._module, self._group = trainer.lightning_module, group
         kind = getattr(callbacks, "WeightAveraging", ())
         self._callbacks: list[Any] = [each for each in trainer.callbacks if isinstance(each, kind)]
-        self._rules = [each.should_update for each in self._callbacks]
+        own = [each for each in self._callbacks if group.size == 1 and _own_hooks(each)]
+        if own and not group.founds:
+            raise ConfigError(
+                f"{type(own[0]).__name__} has its own {_own_hooks(own[0])[0]}, so the founder of a "
+                "run of size 1 keeps that average by itself, and nobody can join. Nothing was "
+                "started. Decide in should_update, and move the rest to another callback."
+            )
+        self._rules = [(each, each.should_update) for each in self._callbacks if each not in own]
+        """The callbacks whose average is the group's."""
         self._undo = contextlib.ExitStack()
         self._updated: dict[tuple[int, str], int] = {}
         """By a callback's `id` and the kind of index: that of the group's last update."""
         self._asked = False
+        self._asked_at_epoch: dict[int, bool] = {}
 
     def options(self) -> dict[str, Any]:
         """For `Replica`."""
-        if not self._callbacks:
+        if not self._rules:
             return {}
-        ours = {f"average{at}": each._average_model for at, each in enumerate(self._callbacks)}
+        ours = {f"average{at}": each._average_model for at, (each, _) in enumerate(self._rules)}
         extra = {**(self._group.options.get("extra") or {}), **ours}
         return {"extra": extra, "after_step": self._after_step}
 
     def take_over(self, leave: Callable[[], object]) -> None:
-        """The callbacks then change neither the average nor, until they `leave`, the weights."""
+        """Until they `leave`, callbacks change neither the group's average nor the weights."""
         for each in self._callbacks:
             self._undo.callback((swap := _Swap(each._average_model.module)).undo)
+            rule = next((rule for shared, rule in self._rules if shared is each), None)
             own = {
-                "should_update": self._decline,
                 "_swap_models": swap,
                 "_copy_average_to_current": functools.partial(
-                    _after, leave, each._copy_average_to_current
+                    self._end, leave, each, rule, each._copy_average_to_current
                 ),
             }
-            for hook in _HOOKS:
-                if getattr(type(each), hook) is not getattr(callbacks.WeightAveraging, hook):
+            if rule:
+                own["should_update"] = self._decline
+                for hook in _own_hooks(each):
                     own[hook] = functools.partial(self._watch, each, hook)
             for name, method in own.items():
                 setattr(each, name, method)
@@ -54,6 +64,18 @@ class Averaging:
 
     def hand_back(self) -> None:
         self._undo.close()
+
+    def _end(
+        self, leave: Callable[[], object], each: Any, rule: Any, copy: Any, model: Any
+    ) -> None:
+        """Lightning also takes in an epoch that a request to stop has cut short."""
+        leave()
+        replica = self._group.replica
+        cut = replica.epoch_step and (replica.stopped or replica.steps_left())
+        asked = rule and cut and self._asked_at_epoch.get(id(each), True)
+        if asked and rule(epoch_idx=replica.sampler.epoch):
+            each._average_model.update_parameters(model)
+        copy(model)
 
     def _decline(self, *_: object, **__: object) -> bool:
         self._asked = True
@@ -71,6 +93,8 @@ class Averaging:
             getattr(type(each), hook)(each, trainer, *args, **kwargs)
         finally:
             each._latest_update_step = latest
+        if not by_step:
+            self._asked_at_epoch[id(each)] = self._asked
         if due and not self._asked:
             raise ConfigError(
                 f"The {hook} of {type(each).__name__} has left out an update of the average, which "
@@ -83,7 +107,7 @@ class Averaging:
         if not (epochs or replica.steps_left()):  # Lightning ends the one that is cut short too.
             epochs.append(replica.sampler.epoch)
         places = [("step_idx", step - 1), *(("epoch_idx", epoch) for epoch in epochs)]
-        for each, is_due in zip(self._callbacks, self._rules, strict=True):
+        for each, is_due in self._rules:
             for kind, index in [(kind, at) for kind, at in places if is_due(**{kind: at})]:
                 self._updated[id(each), kind] = index
                 each._average_model.update_parameters(self._module)
@@ -103,13 +127,20 @@ class _Swap:
         if self._own:
             self.undo()
             return
+        loans = {}
         for ours, theirs in zip(model.modules(), self._average.modules(), strict=False):
             for kind in ("_parameters", "_buffers"):
                 held, lent = getattr(ours, kind), getattr(theirs, kind)
                 for key in held.keys() & lent.keys():
                     if held[key] is not None and lent[key] is not None:
                         self._own.append((held, key, held[key]))
-                        held[key] = lent[key].to(held[key].device)
+                        loans[id(held[key])] = loan = lent[key].to(held[key].device)
+                        held[key] = loan
+        for held in [module.__dict__ for module in model.modules()]:
+            for key, plain in list(held.items()):
+                if (loan := _loan_for(plain, loans)) is not None:
+                    self._own.append((held, key, plain))
+                    held[key] = loan
 
     def undo(self) -> None:
         while self._own:
@@ -117,6 +148,16 @@ class _Swap:
             held[key] = tensor
 
 
-def _after(first: Callable[[], object], then: Callable[[Any], object], model: Any) -> None:
-    first()
-    then(model)
+def _loan_for(plain: Any, loans: dict[int, Any]) -> Any:
+    """A copy of a list, tuple or dict that holds only lent tensors. An optimizer may share it."""
+    kind = type(plain)
+    items = plain.values() if kind is dict else plain if kind in (list, tuple) else ()
+    if not (items and all(id(each) in loans for each in items)):
+        return None
+    lent = [loans[id(each)] for each in items]
+    return dict(zip(plain, lent, strict=True)) if kind is dict else kind(lent)
+
+
+def _own_hooks(callback: Any) -> list[str]:
+    kind, base = type(callback), callbacks.WeightAveraging
+    return [hook for hook in _HOOKS if getattr(kind, hook) is not getattr(base, hook)]

@@ -137,6 +137,18 @@ class Draft:
             if each.name not in (self.folder.name, _HELD):
                 _bring_home(each, root, home)
 
+    @contextlib.contextmanager
+    def named(self, name: str) -> Iterator[None]:
+        """For code that writes `folder`, and makes other names from that of the checkpoint."""
+        usual = self.folder
+        if name not in ("", "..", _HELD, _MERGING):
+            self.folder = self.root / name
+        try:
+            yield
+            self.folder.rename(usual)
+        finally:
+            self.folder = usual
+
     def displace(self, target: Path) -> None:
         """Takes the place of another checkpoint, of which nothing stays."""
         with contextlib.suppress(FileNotFoundError):
