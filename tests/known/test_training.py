@@ -20,6 +20,7 @@ from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # no
 from tests.torch.programs import Rotary
 from tests.torch.runs import DATA, Run, plain
 from tests.torch.support import send
+from tests.torch.test_inner import Anchored, Job
 
 
 def known(reason, raises=AssertionError):
@@ -172,3 +173,21 @@ def test_a_frozen_weight_may_be_parametrized_for_each_forward_pass(configs):  # 
         model(torch.ones(2)).sum().backward()
         parametrize.remove_parametrizations(model, "weight", leave_parametrized=False)
         worker.commit()
+
+
+class AnchoredAtOnce(Anchored):
+    def __init__(self, params, lr):
+        super().__init__(params, lr)
+        for param in self.param_groups[0]["params"]:
+            self.state[param]["first"] = param.detach().clone()
+
+
+@known("An inner optimizer's state is local, so no load gives it the founder's reference.")
+def test_an_optimizer_does_not_decay_towards_a_random_start(configs, tmp_path):  # noqa: F811
+    founder, later = (Job("diloco", AnchoredAtOnce, seed=seed) for seed in (0, 1))
+    with founder.replica.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+    step = swarmfill.restore(later.replica.state, path)
+    with later.replica.found(configs[0], step=step) as worker:
+        later.step(worker, 0.0)
+    torch.testing.assert_close(later.weights(), founder.weights())

@@ -188,13 +188,13 @@ def test_no_sync_moves_the_weights_that_an_optimizer_decays_towards(configs, sch
     assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
 
 
-@pytest.mark.parametrize("slow", ["MADGRAD", "Lookahead"])
+@pytest.mark.parametrize("slow", ["MADGRAD", 200, 300, 10_000])
 def test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one(slow):
     third, params = pytest.importorskip("pytorch_optimizer"), nn.Linear(5, 3).parameters()
     if slow == "MADGRAD":
         assert keys_of_copies(third.MADGRAD(params, momentum=0.99))
     else:
-        assert keys_of_copies(third.Lookahead(torch.optim.SGD(params), k=200))
+        assert keys_of_copies(third.Lookahead(torch.optim.SGD(params), k=slow))
 
 
 class Early(Listing):

@@ -61,15 +61,24 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
 def _is_reference(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
     """Whether it is a constant of the objective, such as the pretrained weights of L2-SP.
 
-    That pulls in proportion to the rate. A working copy changes, or pulls back at any rate.
+    That pulls in proportion to the rate. A working copy changes, or pulls back at any rate, or
+    waits for longer than any trial and does not pull meanwhile.
     """
     try:
         with torch.enable_grad():
             here, there = (_Trial(optimizer, far, False, _TINY_RATE) for far in (0, 1))
-            return here.stays(key, others, there)
+            return here.stays(key, others, there) and _pulls(optimizer, key, others)
     except Exception:
         log.debug("The inner optimizer cannot be tried at a tiny rate.", exc_info=True)
         return False
+
+
+def _pulls(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
+    """Whether it has any say in the next steps. The rate is high, so that a weak pull shows."""
+    there, left, moved = (_Trial(optimizer, far, rate=1.0) for far in (1, 0, 0))
+    left.move(others, there)
+    moved.move(others | {key}, there)
+    return not torch.equal(left.end(), moved.end())
 
 
 def _undoes(optimizer: Optimizer, keys: frozenset[Key], decays: bool) -> bool:

@@ -1,0 +1,15 @@
+# An inner optimizer that takes its reference when it is made decays towards a joiner's random start
+
+Subject: Training. Rank 2. Open.
+
+**Found by** an independent test of the fixes to training, by a model. 028297a does the same.
+
+**How it shows.** An L2-SP optimizer copies the weights in `__init__`. The founder has the pretrained 1.0, and the joiner a random start. With no loss the group's weights go to 0.5 under both DiLoCos,
+and nothing is logged. A restore does the same. A program that loads the pretrained weights on every worker is right.
+
+**Cause.** The inner optimizer's state is local, and [a reference is left alone](diloco-moves-reference-weights.md).
+
+**Why it stays.** Moving references with the model hid this, but gave a wrong optimum to the program that is right, which 028297a trains correctly. So that fix was not undone. Filling a reference at each load would
+also overwrite a late joiner's true one. The founder's reference, or a checksum of it, would have to be in the state. That was not built.
+
+**Test.** `tests/known/test_training.py::test_an_optimizer_does_not_decay_towards_a_random_start`, which is expected to fail.
