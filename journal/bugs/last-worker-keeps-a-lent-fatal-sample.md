@@ -1,13 +1,20 @@
 # The last worker keeps a batch that it was lent before that became a danger
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 1. Open.
 
 **Found by** an independent test of the clients, by a model. It is what is left of [a sample in two epochs' batches](fatal-sample-lent-in-two-epochs.md).
 
-**How it shows.** Under either DiLoCo, one of a pair raises on a sample near an epoch's end. The other already holds the next epoch's batch with that sample, and dies too. That takes a data set
-of few leases. The same goes for a suspect that a worker was lent just before its last companion went, and for a sample that kills silently.
+**How it showed.** Under either DiLoCo, one of a pair raises on a sample near an epoch's end. The other already holds the next epoch's batch with that sample, and dies too. That takes a data set
+of few leases.
 
-**Not tried.** The last worker's lease could be ended when it holds such a batch. Under streaming that drops its unsent work, and it still races with a trainer that reaches the batch before the
-departure is recorded.
+**Fixed in part.** The verdict on such a batch no longer waits for company. Its samples are spared in the step that records the departure, and so the lent batch leaves them out. On two real processes, streaming lost both
+in 6 of 6 runs before and in 0 of 6 after. Plain DiLoCo with steps of 0.3 s went from 2 of 2 to 0 of 2. Ending the lease was not built, since that drops the worker's unsent work.
 
-**Test.** `tests/known/test_blame.py::test_the_last_worker_gives_back_a_later_epochs_batch_with_a_sample_that_has_raised`, which is expected to fail.
+**Cost.** If the exception had another cause, and a replacement would have come in time, sound samples are now given up, counted and logged. With 202 samples that was so in 27 of 300 simulated
+runs, for up to 7 samples, and with 2,000 in 1 of 100. If the survivor has trained on the lent batch and not yet reported it, [`skipped` is too high](skipped-counts-trained-samples.md).
+
+**What stays.** The survivor may reach the batch before the departure is recorded. Plain DiLoCo with steps of 0.05 s lost both workers in 4 of 6 runs, before and after, within 0.5 s of each other.
+The last worker also keeps a suspect that it was lent just before its last companion went, and a sample that kills silently.
+
+**Test.** `tests/worker/test_blame.py::test_the_last_worker_leaves_a_sample_that_has_raised_out_of_another_epochs_batch` shows the fix.
+`tests/known/test_blame.py::test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company` is expected to fail.

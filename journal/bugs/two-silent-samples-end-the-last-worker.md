@@ -1,6 +1,6 @@
 # Two fatal samples can end every worker of a small group that nobody refills
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 1. Open.
 
 **Found by** an independent test of the fixes to the sampler, by a model, as a lead. It was reproduced on the sampler alone.
 
@@ -18,5 +18,15 @@ that has lost others, where [it is not taken for fatal](two-raising-samples-end-
 
 **Why it stays.** Take a wave of preemptions that hits the holders of the same two batches in the same steps. The survivor has the same updates as here, and the batches
 are sound. Sparing it would [give up sound batches](two-preemptions-ban-a-batch.md) in every such wave, and with long leases many of them.
+
+**Tried.** The last worker was spared more batches, on the sampler alone, with 4,000 samples and leases of 15. The last column is 20 runs on sound data, in which four of five workers were preempted.
+
+| it is spared a batch that has cost | of 10 runs, lost all of 3, 4, 5 and 6 workers | runs that gave up sound samples |
+| --- | --- | --- |
+| two workers of a calm group, as today | 10, 9, 10, 10 | 0 |
+| any two workers | 10, 8, 4, 6 | 20, with up to 152 of 2,400 |
+| any worker | 10, 5, 1, 6 | 20, with up to 392 |
+
+Neither ends the loss, and both make plain preemptions cost data, so neither was kept.
 
 **Test.** `tests/known/test_blame.py::test_two_samples_that_kill_silently_spare_the_last_of_five_workers`, which is expected to fail.

@@ -3,6 +3,7 @@
 import pytest
 
 from swarmfill import Sampler
+from swarmfill.group.events import IN_ORDER
 from swarmfill.worker.bans import Bans
 from tests.worker.test_blame import Leases, beside_two_fatal_samples, outlasts
 
@@ -23,9 +24,17 @@ def test_two_samples_that_kill_silently_spare_the_last_of_five_workers():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lease is not taken back for it.")
-def test_the_last_worker_gives_back_a_later_epochs_batch_with_a_sample_that_has_raised():
-    for sample in range(202):
-        outlasts(Leases(Sampler(202, 4, epochs=3), "ab", held=10), {sample})
+def test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company():
+    group = Leases(Sampler(2000, 4), "abc", held=10)
+    group.play()
+    batch = group.in_hand("c")
+    group.play({"c": batch.seed})
+    while not (
+        holders := [n for n in "ab" if any(c["raised"] for c in group.lender.lease(n).cases)]
+    ):
+        group.play()
+    group.play(dict.fromkeys({*"ab"} - {*holders}, IN_ORDER))
+    outlasts(group, {batch[0]})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Bans count as of the report.")

@@ -308,6 +308,22 @@ def test_a_sample_that_raises_is_not_lent_in_two_epochs_batches_at_once(held):
         outlasts(Leases(Sampler(202, 4, epochs=3), "abc", held), {sample})
 
 
+@pytest.mark.parametrize("held", [10, 20])
+def test_the_last_worker_leaves_a_sample_that_has_raised_out_of_another_epochs_batch(held):
+    for sample in range(202):
+        outlasts(Leases(Sampler(202, 4, epochs=3), "ab", held), {sample})
+
+
+def test_a_batch_whose_samples_the_last_worker_does_not_hold_still_waits_for_company():
+    group = Leases(Sampler(400, 4, epochs=2), "ab", held=3)
+    group.play()
+    group.play({"b": group.in_hand("b").seed})
+    for step in range(300):
+        group.names += ["c"] * (step == 20)
+        group.play()
+    assert group.sampler.done and not group.sampler.skipped
+
+
 @pytest.mark.parametrize("gap", [3, 10, 20, 40, 80])
 def test_a_batch_on_which_two_workers_raised_spares_the_last_whoever_else_has_died(gap):
     beside_two_fatal_samples(gap, raises=True)

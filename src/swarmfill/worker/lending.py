@@ -115,7 +115,7 @@ class Lender:
                 departed=update.departed,
                 farewells=update.farewells,
             )
-            leased = [case for each in leases.values() for case in each.cases if case["missing"]]
+            leased = [case for each in leases.values() for case in each.cases]
             self._sampler.account(outcome, shares, rest, hung=hung, leased=leased)
 
     def adopt(self, name: str, lease: int, reached: int, unused: Collection[int]) -> None:

@@ -254,9 +254,13 @@ class Sampler:
 
     def _is_lent_in_another_epoch(self, case: Case, drawn: Sequence[Case]) -> bool:
         """Whether any of its samples is. The two batches could end two workers at once."""
-        epoch, samples = case["start"] // self.length, set(self._indices(case))
         leased = (each for entry in self.state["leases"].values() for each in Lease.of(entry).cases)
-        others = (c for c in itertools.chain(drawn, leased) if c["start"] // self.length != epoch)
+        return self._recurs(case, itertools.chain(drawn, leased))
+
+    def _recurs(self, case: Case, among: Iterable[Case]) -> bool:
+        """Whether any of those is another epoch's, and has one of its samples."""
+        epoch, samples = case["start"] // self.length, set(self._indices(case))
+        others = (each for each in among if each["start"] // self.length != epoch)
         return any(not samples.isdisjoint(self._indices(each)) for each in others)
 
     def _with_one_half(self, ready: list[Case], drawn: Sequence[Case]) -> list[Case]:
@@ -382,14 +386,15 @@ class Sampler:
         """Keeps the batches that are still out, unless workers have been dying on them."""
         state, record = self.state, self.state["record"]
         terms = update, state["steps"], dealt, hung, self._seed
-        for case in (hit := blame.note_departures(record, [*cases.values(), *leased], *terms)):
+        awaited = (case for case in leased if case["missing"])
+        for case in (hit := blame.note_departures(record, [*cases.values(), *awaited], *terms)):
             tried = Bans(state).tried(case["start"])
             if again := tried and sorted(tried.intersection(self._order(case))):
                 log.warning("Another worker died on these samples, so they stay out: %s", again)
                 Bans(state).ban(again)
         for case in list(cases.values()):
             cases |= {half["start"]: half for half in self._halves_to_try(case, case in hit)}
-        fatal = [cases.pop(at) for at in sorted(cases) if self._is_fatal(cases[at], update.size)]
+        fatal = [cases.pop(at) for at in sorted(cases) if self._is_fatal(cases[at], update, leased)]
         for case in fatal:
             self._ban(case)
         blame.note_fatal(record, fatal)
@@ -432,8 +437,11 @@ class Sampler:
         halves = self._halves(case) if convicted and not case["half"] else []
         return [{**half, "reprieved_at": case["lost"]} for half in halves]
 
-    def _is_fatal(self, case: Case, size: int) -> bool:
-        state = self.state
+    def _is_fatal(self, case: Case, update: Update, leased: Sequence[Case]) -> bool:
+        """A verdict cannot wait for company if the last worker holds one of its samples already."""
+        state, size = self.state, update.size
+        if case["raised"] and size - len(update.departed) == 1 and self._recurs(case, leased):
+            return True
         return blame.is_fatal(state["record"], case, state["steps"], size, self._is_pressing(case))
 
     def _ban(self, case: Case) -> None:
