@@ -14,5 +14,4 @@ Judging by the simulator's record alone was considered. It sees no comparison by
 
 Tests: `tests/simulator/test_pedigree.py`, `tests/checks/test_model.py`.
 
-Seed 5100120 failed at af5287e by the simulated operator's choice. `recover` rightly refused two programs' states, and the operator then named a holder of the wrong one with `--from`.
-The judge was left as it is.
+Seed 5100120 fails by [the simulated operator's choice](simulated-operator-picks-the-wrong-state.md).

@@ -17,6 +17,11 @@ def test_a_founder_that_flips_twice_keeps_a_right_copy():
     play(770004623)
 
 
+@known("The simulated operator takes the state that most hold, and the judge blames the product.")
+def test_an_operator_who_is_asked_to_choose_takes_the_right_state():
+    play(5100120)
+
+
 @known("The donors do not hold all of the step for it, so the joiner pulls twice.")
 def test_a_join_among_several_is_quick_although_steps_are_slow():
     play(770001725)

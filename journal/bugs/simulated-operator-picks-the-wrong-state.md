@@ -1,0 +1,17 @@
+# The simulator blames the product for its own operator's choice
+
+Subject: States. Rank 4. Open.
+
+**Found by** a run of fresh seeds, by a model. Seed 5100120 fails, at af5287e too.
+
+**How it shows.** Two members' `apply` differs from step 6 on, and the only voter dies. Of the survivors, six hold that state and two the right one.
+`recover` refuses, as the manual says, and asks for `--from`. The simulated operator takes the state that most hold, and the judge fails the seed because
+a right juror that had served longer was alive.
+
+**Cause.** It is in the simulator. `--from` starts from the named state whatever the others hold, and the judge holds that choice to the standard of
+the group's own verdicts. With the operator made to name the right juror, and nothing else changed, the seed passes.
+
+**Not changed.** Excusing every `--from` would weaken the judge, and an operator who knows the truth would leave recoveries from a wrong state untried.
+A real operator can make the same mistake, since the refusal does not say who has served longest.
+
+**Test.** `tests/known/test_stories.py::test_an_operator_who_is_asked_to_choose_takes_the_right_state`, which is expected to fail.

@@ -1,0 +1,43 @@
+"""An open bug of a worker under `ulimit -v`."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.worker.test_rolling import group  # noqa: F401
+
+PROGRAM = """
+import mmap, resource, sys
+import swarmfill
+from swarmfill.worker import effects, headroom
+from tests.worker.test_rolling import Trainer
+
+keys, neighbor, spare_bytes = sys.argv[1:]
+headroom.is_in_memory = lambda _: True
+trainer = Trainer(seed=9)
+config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0", neighbors=[neighbor])
+with swarmfill.standby(trainer.state, trainer.apply, config) as standby:
+    def repair():
+        yield effects.Keep()
+        yield effects.Pull(standby._engine.life.run, (), 0)
+        yield effects.Revert()
+
+    used = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
+    resource.setrlimit(resource.RLIMIT_AS, (used + int(spare_bytes),) * 2)
+    try:
+        standby._engine.run(repair())
+    except swarmfill.WorkerClosed as error:
+        assert "Nothing was overwritten" in str(error)
+"""
+
+
+@pytest.mark.xfail(reason="Nothing keeps addresses for the threads of a pull.", strict=False)
+def test_a_repair_near_the_address_limit_succeeds_or_is_refused(group):  # noqa: F811
+    group.budget_bytes = None
+    group.start("a")
+    for name, spare_mib in zip("xyz", (30, 32, 44), strict=True):
+        given = group.keys[name], group.workers["a"].address, spare_mib << 20
+        line = [sys.executable, "-c", PROGRAM, *map(str, given)]
+        subprocess.run(line, check=True, timeout=60, cwd=Path(__file__).parents[2])
