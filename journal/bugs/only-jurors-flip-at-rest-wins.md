@@ -17,6 +17,7 @@ step waits for the workers with no rank. If one holds the earlier root, the juro
 | Stop whenever the two roots differ | A lone worker may change its state outside `apply`, which works today. So the earlier root counts only if another holds it, and never once the run has gone on from such a change. |
 | Take any change for a flip | This was the first fix. An independent test lowered a rate outside `apply` beside a standby, and it was undone with only warnings. The juror now also keeps the exclusive or of its words, and only a change of one bit in a tensor counts. A program's own first change of just one bit cannot be told from that. |
 | Take one bit of any tensor for a flip | Halving a rate, setting a flag and counting from 0 to 1 each change one bit, and were undone, which 028297a did not do. A fault hits a tensor by its size, so one under both 1 KiB and a hundredth of the state is now left to the program. One bit of a larger tensor is still undone. Removing the rule would be worse: a sound program would train on with a flipped bit, and lose its standby. |
+| Judge each small tensor by its own size | In a state of 300 tensors of 512 bytes all were left to the program, and a flip won 3 times of 3 in an independent test of that change. A small tensor is now left to it only if, with all that are no larger, it is under a hundredth of the state. |
 | Ignore a dead juror's root | The others may be misbuilt, and the run would go on with a state that is known to differ. |
 | Hash a large state twice too | A join to a lone worker would cost it two more hashes of everything in each audited step. |
 

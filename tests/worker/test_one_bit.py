@@ -32,3 +32,11 @@ def test_one_bit_of_a_setting_beside_the_weights_is_the_programs_doing(name):
         hasher.glance(state)
         before[name][...] = after[name]
         assert not hasher.differs_in_one_bit(state)
+
+
+def test_a_flip_is_found_in_a_state_that_is_all_small_tensors():
+    state = Tree(arrays := [np.ones(128, np.float32) for _ in range(300)])
+    with contextlib.closing(Hasher()) as hasher:
+        hasher.glance(state)
+        arrays[7].view(np.uint32)[5] ^= 1 << 22
+        assert hasher.differs_in_one_bit(state)

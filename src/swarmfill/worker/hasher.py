@@ -24,7 +24,8 @@ _THREAD_BYTES = 1 << 20
 _WIDE = TURN // 16
 _PIECE_BYTES = 1 << 16
 _SETTING_BYTES, _SETTING_SHARE = 1024, 0.01
-"""A tensor under both is far too small a target for a fault, and may well be a rate or a flag."""
+"""A tensor under the first may well be a rate or a flag. It is no likely target for a fault if,
+with all that are no larger, it is under the second."""
 
 
 class Hasher:
@@ -87,8 +88,11 @@ class Hasher:
         if len(changed) != 1:
             return False
         tensor_bytes, piece, former = changed[0]
-        least_bytes = min(_SETTING_BYTES, _SETTING_SHARE * capture.describe().nbytes)
-        return tensor_bytes >= least_bytes and _is_one_flip(piece, former, bit.bit_length() - 1)
+        sizes = (each.nbytes for each in capture.buffers())
+        small_bytes = sum(size for size in sizes if size <= tensor_bytes)
+        share_bytes = _SETTING_SHARE * capture.describe().nbytes
+        is_setting = tensor_bytes < _SETTING_BYTES and small_bytes < share_bytes
+        return not is_setting and _is_one_flip(piece, former, bit.bit_length() - 1)
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
