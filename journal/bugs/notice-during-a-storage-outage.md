@@ -1,16 +1,24 @@
-# A notice went unheard while `batches` waited for the data's storage
+# A notice goes unheard while `batches` waits for the data's storage
 
-Subject: Operators. Rank 2. Fixed.
+Subject: Operators. Rank 2. Open.
 
 **Found by** an independent test under load, by a model, 3 times of 3.
 
-**How it showed.** The data set failed at every read, and SIGTERM came. `batches` went on trying for up to 300 s, so nothing was saved.
+**How it shows.** The data set fails at every read, and SIGTERM comes. `batches` goes on trying for up to 300 s, so that worker saves nothing
+unless the storage is back in time.
 
-**Cause.** The loader's wait knew nothing of the notice.
+**Cause.** The loader's wait knows nothing of the notice.
 
-**Fix.** It ends once the notice is overdue, and so does `batches`. The batch is not blamed, and the worker can then only save.
+**Tried, and undone.** a9585ae ended the wait, and `batches` with it, once the notice was overdue. An independent test of that change, by a model, found three new bugs:
 
-**Cost.** A program that trains on after a notice no longer waits out an outage of over 5 s. A read that hangs is the data set's own
-wait, and is not ended.
+| when | what happened |
+| --- | --- |
+| The program had saved on a notice and trained on, and the storage was later away for 9 s. | The loop ended with no error after 600 of 1200 samples. |
+| A fresh notice came during an outage, in a connector. | It passed for the epoch's end. Lightning wrote an end-of-epoch checkpoint, and the resumed run trained 120 of 150 batches. Accelerate raised, and saved nothing. |
+| Only rank 1 had the notice. | A sound batch was marked as faulty twice. |
 
-**Test.** `tests/torch/test_notice.py::test_a_notice_ends_the_wait_for_the_storage`
+Two of these are silent wrong answers, which is worse than a missed save. A fix has to tell the program, each connector and every rank that the
+loop has ended for a notice and not for the data.
+
+**Tests.** `tests/torch/test_notice.py::test_a_notice_ends_the_wait_for_the_storage` is expected to fail.
+`test_an_outage_after_a_notice_does_not_pass_for_the_end_of_the_data` beside it guards against the first row.

@@ -14,6 +14,7 @@ import torch.distributed as dist
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.group import events
+from swarmfill.torch import loader
 from swarmfill.worker import notice, saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
 
@@ -214,6 +215,7 @@ class Fleeting:
 
 
 def in_an_outage(config, scheme, layout, path):
+    loader.OUTAGE_S = 3.0
     job, noticed, notice.WAIT_S = Job(scheme, layout, length=4000), listen(), 0.1
     with job.replica.found(config) as worker:
         for count, batch in enumerate(worker.batches(data := Fleeting())):
@@ -225,10 +227,29 @@ def in_an_outage(config, scheme, layout, path):
         return worker.save(path)
 
 
+@pytest.mark.xfail(reason="The wait for the storage does not look at the notice.", strict=True)
 @pytest.mark.parametrize(("scheme", "ranks"), [*((each, 1) for each in SCHEMES), ("streaming", 2)])
 def test_a_notice_ends_the_wait_for_the_storage(lab, scheme, ranks):
     layout, path = "ddp" if ranks > 1 else "plain", lab.folder / "saved"
     assert lab.run(ranks, in_an_outage, lab.config("a"), scheme, layout, path) == [path] * ranks
+
+
+def through_an_outage(config):
+    job, _, notice.WAIT_S = Job("replica", "plain", length=4000), listen(), 60.0
+    with job.replica.found(config) as worker:
+        signal.raise_signal(signal.SIGTERM)
+        for count, _ in enumerate(worker.batches(data := Fleeting())):
+            if count == 9:
+                return job.sampler.skipped
+            job.step(worker)
+            if count == 8:
+                data.away, notice.WAIT_S = True, 0.0
+                threading.Timer(1.0, setattr, (data, "away", False)).start()
+    return None
+
+
+def test_an_outage_after_a_notice_does_not_pass_for_the_end_of_the_data(lab):
+    assert lab.run(1, through_an_outage, lab.config("a")) == [0]
 
 
 def beside_a_repair(config, scheme, folder):

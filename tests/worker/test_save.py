@@ -309,6 +309,25 @@ def test_a_notice_ends_a_stay_for_a_checkpoint(group, tmp_path, noticed):  # noq
         assert pull.exception()  # While its donor is there, or it would wait for another.
 
 
+def test_a_worker_that_has_saved_on_its_notice_stays_again(group, tmp_path, noticed):  # noqa: F811
+    with group.enter("x", Trainer(seed=9)) as worker:
+        keeper, answers = worker._engine._keeper, []
+        changing = keeper.changing
+
+        def asked(gives_up):
+            answers.append(gives_up(0.0))
+            return changing(gives_up)
+
+        keeper.changing = asked
+        for _ in range(2):
+            signal.raise_signal(signal.SIGTERM)
+            worker._engine.notice.is_overdue = lambda since: since == 0.0
+            worker.commit(np.ones(4))
+            worker.save(tmp_path / "own")
+            worker.commit(np.ones(4))
+    assert answers == [True, False] * 2
+
+
 @pytest.mark.timeout(60)
 def test_a_slow_apply_after_a_notice_does_not_cost_its_commit(group, noticed):  # noqa: F811
     """A program may train on after a notice, and only a second update is a backlog."""

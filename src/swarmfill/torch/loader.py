@@ -6,11 +6,10 @@ import contextlib
 import dataclasses
 import functools
 import logging
-import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 import torch
@@ -18,7 +17,6 @@ from torch.utils.data import DataLoader, default_collate
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.reading import Reader, collated
-from swarmfill.worker import notice
 from swarmfill.worker.sampler import Batch, Sampler
 
 log = logging.getLogger(__name__)
@@ -93,8 +91,6 @@ class Loader:
         self._seen = seen or Seen()
         self._seen.turn_to(dataset)
         self._dice = random.Random(0)
-        self.gives_up: Callable[[float], bool] = lambda _: False
-        """Whether a wait that began then must end, as after a notice of preemption."""
 
     def load(self, rank: int, size: int, inner_step: int) -> Any:
         """The collated batch of `Sampler.batch`, which must not be empty, or `Unreadable`."""
@@ -112,8 +108,7 @@ class Loader:
 
     def _load_again(self, batch: Batch) -> Any:
         """With no prefetching, since a process may have died on a later batch."""
-        began = time.monotonic()
-        give_up_at, pause_s = began + (OUTAGE_S if self._seen.last_read else 0), 0.1
+        give_up_at, pause_s = time.monotonic() + (OUTAGE_S if self._seen.last_read else 0), 0.1
         while True:
             # These come first, or an outage that ends would blame the batch.
             works = self._reads_others(batch)
@@ -135,11 +130,7 @@ class Loader:
             if time.monotonic() >= give_up_at:
                 raise loaded.error
             log.warning("The data cannot be read, so this worker waits: %s", _said(loaded.error))
-            pause_s = min(2 * pause_s, 10.0)
-            for _ in range(looks := math.ceil(pause_s / notice.LOOK_EVERY_S)):
-                if self.gives_up(began):
-                    return Unreadable([])
-                time.sleep(pause_s / looks)
+            time.sleep(pause_s := min(2 * pause_s, 10.0))
 
     def _reads_others(self, batch: Batch) -> bool:
         """Otherwise the fault is the program's or the storage's, and no sample may be blamed."""

@@ -263,19 +263,15 @@ class Worker:
         """
         sampler = require_sampler(self._training)
         loader = Loader(sampler, dataset, options, seen=self._seen)
-        loader.gives_up = self.core._is_overdue
         return self._batches(sampler, loader.load)
 
     def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
         while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
-            self._deals, self._between_batches, began = True, False, time.monotonic()
+            self._deals, self._between_batches = True, False
             if not (batch := sampler.batch(*place)):
                 self._sit_out()
             elif isinstance(loaded := load(*place), Unreadable):
-                if not loaded.samples and self.core._is_overdue(began):
-                    self._gave_up = self._between_batches = True  # The batch is not to blame.
-                    return
                 self._training.put_back(self.core, faulty=True, samples=loaded.samples)
                 self._sit_out()
             else:

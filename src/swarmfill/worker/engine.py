@@ -211,7 +211,10 @@ class Engine:
 
     def save(self, path: Path) -> Path:
         self._require_open()
-        return self._saver.save(path, bool(self.life.stalled))
+        notices = self.notice.count
+        saved = self._saver.save(path, bool(self.life.stalled))
+        self.notice.answered = notices
+        return saved
 
     def note_used(self, given_at_s: float) -> None:
         """The run was alive when that gradient was given, which an update alone does not show."""
@@ -371,7 +374,7 @@ class Engine:
         partial = scope is not None and len(scope) < len(names)
         self._hasher.drop()
         self._saver.withdraw()
-        with self._keeper.changing(self.notice.is_overdue), self._reseeder.applying(self._state):
+        with self._keeper.changing(self.notice.presses), self._reseeder.applying(self._state):
             torn, self._torn = self._torn, True
             self._apply(Update.of(stepped, names if scope is None else scope, partial, self.means))
             self._torn = torn

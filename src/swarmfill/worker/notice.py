@@ -31,6 +31,8 @@ class Notice:
 
     def __init__(self) -> None:
         self.came_at = self._held_at = math.inf
+        self.count = self.answered = 0
+        """How many have come, and how many of those a save has followed."""
         self.holds = self.held = self._knows = False
         self.tell_others: Callable[[], object] = bool
         """Runs when it can be held no longer, so that every other rank `hears` of it."""
@@ -49,6 +51,10 @@ class Notice:
 
     def is_overdue(self, waiting_since: float) -> bool:
         return time.monotonic() > max(self.came_at, waiting_since) + WAIT_S
+
+    def presses(self, waiting_since: float) -> bool:
+        """It is overdue, and the program has yet to save."""
+        return self.count > self.answered and self.is_overdue(waiting_since)
 
     def deliver(self) -> None:
         """Runs the program's handler, also on a rank that the signal has yet to reach."""
@@ -105,6 +111,7 @@ class _Handler:
         notices = list(_open) if os.getpid() == self._pid else []
         for each in notices:
             each.came_at, each._knows = min(each.came_at, time.monotonic()), True
+            each.count += 1
         in_front = signal.getsignal(number) is self
         if not any(in_front and each.holds and each._hold() for each in notices):
             self.own(number, frame)

@@ -130,7 +130,6 @@ class RankWorker(Worker):
         team = self._team
         sampler, feed = require_sampler(team.training), team.feed
         loader = feed.new_loader(dataset, options)
-        loader.gives_up = self._notice.is_overdue
 
         def own() -> Iterator[Any]:
             whole = self._real._batches(sampler, feed.load) if team.node.leads else iter(())
