@@ -8,9 +8,10 @@ stopped steps for 29 s. The timer always resumes.
 **Cause.** A pull gives up holding the trainers if the rest would take over 10 s. It took its pace over the whole stay, and the blocks that the file already
 had counted as moved. A link that slowed late escaped in the same way.
 
-**Fix.** The pace is that of the last second. The same case then stopped steps for 3.1 s.
+**Fix.** The pace is that of the last second. The same case then stopped steps for 3.1 s. It now takes
+[three slow seconds](hiccup-restarts-a-checkpoint.md) once a second was fast enough.
 
-**Cost.** One second with little progress, at any time of a stay, now makes the donors take their free memory.
+**Cost.** Three seconds with little progress, at any time of a stay, now make the donors take their free memory.
 
-**Test.** `tests/transfer/test_stays.py::test_a_stay_is_long_if_the_last_seconds_pace_leaves_ten_more`. It has the real limits. The test of memory before it
+**Test.** `tests/transfer/test_stays.py::test_a_stay_is_long_if_its_recent_pace_leaves_ten_more_seconds`. It has the real limits. The test of memory before it
 used to wrap the judgment, and now sets only the limits.

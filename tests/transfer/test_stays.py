@@ -81,11 +81,14 @@ def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, 
         ({1.1: 950}, True),
         ({1.1: 850}, False),
         ({1.1: 850, 1.5: 850, 2.2: 700}, False),
-        ({1.1: 200, 2.2: 190}, True),  # It had most of the blocks already, or its link has slowed.
+        # It had most of the blocks already, or its link has slowed.
+        ({1.1: 200, 2.2: 190, 3.3: 180, 4.4: 170}, True),
+        # Its link is out for a moment, twice.
+        ({1.1: 600, 2.2: 600, 3.3: 590, 4.4: 200, 5.5: 200, 6.6: 195}, False),
         ({1.1: 0, 2.2: 0, 3.3: 100}, False),  # Some shards were wrong, and have to come again.
     ],
 )
-def test_a_stay_is_long_if_the_last_seconds_pace_leaves_ten_more(lefts, long):
+def test_a_stay_is_long_if_its_recent_pace_leaves_ten_more_seconds(lefts, long):
     pull = whole.Whole(Terms("operator", (), b"join"), None, None, join.Calls(), 0.0)
     choice = Choice(Shape(b"layout", (0, 1000)), 1, 0.0, stay=True)
     donor = mock.Mock(opened=mock.Mock(most_shards=0, extra_shards=1))

@@ -1,6 +1,8 @@
 """A pull never destroys a better copy."""
 
+import errno
 import math
+import os
 import random
 import shutil
 from pathlib import Path
@@ -10,8 +12,10 @@ import pytest
 
 import swarmfill
 from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint import retention
 from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
 from swarmfill.checkpoint.retention import place
+from swarmfill.errors import SwarmfillError
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 
@@ -240,3 +244,32 @@ def test_every_narrow_float_is_read_as_pytorch_reads_it():
         values = torch.from_numpy(words).view(dtype).float().tolist()
         found = [worst(name, memoryview(word.tobytes())) for word in words]
         assert found == list(map(kind, values)), name
+
+
+@pytest.mark.parametrize(("first", "expected"), [("x", b"x" * 16), ("y", b"")])
+def test_only_a_run_that_came_first_counts_as_displaced(tmp_path, first, expected):
+    """Two workers train x, and one trains y, which is ahead."""
+    shelf = Shelf(tmp_path, keep=6)
+    for at, run in enumerate((first, *"yxyx")):
+        saved = shelf.save(run, at, at) if run == "x" else shelf.save(run, 90 + at, at, ALONE)
+        os.utime(saved.path, (at, at))
+    assert shelf.holds[0] == ("y", 93)
+    assert retention.confirmed_run(shelf.file) == expected
+
+
+def test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read(tmp_path, monkeypatch):
+    def guarded(path, real=form.Stored):
+        if path == shelf.file:
+            raise PermissionError(errno.EACCES, "Permission denied")
+        return real(path)
+
+    shelf = Shelf(tmp_path, keep=6)
+    for run, step in ("w", 1), ("x", 2), ("x", 3), ("x", 4):
+        os.utime(shelf.save(run, step, step).path, (step, step))
+    monkeypatch.setattr(form, "Stored", guarded)
+    assert not any(retention.expendable(shelf.file))
+    with pytest.raises(SwarmfillError, match="Give the file to this user"):
+        shelf.save("x", 5, 5)
+    found = retention.expendable(shelf.file)
+    monkeypatch.undo()
+    assert {shelf.read(path)[:2] for group in found for path in group} == {("x", 2), ("x", 3)}

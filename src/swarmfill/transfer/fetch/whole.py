@@ -30,6 +30,8 @@ _LAYOUTS = 2
 _LONGEST_MARGIN_S = 2.5
 _TRIAL_S, _LONG_STAY_S = 1.0, 10.0
 """A stay is timed over the first, and given up for larger pools if the rest needs the second."""
+_HICCUPS = 2
+"""After a trial that was passed, this many slow ones in a row may be a short outage."""
 _TRICKLE_S = 120.0
 _OFFER_S, _STUCK_S = 0.05, 0.2
 
@@ -59,6 +61,7 @@ class Whole(Join):
         self._stayed = -math.inf, -1
         self._trial = math.inf, 0
         """Since when a stay's pace is being timed, and the bytes that were left then."""
+        self._hiccups_left = 0
         self._trickles, self._landing = 0, (now, -1, 0)
         """When a block last landed in a stay, and the bytes then left and then read."""
 
@@ -349,12 +352,16 @@ class Whole(Join):
         """And the donors have the memory to hold the step instead."""
         (then, before), left = self._trial, sum(self._ledger.left)
         if not self._sink or left > before:
-            self._trial = self.now, left
+            self._trial, self._hiccups_left = (self.now, left), 0
             return False
         if (waited_s := self.now - then) < _TRIAL_S:
             return False
         self._trial = self.now, left  # Blocks that the pull already had say nothing of the rest.
         if left * waited_s <= _LONG_STAY_S * (before - left):
+            self._hiccups_left = _HICCUPS
+            return False
+        if self._hiccups_left:
+            self._hiccups_left -= 1
             return False
         shards, donors = len(choice.shape.sizes), self.roster.donors
         training = not all(each.stopped for each in self.roster.credits.values())
