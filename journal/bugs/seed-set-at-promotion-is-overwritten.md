@@ -13,6 +13,8 @@ program's.
 
 A thread that sets a seed and then calls `promote` may do both while `apply` runs. So if `promote` is called during the first `apply` that has ever changed
 seeded state, that change is the program's too. At worst a single reset falls into just that `apply`, and the standby keeps its own values, as it did at 028297a.
+An independent test of that change, by a model, showed this 2 times of 2, with SIGUSR1 during the reset: a running mean was 0 where a member's was 35. The rule was
+kept, since the bug that it mends is no milder. `test_a_standby_that_is_promoted_during_a_reset_takes_a_members_seeded_state` is expected to fail.
 
 **Left.** A write during an `apply` with no promotion in it, or beside an `apply` that has changed seeded state before. A write by another thread while `apply` runs leaves the same bytes as one by `apply`. Taking a change in just one `apply`
 of several for a thread's was tried. An independent test showed that a reset, or a copy of the model's buffers, changes a standby's seeded state exactly once. Such

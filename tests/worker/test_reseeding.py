@@ -123,6 +123,17 @@ def test_only_a_first_change_that_comes_with_the_promotion_is_another_threads(in
     assert reseeder.should_load(tree) != kept
 
 
+@pytest.mark.xfail(reason="It looks like a promoter's seed.", raises=AssertionError, strict=True)
+def test_a_standby_that_is_promoted_during_a_reset_takes_a_members_seeded_state():
+    tree, reseeder = Tree({}, own := {"count": 5}), Reseeder(None)
+    reseeder.joined(tree)
+    with reseeder.applying(tree):
+        own["count"] = 0
+        reseeder.promoted = True
+    reseeder.fetched = b"a member's"
+    assert reseeder.should_load(tree)
+
+
 @pytest.mark.xfail(reason="It looks just like `apply`'s own.", raises=AssertionError, strict=True)
 def test_a_seed_that_another_thread_sets_while_apply_runs_is_kept():
     tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
