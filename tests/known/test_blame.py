@@ -44,3 +44,14 @@ def test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipp
     Bans(group.sampler.state).ban(group.in_hand("a")[:1])
     group.play()
     assert group.sampler.skipped == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last worker is spared them.")
+def test_exceptions_that_no_sample_caused_cost_the_last_of_four_workers_no_sample():
+    group = Leases(Sampler(400, 4), "abcd", held=1)
+    for name in "bcd":
+        group.play()
+        group.play({name: group.in_hand(name).seed})
+    for _ in range(200):
+        group.play()
+    assert (group.sampler.done, group.sampler.skipped) == (True, 0)

@@ -300,6 +300,34 @@ def test_an_evaluation_before_a_second_found_repeats_no_sample(configs):
     assert trainer.weights().round().unique().tolist() == [-1]
 
 
+def test_a_trainer_whose_lease_was_taken_back_founds_again_without_its_unsent_steps(configs):
+    trainers, done = [Trainer(240, inner_steps=20, parts=4) for _ in range(2)], threading.Event()
+
+    def loop(index, worker):
+        def pause(count):
+            if index or count < 9:
+                return 1
+            assert done.wait(PATIENCE_S)
+            wait_for(lambda: trainers[0].sampler.done)
+            return None
+
+        trainers[index].run(worker, each=pause)
+        done.set()
+        return worker.core.step
+
+    step = together(configs, [each.replica for each in trainers], loop)[0]
+    before = trainers[0].weights()
+    with trainers[0].replica.found(configs[0], step=step):
+        torch.testing.assert_close(trainers[0].weights(), before)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The weights are not its own.")
+def test_a_clamp_after_the_last_commit_repeats_no_sample_after_a_second_found(configs):
+    trainer = Trainer(240, inner_steps=20, parts=4)
+    founded_again(configs, [trainer], lambda _: trainer.model[0].data[0, 0].add_(0.01))
+    assert trainer.weights().round().unique().tolist() == [-1]
+
+
 @pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
 @pytest.mark.parametrize("edits", [False, True])
 def test_a_trainer_that_paused_founds_again_from_the_groups_weights(configs, scheme, edits):

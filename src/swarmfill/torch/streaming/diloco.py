@@ -353,6 +353,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _catch_up(self) -> None:
         self._synced.meet()
         self._shift(self._late)
+        if self._lender and self._left_at:
+            name, lease, reached, _ = self._left_at
+            if reached and self._lender.lease(name).number != lease:
+                self._restart()  # What it had yet to send is of batches that are dealt again.
 
     def _resume(self, syncer: Syncer) -> None:
         self._wind(self._step)
