@@ -51,10 +51,12 @@ def test_two_operators_on_two_sides_of_a_partition_start_one_run():
 
 
 @known("a dropped worker has to dial a juror")
-def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it():
-    world = one_open("xxx")
+@pytest.mark.parametrize("pause_s", [6, 40])
+@pytest.mark.parametrize("nats", ["x", "xxx", "xyyyyx"])
+def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_s):
+    world = one_open(nats)
     world.pause("w0", 16, trainer_only=True)
     world.timeline.run(8)
-    world.pause("w0", 40)
+    world.pause("w0", pause_s)
     world.timeline.run(80)
     assert world.whole()

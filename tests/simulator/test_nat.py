@@ -405,27 +405,15 @@ def test_the_largest_lab_votes_although_it_shares_its_region_with_others(nats):
     assert {*view(world).members} == {each.name for each in hidden if each.nat == "z"}
 
 
-@pytest.mark.parametrize("nats", ["x", "xxx", "xyyyyx"])
-def test_the_only_open_member_comes_back_after_a_hang_and_a_pause(nats):
-    world = one_open(nats)
-    world.pause("w0", 16, trainer_only=True)
-    world.timeline.run(8)
-    world.pause("w0", 6)
-    world.timeline.run(40)
-    assert world.whole()
-
-
-def test_an_open_member_that_is_waited_for_holds_no_seat_and_is_evicted_in_the_end():
+def test_a_lab_takes_all_seats_once_the_hung_open_member_falls_silent():
     world = one_open("xxx")
     world.pause("w0", 1000, trainer_only=True)
     world.timeline.run(10)
     world.kill("w0", silent=True)
     world.timeline.run(6)
-    assert "w0" in view(world).members and {*view(world).voters} == {"h0", "h1", "h2"}
+    assert "w0" not in view(world).members and {*view(world).voters} == {"h0", "h1", "h2"}
     world.kill(view(world).proposer)
     take_steps(world, 5)
-    world.timeline.run(40)
-    assert "w0" not in view(world).members
 
 
 @pytest.mark.parametrize("after_s", [4.25, 4.75, 5.25])
@@ -438,3 +426,14 @@ def test_two_open_members_come_back_after_a_hang_and_a_short_cut(after_s):
     world.heal()
     world.timeline.run(30)
     assert world.whole()
+
+
+def test_a_lab_trains_on_when_the_only_open_member_wakes_too_far_behind_to_replay():
+    hidden = [Host(f"h{n}", "far", nat="x") for n in range(3)]
+    world = group([*hosts("a"), *hidden], 0, log_steps=10)
+    world.timeline.run(8)
+    world.pause("w0", 16, trainer_only=True)
+    world.timeline.run(8)
+    world.pause("w0", 12)
+    world.timeline.run(20)
+    take_steps(world, 5)

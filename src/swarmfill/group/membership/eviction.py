@@ -119,11 +119,6 @@ class Inquiry:
             and (not healing or now - since > _MOST_HEALING_S or peers.gone(members[name]))
         ]
 
-    def may_return(self, wait_s: float) -> list[str]:
-        """The suspects that are not known to be dead, and have been silent for less than this."""
-        lost = self._unanswered(wait_s)
-        return [name for name in self._opened if name not in lost]
-
     def mediator(self) -> str | None:
         """A witness that has long been reaching every member that this worker cannot."""
         context = self._context
