@@ -8,13 +8,14 @@ does anybody else from outside the lab. At bd4d5ae the hang alone had that end.
 
 **Cause.** A dropped worker is verified only by a juror that it dials, although the hidden jurors call it and feed it every update.
 
-**Partly fixed.** A hidden proposer takes the last open member's seat as soon as it is silent, but evicts it only after 30 s, unless it
-is known to be dead. So the case above passes, on real hosts too. Of 240 random stories of a hang and one or two more faults, 33 more
-ended whole with this and the fixes beside it, and none ended worse. A longer absence still locks it out. The cost is that a silently dead
-one keeps its rank for those 30 s, and in a pair an audit waits for it, which cost one gap of 19 s.
-The test is `tests/simulator/test_nat.py::test_the_only_open_member_comes_back_after_a_hang_and_a_pause`.
+**Tried and undone.** At fb2b2b0 a hidden proposer took the last open member's seat as soon as it was silent, but evicted it only after
+30 s, unless it was known to be dead. The case above then passed, on real hosts too. Of 240 random stories of a hang and one or two more
+faults, 33 more ended whole with this and the fixes beside it, and none ended worse. But the log outlasted every pause in those stories.
+With updates of 4 MB, the member woke too far behind to replay, never came back, and in 4 of 15 runs
+[stopped the run for good](woken-open-member-takes-the-vote-and-dies.md). With 500 KB it
+[held the lab up for 10.5 s](lab-waits-for-the-woken-members-replay.md). In a pair an audit also waited for it, which cost one gap of 19 s.
 
-**Tried.** Leaving it the only vote prevents this, but [its death then stops the run](hung-open-member-keeps-the-only-vote.md), which is
+**Also tried.** Leaving it the only vote prevents this, but [its death then stops the run](hung-open-member-keeps-the-only-vote.md), which is
 worse. Not tried: to verify it by a verdict, over the links that the hidden members open.
 
 **Test.** `tests/known/test_group.py::test_the_only_open_member_comes_back_after_a_lab_has_evicted_it`

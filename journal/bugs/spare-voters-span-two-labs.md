@@ -16,7 +16,8 @@ name that it has reached, and the two seats go to the largest lab so found.
 | --- | --- | --- | --- |
 | Drop the hung member, as at 028297a | 30 | 56 | 4 |
 | Keep it, and share the votes by region | 17 | 18 | 55 |
-| The same by lab, and [waiting before its eviction](dropped-open-member-cannot-return.md) | 14 | 10 | 66 |
+| The same by lab, and [waiting before its eviction](dropped-open-member-cannot-return.md), which was undone | 14 | 10 | 66 |
+| The same by lab, with no wait | 14 | 33 | 43 |
 
 No case of the last row is worse than in the first, so the rule was mended and not undone. On five real hosts whose switch dropped
 the SYNs into each lab, af5287e stopped and this goes on.
