@@ -39,6 +39,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [The last open member kept the only vote while its trainer hung, so killing it stopped the run](hung-open-member-keeps-the-only-vote.md) | Fixed |
 | 1 | [The last step was lost if a voter had skipped it, and another was still receiving it](voter-that-jumped-counts-as-a-holder.md) | Fixed |
 | 1 | [The two spare voters of a hang could be in two labs of one region](spare-voters-span-two-labs.md) | Fixed |
+| 1 | [The woken open member took the only vote, gave up its place, and the run stopped](woken-open-member-takes-the-vote-and-dies.md) | Fixed |
 | 1 | [Two labs with one private subnet stopped the run for good](two-labs-one-subnet-stop-the-run.md) | Fixed |
 | 1 | [Under DiLoCo a joiner had no vote until its first round ended](diloco-joiners-get-no-vote.md) | Fixed |
 | 1 | [Votes went to newcomers that nobody could dial](proposer-dies-beside-hidden-voters.md) | Fixed |
@@ -58,6 +59,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
+| 3 | [A hidden lab stood still while the woken open member replayed](lab-waits-for-the-woken-members-replay.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
@@ -138,6 +140,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
 | 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
+| 3 | [A repair close to `ulimit -v` can abort its worker](repair-near-the-address-limit-aborts.md) | Open |
 | 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
 | 3 | [A resumed checkpoint stopped training for its whole length, with memory to spare](resumed-pull-stops-training.md) | Fixed |
 | 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
@@ -150,7 +153,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
 | 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
+| 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
+| 4 | [The simulator blames the product for its own operator's choice](simulated-operator-picks-the-wrong-state.md) | Open |
 
 ## Operators
 
@@ -198,9 +203,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
+| 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Open |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
-| 2 | [A notice went unheard while `batches` waited for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
 | 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Open |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
@@ -209,8 +214,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A standby that was behind did not hear its notice](lagging-standby-never-hears-its-notice.md) | Fixed |
 | 2 | [A standby was ended 10 s after its certificate, with its links up](expired-standby-is-ended.md) | Fixed |
 | 2 | [A state of a million arrays could train and join, and not be saved](million-arrays-cannot-be-saved.md) | Fixed |
+| 2 | [A stray that never had the name ended a lone run's checkpoints](stray-that-never-had-the-file-wins.md) | Fixed |
 | 2 | [An authority's key that anybody could read was accepted](group-readable-keys-accepted.md) | Fixed |
 | 2 | [An expired worker trained on without limit](expired-worker-trains-without-limit.md) | Fixed |
+| 2 | [An unreadable `FILE` stopped every save on a disk of the advised size](unreadable-file-fills-the-advised-disk.md) | Fixed |
 | 2 | [Any state took the name of a checkpoint that the writer was not allowed to read](unreadable-file-is-replaced.md) | Fixed |
 | 2 | [Commands run by root under a strict umask locked the service out of its credentials](root-umask-locks-worker-out.md) | Fixed |
 | 2 | [Going back to an earlier file undid a revocation](going-back-forgets-revocation.md) | Fixed |
@@ -278,11 +285,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [The empty steps that end a DiLoCo run stepped `OneCycleLR` past its end](schedule-overruns-data.md) | Fixed |
 | 1 | [The guard against wild offers threw away samples that train a rarely used part](rare-rows-are-held-back.md) | Fixed |
 | 1 | [The last member's note about a fatal batch ended a worker that had just joined it](last-word-kills-the-joiner.md) | Fixed |
+| 1 | [The last worker keeps a batch that it was lent before that became a danger](last-worker-keeps-a-lent-fatal-sample.md) | Open |
 | 1 | [The last worker was dealt a fatal batch before the other's farewell arrived](farewell-comes-after-the-batch.md) | Fixed |
 | 1 | [The manual's last line loaded nothing into a compiled model, or one in DDP](synced-weights-not-loaded.md) | Fixed |
 | 1 | [The names of `checkpoint_wrapper` got into the state and its checkpoints](checkpoint-wrapper-names.md) | Fixed |
 | 1 | [Three workers that left in good order got sound samples banned](three-leaves-ban-sound-samples.md) | Fixed |
 | 1 | [Two departures left a DiLoCo group without batches for twenty rounds](two-leaves-idle-the-group.md) | Fixed |
+| 1 | [Two fatal samples can end every worker of a small group that nobody refills](two-silent-samples-end-the-last-worker.md) | Open |
 | 1 | [Two preemptions cut sound batches in half, and a loop that needed full ones lost every worker](two-preemptions-halve-sound-batches.md) | Fixed |
 | 1 | [Under Accelerate, one sample that raised ended every worker](accelerate-exception-counts-as-good-order.md) | Fixed |
 | 1 | [Under streaming DiLoCo, samples that counted as used reached only some parts](streaming-loses-used-samples.md) | Fixed |
@@ -293,6 +302,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
+| 2 | [A clamp after the last commit makes a second `found` repeat a round](clamp-after-commit-repeats-a-round.md) | Open |
 | 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
 | 2 | [A founder's far too high rate counts in the first sync, and always in a pair](founders-wrong-rate-passes.md) | Open |
 | 2 | [A gradient from before a `poll` counted for another batch](gradient-from-before-poll.md) | Fixed |
@@ -301,6 +311,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A joiner's batch size was replaced with no word](joiner-batch-size-replaced-silently.md) | Fixed |
 | 2 | [A new rate is ignored beside `after_step` and a checkpoint from before 028297a](new-rate-ignored-beside-old-checkpoint.md) | Open |
 | 2 | [A notice to one rank in a long step did not reach the others](notice-stays-with-one-rank.md) | Fixed |
+| 2 | [A patient `Lookahead` was taken for a reference, and a joiner's random start entered the model](patient-lookahead-taken-for-a-reference.md) | Fixed |
+| 2 | [A paused streaming trainer whose lease had ended founded again with steps that were dealt twice](paused-founder-counts-samples-twice.md) | Fixed |
 | 2 | [A reset of the inner optimizer kept a rate that the optimizer had adapted](reset-keeps-an-adapted-rate.md) | Fixed |
 | 2 | [A restore accepts an `extra` object that leaves out a part of its state](restore-is-not-checked-under-pytorch.md) | Open |
 | 2 | [A restore keeps a new random draw, or garbage, in a non-persistent buffer](restore-guesses-buffer-wrongly.md) | Open |
@@ -320,7 +332,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After an error in `after_step`, a half-changed state was saved](saved-hook-runs-twice.md) | Fixed |
 | 2 | [After an error in the middle of an optimizer's step, no worker can save](half-a-step-cannot-be-saved.md) | Open |
 | 2 | [An empty joiner's `Lookahead` pulled the group's weights towards zero](empty-joiners-slow-weights-shrink-the-model.md) | Fixed |
+| 2 | [An empty joiner's `Lookahead` still shrinks the model if a parameter has no gradient](empty-joiner-with-an-unused-parameter.md) | Open |
 | 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Open |
+| 2 | [An inner optimizer that takes its reference when it is made decays towards a joiner's random start](joiner-decays-towards-its-random-start.md) | Open |
 | 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
 | 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
@@ -335,8 +349,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
-| 2 | [The last worker keeps a batch that it was lent before that became a danger](last-worker-keeps-a-lent-fatal-sample.md) | Open |
-| 2 | [Two fatal samples can end every worker of a small group that nobody refills](two-silent-samples-end-the-last-worker.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
@@ -423,6 +435,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
+| 2 | [A callback cannot call off a checkpoint that is made up between evaluations](made-up-checkpoint-cannot-be-called-off.md) | Open |
+| 2 | [A hook of Accelerate replaces a file that it appends to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Open |
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
 | 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Open |
@@ -432,7 +446,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A loader that tells its collator the epoch passed its trial](loader-sets-its-collator-unseen.md) | Fixed |
 | 2 | [A loader's `__iter__` that changes its collator from outside goes unseen](loader-changes-outer-state-unseen.md) | Fixed |
 | 2 | [A loader's own sampler or `__iter__` was replaced in silence](sampler-of-own-is-replaced.md) | Fixed |
-| 2 | [A parameter that is reached through a plain list is validated without its average](listed-parameter-misses-its-average.md) | Open |
+| 2 | [A parameter that is not reached through its module is validated without its average](listed-parameter-misses-its-average.md) | Open |
 | 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
 | 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Open |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
