@@ -9,14 +9,13 @@ Subject: Connectors. Rank 2. Fixed.
 **Cause.** They are given a folder inside the draft, and the rest of the draft is removed.
 
 **Fix.** Both use [the stand-in](subclass-cannot-add-to-checkpoint.md), which moves such files to the real folder. A subclass with a saving method of its own sees
-that folder's other files too. A hook of Accelerate sees only its plain, visible files, since that folder may be a home directory.
+that folder's other files too. A hook of Accelerate sees [less of it](hook-sees-no-folders-beside-checkpoint.md), since that folder may be a home directory.
 The hook's own folder has the name that was asked for. At first it was `checkpoint-STEP`, so a file named after it was misnamed, and a link to it led nowhere.
 
 **Options that lost.** Only to move the files would replace a log that the code has appended to with its last line.
 
 **Cost.** Such a subclass [pays for each file under `output_dir`](stand-in-walks-the-folder.md), and a save with hooks for each file beside the checkpoint. A draft that a kill
-has left holds links to them until a later save removes it. Under Accelerate, [a file that a hook appends to in a folder beside the checkpoint is
-replaced](hook-sees-no-folders-beside-checkpoint.md).
+has left holds links to them until a later save removes it.
 
 **Test.** `tests/torch/test_integrations_alone.py::test_what_a_subclass_writes_beside_its_checkpoint_is_kept`,
 `test_what_a_hook_writes_beside_a_checkpoint_is_kept` and `test_a_hook_is_given_a_folder_of_the_name_that_was_asked_for`

@@ -1,22 +1,18 @@
-# A hook of Accelerate replaces a file that it appends to in a folder beside the checkpoint
+# A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** A model that read [the fix for files beside a checkpoint](files-beside-checkpoint-are-deleted.md). 028297a did not have it.
+**Found by.** An independent test of the fixes, by a model. 028297a did not have it.
 
-**How it showed.** A hook of `save_state` appended to `dirname(output_dir)/logs/saves`. After three saves the file had only the last entry. A hidden file goes the same way, and
-the hook can read neither.
+**How it showed.** A hook of `save_state` appended to `dirname(output_dir)/logs/saves`. After each save the file had only the last entry. A hidden file went the same way.
 
-**Cause.** The hook's stand-in has only the plain, visible files of the real folder. What it writes elsewhere begins empty, and then replaces the real file.
+**Cause.** [The hook's stand-in](files-beside-checkpoint-are-deleted.md) had only the plain, visible files. What it wrote elsewhere began empty, and then replaced the real file.
 
-**Tried.** Both were built and undone.
+**Fix.** The folders there, other than checkpoints, share 2,000 entries evenly. One that fits is shown file by file, with its permissions. A larger one, or a hidden name, is one symbolic link.
 
-- A symbolic link for each folder mends the append. But a hook that deletes a folder and writes it again, which works now, then raises `OSError` in `shutil.rmtree`, on each
-  worker that writes.
-- Hard links for every file, as under `Trainer`, took 4.7 s a save for 0.003 s beside a data set of 50,000 files. The folder may be a home directory, and a draft that a kill has left
-  would hold its private files.
+**Options that lost.** Both were built. A symbolic link for every folder makes `shutil.rmtree` raise in a hook that deletes a folder and writes it again. Hard links for every file took
+4.7 s a save for 0.003 s beside a data set of 50,000 files.
 
-A hook that opens the file by a path of its own is not affected.
+**Cost.** A hook [cannot delete a folder that is shown as a link](hook-cannot-delete-a-large-folder.md). A draft that a kill has left holds these links until a later save removes it.
 
-**Test.** `tests/torch/test_integrations_alone.py::test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint` is expected to fail.
-`test_a_hook_replaces_a_folder_beside_a_checkpoint` guards what the first attempt broke.
+**Test.** `tests/torch/test_integrations_alone.py::test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint`

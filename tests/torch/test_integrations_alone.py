@@ -241,24 +241,63 @@ def saving_with(own, hook, name="step{}"):
     loop.run(turn)
 
 
-@pytest.mark.xfail(reason="A hook is shown no folders.", raises=AssertionError, strict=True)
-def test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint(group):
+def fill(folder, count):
+    Path(folder).mkdir(parents=True, exist_ok=True)
+    for at in range(count):
+        Path(folder, str(at)).touch()
+
+
+@pytest.mark.parametrize("name", ["step{}", "last", None])
+@pytest.mark.parametrize("log", ["logs/saves", ".saves", ".logs/saves", "checkpoint-large/saves"])
+def test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint(group, log, name):
     def note(folder):
-        (folder.parent / "logs").mkdir(exist_ok=True)
-        with (folder.parent / "logs/saves").open("a") as file:
+        (folder.parent / log).parent.mkdir(exist_ok=True)
+        with (folder.parent / log).open("a") as file:
             file.write(str(own.step))
 
-    saving_with(own := group(), note)
-    assert Path("checkpoints/logs/saves").read_text() == "123"
+    fill("checkpoints/checkpoint-large", 2001)
+    fill("checkpoints/checkpoint-small", 1)
+    saving_with(own := group(), note, name)
+    assert Path("checkpoints", log).read_text() == "123"
+    assert max(folders.stamp_of(each).step for each in Path("checkpoints").iterdir()) == 3
+    assert Path("checkpoints/checkpoint-small/0").exists()
 
 
-def test_a_hook_replaces_a_folder_beside_a_checkpoint(group):
+@pytest.mark.parametrize("through", ["the stand-in", "the real path"])
+def test_a_folder_that_is_deleted_during_a_save_stays_so(tmp_path, through):
+    fill(tmp_path / "export/in", 2)
+    with (
+        folders.claim(tmp_path, folders.Stamp(), lambda: False) as draft,
+        draft.posing_as(tmp_path, hiding="checkpoint-"),
+    ):
+        shutil.rmtree((draft.root if through == "the stand-in" else tmp_path) / "export")
+    assert not os.listdir(tmp_path)
+
+
+def test_a_writer_whose_draft_was_taken_away_replaces_nothing_beside_it(tmp_path):
+    (tmp_path / "log").write_text("earlier")
+    with (
+        folders.claim(tmp_path, folders.Stamp(), lambda: False) as draft,
+        draft.posing_as(tmp_path, hiding="checkpoint-"),
+    ):
+        shutil.rmtree(draft.root)
+        draft.folder.mkdir(parents=True)
+        write_beside(draft.folder, 1)
+    assert (tmp_path / "log").read_text() == "earlier"
+
+
+LINKED = pytest.mark.xfail(reason="It is shown as one link.", raises=OSError, strict=True)
+
+
+@pytest.mark.parametrize("files", [1, pytest.param(2001, marks=LINKED)], ids=["small", "large"])
+def test_a_hook_replaces_a_folder_beside_a_checkpoint(group, files):
     def renew(folder):
         if (last := folder.parent / "last").exists():
             shutil.rmtree(last)
         last.mkdir()
         (last / "step").write_text(str(own.step))
 
+    fill("checkpoints/last", files)
     saving_with(own := group(), renew)
     assert Path("checkpoints/last/step").read_text() == "3"
 
@@ -558,6 +597,24 @@ def test_a_loader_that_changes_its_collator_is_refused_and_leaves_it_as_it_was(g
 def test_a_loader_that_only_reads_its_collator_trains(group, collate):
     loader = collating(lambda self: self.collator.length, lambda self: getattr(self, collate))
     assert_near(fit(group(), loader=loader), fit(None, loader=loader))
+
+
+@pytest.mark.xfail(reason="Any change to that object counts.", raises=ConfigError, strict=True)
+def test_a_loader_may_keep_a_clock_in_the_object_that_collates(group):
+    class Data:
+        waited_s = 0.0
+
+        def collate(self, rows):
+            return torch.utils.data.default_collate(rows)
+
+    class Timed(torch.utils.data.DataLoader):
+        def __iter__(self):
+            for batch in super().__iter__():
+                data.waited_s += 0.01
+                yield batch
+
+    data = Data()
+    assert_near(*(fit(g, loader=Timed(DATA, 2, collate_fn=data.collate)) for g in (group(), None)))
 
 
 def test_a_loader_that_changes_its_collator_from_outside_is_refused(group):
@@ -1466,6 +1523,19 @@ def test_a_limit_that_is_raised_during_the_run_is_refused_if_it_matters(
             fit(group(), callback=callback)
     else:
         assert_near(*(fit(each, callback=callback, **options) for each in (group(), None)))
+
+
+def test_a_reset_after_resuming_a_finished_round_trains_another(group):
+    def rounds(make):
+        fit(make()).trainer.save_checkpoint("round.ckpt")
+        module = fit(make(), resume="round.ckpt")
+        module.trainer.fit_loop.epoch_progress.reset()
+        module.trainer.fit(module, loader_of(), loader_of(DATA[:2]))
+        return module
+
+    ours, plain = rounds(group), rounds(lambda: None)
+    assert ours.global_step == plain.global_step == 36
+    assert_near(ours, plain)
 
 
 def test_an_average_over_epochs_ends_as_lightnings(group):

@@ -154,6 +154,29 @@ def test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluation
     assert os.listdir("out") == ["checkpoint-2"]
 
 
+def saves_of_a_subclass_that_renames(group, index):
+    trainer = trainer_of(group(), max_steps=4, save_steps=4)
+
+    class Renaming(type(trainer)):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            os.rename("out/checkpoint-4", f"out/by{index}")
+
+    trainer.__class__, saved = Renaming, []
+    trainer.add_callback(hooks(on_save=lambda step, _: saved.append(step)))
+    trainer.train()
+    return saved
+
+
+def test_a_checkpoint_that_a_subclass_renames_is_announced(alone):  # noqa: F811
+    assert saves_of_a_subclass_that_renames(alone, 0) == [4]
+
+
+@pytest.mark.xfail(reason="Only its folder shows that it was written.", strict=False)
+def test_a_last_checkpoint_that_a_subclass_renames_is_written_once(together):
+    assert sorted(together(saves_of_a_subclass_that_renames)) == [[], [4]]
+
+
 def test_a_checkpoint_that_a_subclass_writes_by_itself_is_announced_once(together):
     def write(self, model, trial):
         Path(self.args.output_dir, f"checkpoint-{self.state.global_step}").mkdir()
@@ -417,6 +440,15 @@ def test_an_average_whose_hook_leaves_out_an_update_is_refused(together, hook, f
         return {}
 
     torch.testing.assert_close(*together(work), rtol=0, atol=0)
+
+
+def test_a_hook_sees_that_the_group_has_updated_its_average(together):
+    class Noting(lightning.pytorch.callbacks.EMAWeightAveraging):
+        def on_train_batch_end(self, trainer, module, *rest):
+            super().on_train_batch_end(trainer, module, *rest)
+            assert self._latest_update_step == trainer.global_step
+
+    assert together(lambda group, _: fit(group(), callback=Noting).global_step) == [9, 9]
 
 
 def test_workers_that_stop_early_within_an_epoch_end_with_one_average(together):

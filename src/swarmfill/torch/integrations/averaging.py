@@ -33,6 +33,7 @@ class Averaging:
         self._updated: dict[tuple[int, str], int] = {}
         """By a callback's `id` and the kind of index: that of the group's last update."""
         self._asked = False
+        self._show_latest: Callable[[], None] = lambda: None
         self._asked_at_epoch: dict[int, bool] = {}
 
     def options(self) -> dict[str, Any]:
@@ -79,6 +80,7 @@ class Averaging:
 
     def _decline(self, *_: object, **__: object) -> bool:
         self._asked = True
+        self._show_latest()  # Lightning's hook has compared it by now.
         return False
 
     def _watch(self, each: Any, hook: str, trainer: Any, *args: Any, **kwargs: Any) -> None:
@@ -88,11 +90,13 @@ class Averaging:
         due = self._updated.pop((id(each), _HOOKS[hook]), None) == index
         due &= not (by_step and trainer.fit_loop._should_accumulate())
         self._asked = False
+        self._show_latest = functools.partial(setattr, each, "_latest_update_step", latest)
         each._latest_update_step = index if due and by_step else latest
         try:
             getattr(type(each), hook)(each, trainer, *args, **kwargs)
         finally:
-            each._latest_update_step = latest
+            self._show_latest()
+            self._show_latest = lambda: None
         if not by_step:
             self._asked_at_epoch[id(each)] = self._asked
         if due and not self._asked:

@@ -24,6 +24,8 @@ STAMP = "swarmfill_stamp.json"
 SILENCE_S = 10.0
 """A writer that has not touched its draft for so long has died, or is paused."""
 _ABANDONED_S = 60.0
+_FEW = 2000
+"""So many entries of the folders beside a checkpoint are shown to a hook one by one, at most."""
 _DRAFT, _HELD, _MERGING = ".swarmfill-draft", "held", "merging"
 
 
@@ -116,16 +118,26 @@ class Draft:
     def posing_as(self, home: Path, hiding: str, folders: bool = True) -> Iterator[None]:
         """`root` has links to the files in `home`, and what is put there goes to `home` after.
 
-        It lacks the names that begin with `hiding`, and without `folders` it has only the
-        plain files that `ls` would show.
+        It lacks the names that begin with `hiding`, and without `folders` all checkpoints. A
+        large folder or a hidden name is then one symbolic link, since `home` may be anything.
         """
         home, root = home.absolute(), self.root.absolute()
         linked: dict[Path, int | None] = {}
-        for each in home.glob("*"):
-            hidden = each.name.startswith((hiding, _DRAFT)) or each.name in (_HELD, _MERGING)
-            if not hidden and (folders or (os.path.isfile(each) and each.name[0] != ".")):
-                _show(each, root / each.name, root, linked)
+        made: list[Path] = []
+        shown = [
+            each
+            for each in home.glob("*")
+            if not each.name.startswith((hiding, _DRAFT))
+            and each.name not in (_HELD, _MERGING, self.folder.name)
+            and (folders or not os.path.exists(each / STAMP))
+        ]
+        share = _FEW // max(sum(map(os.path.isdir, shown)), 1)
+        for each in shown:
+            opens = folders or (each.name[0] != "." and _fits(each, iter(range(1, share))))
+            _show(each, root / each.name, root, linked, made if opens else None)
         yield
+        if not self.held:  # The links have gone with the draft, so what is there began empty.
+            return
         _fill_renamed(root, {home / p.relative_to(root): p for p in linked if linked[p] is None})
         for path, inode in linked.items():
             if not os.path.lexists(path):
@@ -133,9 +145,14 @@ class Draft:
                     (home / path.relative_to(root)).unlink(missing_ok=True)
             elif path.lstat().st_ino == inode:
                 path.unlink()
+        for path in reversed(made):
+            if not os.path.lexists(path) and self.held:
+                with contextlib.suppress(OSError):
+                    (home / path.relative_to(root)).rmdir()
+        mirrors = set(made)
         for each in list(root.iterdir()):
             if each.name not in (self.folder.name, _HELD):
-                _bring_home(each, root, home)
+                _bring_home(each, root, home, mirrors)
 
     @contextlib.contextmanager
     def named(self, name: str) -> Iterator[None]:
@@ -228,22 +245,39 @@ def _holding(draft: Draft) -> Iterator[None]:
             shutil.rmtree(draft.root, ignore_errors=True)
 
 
-def _show(real: Path, shown: Path, root: Path, linked: dict[Path, int | None]) -> None:
-    """By a hard link if it can. `linked` gets each file, with the inode of such a link."""
+def _fits(path: Path, budget: Iterator[int]) -> bool:
+    """Whether it is no folder, or has no more entries than `budget`. It reads no further."""
+    try:
+        if path.is_symlink() or not path.is_dir():
+            return True
+        with os.scandir(path) as entries:
+            return all(next(budget, 0) > 0 and _fits(Path(each), budget) for each in entries)
+    except OSError:
+        return False
+
+
+def _show(
+    real: Path, shown: Path, root: Path, linked: dict[Path, int | None], made: list[Path] | None
+) -> None:
+    """By a hard link if it can, and without `made` by one symbolic link.
+
+    `linked` gets each file, with the inode of a hard link, and `made` gets each folder.
+    """
     with contextlib.suppress(OSError):
-        if real.is_file() and not real.is_symlink():
+        if made is not None and real.is_file() and not real.is_symlink():
             shown.hardlink_to(real)
             linked[shown] = shown.lstat().st_ino
             return
     with contextlib.suppress(OSError):
-        if real.is_symlink() or not real.is_dir() or root.is_relative_to(real):
+        if made is None or real.is_symlink() or not real.is_dir() or root.is_relative_to(real):
             shown.symlink_to(real)
             if real.is_file() and not real.is_symlink():
                 linked[shown] = None
         else:
-            shown.mkdir()
+            shown.mkdir(real.stat().st_mode & 0o777 | 0o700)
+            made.append(shown)
             for each in real.iterdir():
-                _show(each, shown / each.name, root, linked)
+                _show(each, shown / each.name, root, linked, made)
 
 
 def _fill_renamed(root: Path, shown: dict[Path, Path]) -> None:
@@ -259,18 +293,22 @@ def _fill_renamed(root: Path, shown: dict[Path, Path]) -> None:
             shutil.copyfile(real, path)
 
 
-def _bring_home(path: Path, root: Path, home: Path) -> None:
+def _bring_home(path: Path, root: Path, home: Path, mirrors: set[Path]) -> None:
+    """One of the `mirrors`, whose real folder has gone, comes back only for what is new in it."""
     place = home / path.relative_to(root)
     if path.is_symlink():
         if (leads_to := path.readlink()) == place:
+            path.unlink()
             return
         if (found := leads_to.absolute()).is_relative_to(root):
             path.unlink()
             path.symlink_to(home / found.relative_to(root))
-    elif path.is_dir() and place.is_dir():
+    elif path.is_dir() and (path in mirrors or place.is_dir()):
         for each in list(path.iterdir()):
-            _bring_home(each, root, home)
+            _bring_home(each, root, home, mirrors)
+        shutil.rmtree(path, ignore_errors=True)
         return
+    place.parent.mkdir(parents=True, exist_ok=True)
     try:
         path.replace(place)
     except OSError as error:

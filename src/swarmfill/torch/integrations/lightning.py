@@ -61,6 +61,8 @@ class Strategy(SingleDeviceStrategy):
         self._at = self._backward_at = 0
         self._left_at: int | None = 0
         """Lightning's count of epochs when the last training ended, and None during one."""
+        self._unused_at: int | None = None
+        """That count, if the last `fit` loaded a checkpoint and then did not train."""
         self._loss: Any = None
 
     @property
@@ -107,6 +109,8 @@ class Strategy(SingleDeviceStrategy):
             if each.interval == "step"
         }
         saved, self._saved = self._saved, None
+        if saved and self._unused_at not in (None, trainer.current_epoch):
+            saved = saved.with_new_schedules()._replace(epoch=trainer.current_epoch)
         if not saved and group.began and trainer.global_step:  # A second `fit` trains on.
             saved = group.save().with_new_schedules()
             if trainer.current_epoch != self._left_at:
@@ -172,6 +176,8 @@ class Strategy(SingleDeviceStrategy):
         self.group.close()
         if self._left_at is None:
             self._left_at = self._trainer.current_epoch
+        if self._saved and self._unused_at is None:
+            self._unused_at = self._trainer.current_epoch
         self._excuse_stoppers(False)
         for each in self.lr_scheduler_configs:
             if isinstance(each.scheduler, Idle):
@@ -192,7 +198,7 @@ class Strategy(SingleDeviceStrategy):
         checkpoint = super().load_checkpoint(checkpoint_path, *args, **kwargs)
         if self.group.founds and self._trainer.state.fn == "fit":
             text = require_saved(checkpoint.get(_KEY), checkpoint_path)
-            self._saved = Saved(text, checkpoint.get(_OBJECTS))
+            self._saved, self._unused_at = Saved(text, checkpoint.get(_OBJECTS)), None
         return checkpoint
 
     def _commit(self) -> None:

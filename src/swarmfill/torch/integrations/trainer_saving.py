@@ -48,7 +48,7 @@ class Saving(transformers.Trainer):
     _draft: folders.Draft | None = None
     _shown_for: str | None = None
     """The real `output_dir`, while `args` names the draft's."""
-    _writing = _holding = _asked = _drafted = False
+    _writing = _holding = _asked = _drafted = _placed = False
 
     def begin_saving(self) -> None:
         self._due: folders.Stamp | None = None
@@ -100,12 +100,13 @@ class Saving(transformers.Trainer):
     def _write(self, model: Any, trial: Any) -> None:
         """A subclass may write the whole checkpoint by itself, with no draft."""
         target, self._drafted, by_itself = self._target(trial), False, False
+        self._placed = False
         with self._claim(trial) as claimed:
             if claimed:
                 self._save_checkpoint(model, trial)
                 if (by_itself := not self._drafted) and target.is_dir():
                     self.group.stamp.write_to(target)
-        if by_itself or (claimed and folders.stamp_of(target) == self.group.stamp):
+        if by_itself or self._placed:
             self.control = self.callback_handler.on_save(self.args, self.state, self.control)
 
     def _note_update(self, update: Update) -> None:
@@ -184,6 +185,7 @@ class Saving(transformers.Trainer):
             found = folders.numbered(target.parent, _PREFIX)
             spared = [best, *(_best_by(each) for each in list(found)[-1:])]
             folders.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
+            self._placed = folders.stamp_of(target) == draft.stamp  # A subclass may now rename it.
 
     @contextlib.contextmanager
     def _showing_subclasses(self, draft: folders.Draft) -> Iterator[None]:

@@ -1,0 +1,13 @@
+# A hook of Accelerate cannot delete a large or hidden folder beside the checkpoint
+
+Subject: Connectors. Rank 3. Open.
+
+**Found by.** A model, while it tested [the fix for appends](hook-sees-no-folders-beside-checkpoint.md). 028297a did not have it.
+
+**How it showed.** `shutil.rmtree` on such a folder, reached from the one that the hook is given, raises `OSError`. The save fails, and nothing is deleted.
+
+**Cause.** The stand-in has one symbolic link for it.
+
+**Tried.** To hide the folder destroys files that a hook appends to, and to show each file costs seconds at every save. That entry has the numbers.
+
+**Test.** `tests/torch/test_integrations_alone.py::test_a_hook_replaces_a_folder_beside_a_checkpoint` is expected to fail for the large folder.
