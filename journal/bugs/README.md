@@ -433,10 +433,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A Lightning scheduler's `frequency` was counted in steps](lightning-frequency-counts-batches.md) | Fixed |
 | 2 | [A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled](stand-in-folder-breaks-subclass.md) | Fixed |
 | 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
+| 2 | [A `WeightAveraging` subclass's hook was shown a false step of its last update](average-hook-sees-a-false-step.md) | Fixed |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback cannot call off a checkpoint that is made up between evaluations](made-up-checkpoint-cannot-be-called-off.md) | Open |
-| 2 | [A hook of Accelerate replaces a file that it appends to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Open |
+| 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
+| 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
 | 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Open |
@@ -456,11 +458,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A share with no label counted by its samples](trainer-batch-without-labels.md) | Fixed |
 | 2 | [A slow writer forgot its best metric, and overwrote its best checkpoint](slow-writer-forgets-its-best.md) | Fixed |
 | 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
+| 2 | [A writer that was paused replaced a log beside the checkpoints with its last line](paused-writer-replaces-appended-file.md) | Fixed |
 | 2 | [Accelerate's `optimizer.zero_grad()` did nothing](accelerate-zero-grad-ignored.md) | Fixed |
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
 | 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
 | 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
+| 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
 | 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
@@ -491,6 +495,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
 | 3 | [A Lightning joiner died if its first epoch had no batch left for it](joiner-has-no-metric-to-stop-by.md) | Fixed |
 | 3 | [A Lightning replacement did not validate its first epoch, and died for lack of a metric](replacement-skips-an-epochs-validation.md) | Fixed |
+| 3 | [A hook of Accelerate cannot delete a large or hidden folder beside the checkpoint](hook-cannot-delete-a-large-folder.md) | Open |
+| 3 | [A last checkpoint that a `Trainer` subclass renames is written again](renamed-checkpoint-is-written-twice.md) | Open |
 | 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Fixed |
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
 | 3 | [A passing loader was refused if its `collate_fn` was a method of its data set](datasets-own-collator-is-refused.md) | Fixed |
@@ -512,6 +518,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`drop_last` was ignored, and a batch of one killed every worker](drop-last-kills-workers.md) | Fixed |
 | 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
+| 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Open |
 | 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Open |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
 | 4 | [Under Lightning, draws in the hooks after a step differed by worker](lightning-draws-apart-between-steps.md) | Fixed |
