@@ -7,8 +7,8 @@ Subject: Training. Rank 1. Open.
 **How it showed.** Under either DiLoCo, one of a pair raises on a sample near an epoch's end. The other already holds the next epoch's batch with that sample, and dies too. That takes a data set
 of few leases.
 
-**Fixed in part.** The verdict on such a batch no longer waits for company. Its samples are spared in the step that records the departure, and so the lent batch leaves them out. On two real processes, streaming lost both
-in 6 of 6 runs before and in 0 of 6 after. Plain DiLoCo with steps of 0.3 s went from 2 of 2 to 0 of 2. Ending the lease was not built, since that drops the worker's unsent work.
+**Fixed in part.** The verdict on such a batch no longer waits for company. Its samples are spared in the step that records the departure, and so the lent batch leaves them out. In an independent test, by a model, with steps of 0.05 s on loaded cores, a streaming pair lost both
+in 30 of 32 runs before and in 14 of 55 after. The author's own six runs had lost none, which was too few to show the race below. Plain DiLoCo with steps of 0.3 s went from 2 of 2 to 0 of 2. Ending the lease was not built, since that drops the worker's unsent work.
 
 **Cost.** If the exception had another cause, and a replacement would have come in time, sound samples are now given up, counted and logged. With 202 samples that was so in 27 of 300 simulated
 runs, for up to 7 samples, and with 2,000 in 1 of 100. If the survivor has trained on the lent batch and not yet reported it, [`skipped` is too high](skipped-counts-trained-samples.md).

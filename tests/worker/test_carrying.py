@@ -5,9 +5,11 @@ import random
 
 import pytest
 
-from swarmfill import Sampler
+from swarmfill import Sampler, Update
+from swarmfill.worker.bans import Bans
 from swarmfill.worker.blame import new_case
 from swarmfill.worker.carrying import Ledger
+from swarmfill.worker.lending import Lender, Report
 
 PARTS, LENGTH = 5, 240
 
@@ -48,3 +50,21 @@ def test_a_long_lease_takes_little_room():
         ledger.record("a", {serial: new_case(serial, serial + 1)}, PARTS)
         ledger.carry("a", serial % PARTS, serial + 1)
     assert len(state["owed"]["a"]["stretches"]) == 1 and ledger.owed_by("a") == PARTS - 1
+
+
+@pytest.mark.parametrize("early", [True, False], ids=["before the report", "after it"])
+def test_a_sample_that_is_banned_while_a_part_lacks_it_is_counted_once(early):
+    sampler = Sampler(8, 4, shuffle=False)
+    lender, update = Lender(sampler), Update(1, ("a",), 1, b"", ranks=(0,), size=1)
+    lender.lend(update, ["a"], 2, 2)
+    Bans(sampler.state).spare([5] if early else [])
+    report = Report(lender.lease("a").number, 2)
+    Ledger(sampler.state).record("a", lender.trained(lender.lease("a"), report), PARTS)
+    lender.settle(update, {"a": report})
+    Bans(sampler.state).spare([5])
+    sampler.load_state_dict(sampler.resumed(sampler.state_dict()))
+    dealt = []
+    for _ in range(2):
+        dealt += sampler.batch(0, 1)
+        sampler.advance(update)
+    assert (dealt, sampler.done, sampler.skipped) == ([0, 1, 2, 3, 4, 6, 7], True, 1)

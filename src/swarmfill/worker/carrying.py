@@ -11,7 +11,6 @@ import operator
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, TypedDict
 
-from swarmfill.worker.bans import Bans
 from swarmfill.worker.blame import Case, new_case
 
 _START = operator.itemgetter(0)
@@ -106,9 +105,6 @@ class Ledger:
                 if (mask := int(each["before"], 16) | sum(since)) != whole:
                     case: Any = new_case(each["start"], each["start"] + each["size"])
                     case |= each["history"]
-                    # The samples that are banned were counted as skipped when it was reported.
-                    banned = Bans(self._state).at(case["start"])
-                    case["without"] = sorted({*case["without"], *banned})
                     cases.append(case)
                     masks += [[case["start"], case["stop"], f"{mask:x}"]] * bool(mask)
         self._state["partial"] = _joined(sorted([*self._state["partial"], *masks]))

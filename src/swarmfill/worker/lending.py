@@ -50,10 +50,17 @@ class Lender:
         return set(self.holders) - present
 
     def trained(self, lease: Lease, report: Report) -> dict[int, Case]:
-        """By their places in the lease, the batches whose gradients a report newly tells of."""
+        """By their places in the lease, the batches whose gradients a report newly tells of.
+
+        Each is `without` the samples that `settle` counts as skipped for that report.
+        """
         notes, count = blame.decode_notes(report.notes), max(report.reached - lease.first, 0)
         cases = enumerate(lease.cases[:count], lease.first)
-        return {at: c for at, c in cases if at not in notes and not self._sampler.is_empty(c)}
+        return {
+            at: {**case, "without": case["without"] + self._sampler.banned_in(case)}
+            for at, case in cases
+            if at not in notes and not self._sampler.is_empty(case)
+        }
 
     def settle(
         self,

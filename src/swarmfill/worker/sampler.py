@@ -457,9 +457,13 @@ class Sampler:
         tried = Bans(self.state).on_trial(case["start"])
         return sorted(tried.intersection(self._indices(case))) if tried else []
 
+    def banned_in(self, case: Case) -> list[int]:
+        """Those of its samples that it leaves out, and that have yet to be counted as skipped."""
+        banned = self._left_out(case).difference(case["without"])
+        return sorted(banned.intersection(self._order(case))) if banned else []
+
     def count_banned(self, case: Case) -> None:
-        if banned := self._left_out(case).difference(case["without"]):
-            self.state["skipped"] += len(banned.intersection(self._order(case)))
+        self.state["skipped"] += len(self.banned_in(case))
 
     def _skip(self, indices: list[int], why: str) -> None:
         if indices:
