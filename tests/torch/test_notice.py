@@ -173,7 +173,7 @@ def last_standby(config, scheme, layout, folder, length):
         if layout == "plain" or not dist.get_rank():
             threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGTERM)).start()
         worker = spare.wait()
-        assert noticed.is_set()
+        assert noticed.is_set() and worker.step
         assert not length or not list(worker.batches(torch.arange(length)))
         return worker.save(folder / "saved")
 

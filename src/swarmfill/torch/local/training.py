@@ -126,7 +126,7 @@ class LocalTraining(Training, Generic[D]):
                 try:
                     self._begin(delegate)
                 except GaveUp:
-                    self.gave_up = True
+                    self.gave_up, self._step = True, self._group_steps()
                 yield
         finally:
             atexit.unregister(delegate.close)
