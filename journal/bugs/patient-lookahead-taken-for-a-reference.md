@@ -8,8 +8,7 @@ Subject: Training. Rank 2. Fixed.
 
 **Cause.** [The trial for references](diloco-moves-reference-weights.md) took 256 steps in which nothing happened for proof of a constant. No load or sync then reached the slow weights.
 
-**Fix.** A reference must also change the next 12 steps, at a rate of 1. Among pytorch-optimizer's own, no verdict changes. A pull of 0.001 in bfloat16 is still seen.
-
-**Cost.** One more short trial at the start. A reference that has no effect in the first 13 steps moves with the model.
+**Fix.** At first a reference also had to change the next 12 steps, at a rate of 1. That [moved a reference whose pull had a warm-up](late-reference-moves-with-the-model.md). Now the optimizer is tried once more with
+its long periods shortened, as that entry describes.
 
 **Test.** `tests/torch/test_inner.py::test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one`

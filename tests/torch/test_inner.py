@@ -1,6 +1,7 @@
 """What both DiLoCos do for their inner optimizer, its schedule and its loss scale."""
 
 import contextlib
+import functools
 import itertools
 import math
 import threading
@@ -168,33 +169,65 @@ def test_a_copy_that_was_made_before_a_restore_does_not_undo_it(configs, tmp_pat
 class Anchored(torch.optim.Optimizer):
     """It decays towards the first weights, as L2-SP does."""
 
-    def __init__(self, params, lr):
-        super().__init__(params, {"lr": lr})
+    def __init__(self, params, lr, pull=1.0, warm_up=0, renewal=0):
+        settings = {"lr": lr, "pull": pull, "warm_up": warm_up, "renewal": renewal, "step": 0}
+        super().__init__(params, settings)
 
     @torch.no_grad()
     def step(self):
         for group in self.param_groups:
+            group["step"] += 1
+            pull = group["pull"] * (group["step"] > group["warm_up"])
             for param in group["params"]:
                 first = self.state[param].setdefault("first", param.detach().clone())
-                param.sub_(group["lr"] * (param.grad + param - first))
+                if group["renewal"] and not group["step"] % group["renewal"]:
+                    first.copy_(param)
+                param.sub_(group["lr"] * (param.grad + pull * (param - first)))
 
 
 @both_dilocos
-def test_no_sync_moves_the_weights_that_an_optimizer_decays_towards(configs, scheme):
-    job = Job(scheme, Anchored)
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"pull": 0.0}, {"warm_up": 20}, {"warm_up": 1000}, {"renewal": 1000}],
+    ids=str,
+)
+def test_no_sync_moves_the_weights_that_an_optimizer_decays_towards(configs, scheme, settings):
+    job = Job(scheme, functools.partial(Anchored, **settings))
     with job.replica.found(configs[0]) as worker:
         first = job.weights()
+        job.optimizer.param_groups[0]["pull"] = 1.0
         job.run(worker, 24)
     assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
 
 
-@pytest.mark.parametrize("slow", ["MADGRAD", 200, 300, 10_000])
+@pytest.mark.parametrize("slow", ["MADGRAD", 200, 256, 257, 258, 300, 10_000])
 def test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one(slow):
     third, params = pytest.importorskip("pytorch_optimizer"), nn.Linear(5, 3).parameters()
     if slow == "MADGRAD":
         assert keys_of_copies(third.MADGRAD(params, momentum=0.99))
     else:
         assert keys_of_copies(third.Lookahead(torch.optim.SGD(params), k=slow))
+
+
+@both_dilocos
+@pytest.mark.parametrize("eps", [1e-8, 1e-6])
+def test_slow_weights_in_float16_do_not_undo_a_restore(configs, tmp_path, scheme, eps):
+    lookahead = pytest.importorskip("pytorch_optimizer").Lookahead
+    make, options = SCHEMES[scheme]
+
+    def build(first):
+        model = nn.ParameterList([torch.full((4,), first, dtype=torch.float16)])
+        inner = torch.optim.AdamW(model.parameters(), eps=eps)
+        return model[0], make(model, lookahead(inner), **options)
+
+    (_, saved), (weights, replica) = build(1.0), build(0.0)
+    with saved.found(configs[0]) as worker:
+        path = worker.save(tmp_path / "saved")
+    with replica.found(configs[0], step=swarmfill.restore(replica.state, path)) as worker:
+        for _ in range(6):
+            weights.sum().backward()
+            worker.commit()
+    assert weights.tolist() == pytest.approx([1.0] * 4, abs=0.02)
 
 
 class Early(Listing):

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import logging
 import math
+import numbers
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -29,6 +30,8 @@ _KNOWN = ("torch.", "swarmfill.")
 _STEPS = 12
 _CLOSE = 0.1
 _TINY_RATE, _LONG_STEPS, _STILL = 1e-10, 256, 0.01
+_HALF_EPS = 1e-3
+"""In float16 the squares of a trial's small gradients are 0, and Adam would divide by them."""
 _REMEDY = "Nothing was started. Use one that keeps them in its state, or train in float32."
 
 
@@ -61,24 +64,26 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
 def _is_reference(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
     """Whether it is a constant of the objective, such as the pretrained weights of L2-SP.
 
-    That pulls in proportion to the rate. A working copy changes, or pulls back at any rate, or
-    waits for longer than any trial and does not pull meanwhile.
+    That pulls in proportion to the rate, if it pulls yet. A working copy changes, or pulls back
+    at any rate.
     """
     try:
         with torch.enable_grad():
             here, there = (_Trial(optimizer, far, False, _TINY_RATE) for far in (0, 1))
-            return here.stays(key, others, there) and _pulls(optimizer, key, others)
+            return not any(here.changes(key, others, there)) and not _waits(optimizer, key, others)
     except Exception:
         log.debug("The inner optimizer cannot be tried at a tiny rate.", exc_info=True)
         return False
 
 
-def _pulls(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
-    """Whether it has any say in the next steps. The rate is high, so that a weak pull shows."""
-    there, left, moved = (_Trial(optimizer, far, rate=1.0) for far in (1, 0, 0))
-    left.move(others, there)
-    moved.move(others | {key}, there)
-    return not torch.equal(left.end(), moved.end())
+def _waits(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
+    """Whether it is a working copy whose period is longer than a trial, as `Lookahead`'s may be."""
+    try:
+        here, there = (_Trial(optimizer, far, False, _TINY_RATE) for far in (0, 1))
+        return here.shorten_periods() and all(here.changes(key, others, there))
+    except Exception:
+        log.debug("The inner optimizer cannot be tried with shorter periods.", exc_info=True)
+        return False
 
 
 def _undoes(optimizer: Optimizer, keys: frozenset[Key], decays: bool) -> bool:
@@ -143,6 +148,8 @@ class _Trial:
             if rate and group.get("lr") is not None:
                 group["lr"] = group["lr"] * 0 + rate  # It may be a tensor.
             for like in real["params"][:1]:
+                if like.dtype is torch.float16 and isinstance(group.get("eps"), float):
+                    group["eps"] = max(group["eps"], _HALF_EPS)
                 values, shift = (self._noise(like) * 64 for _ in range(2))
                 group["params"] = [trial.parameter(values + far * shift, like)]
                 self._params += group["params"]
@@ -164,8 +171,24 @@ class _Trial:
             for each in (param.detach(), *copies_in(self._optimizer, keys, param)):
                 each.add_(shift.to(each.device))
 
-    def stays(self, key: Key, others: frozenset[Key], to: _Trial) -> bool:
-        """Whether it and the weights both stay as they are, after a move that leaves it out."""
+    def shorten_periods(self) -> bool:
+        """Any whole number among its settings may be one. False if none outlasts a trial."""
+        tables: list[Any] = [*map(vars, layers(self._optimizer)), *self._optimizer.param_groups]
+        long = [
+            (table, name)
+            for table in tables
+            for name, value in table.items()
+            if isinstance(value, numbers.Integral) and int(value) > _LONG_STEPS
+        ]
+        for table, name in long:
+            table[name] = _STEPS
+        return bool(long)
+
+    def changes(self, key: Key, others: frozenset[Key], to: _Trial) -> tuple[bool, bool]:
+        """Whether it and the weights change, after a move that leaves it out.
+
+        Both are of the first step in which either does.
+        """
 
         def held() -> torch.Tensor:
             own = frozenset([key])
@@ -179,9 +202,9 @@ class _Trial:
         for _ in range(_LONG_STEPS):
             self._step()
             still = (_joined(self._params) - moved).norm() < (moved - before).norm() * _STILL
-            if not (still and torch.equal(held(), first)):
-                return False
-        return True
+            if any(changed := (not torch.equal(held(), first), not still)):
+                return changed
+        return False, False
 
     def end(self) -> torch.Tensor:
         for _ in range(_STEPS):
