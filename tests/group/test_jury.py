@@ -275,3 +275,20 @@ def test_a_copy_seconds_a_donor_that_has_matched_the_rival_since(matched, root):
     remarks = {0: Remark(0.0, Lineage(matched=matched)), 2: Remark(0.0, Lineage(matched=7))}
     remarks[1] = Remark(0.0, Lineage(5, 4, "w0", compared=False))
     assert ruled("AAB", with_root, remarks=remarks, audited=True, length=8).verdict.root == root
+
+
+@pytest.mark.parametrize("first_root", [b"", b"a"])
+@pytest.mark.parametrize("round", ["AA", "AAAAA"])
+def test_an_evicted_members_later_flip_does_not_spoil_the_root_of_its_gradient(round, first_root):
+    others = [camps.Holder("w1", b"b", True, Lineage(former=b"a"))]
+    view = {"audited": True, "length": 8, "first_root": first_root}
+    verdict = ruled(round, with_root, others=others, left=["w1"], **view).verdict
+    assert (verdict.root, verdict.outvoted, verdict.against) == (b"a", ("w1",), ())
+
+
+def test_a_flip_that_is_heard_twice_from_one_worker_does_not_second_itself():
+    lineage = Lineage(former=b"a")
+    remarks, others = {1: Remark(0.0, lineage)}, [camps.Holder("w1", b"b", True, lineage)]
+    view = {"audited": True, "length": 8}
+    verdict = ruled("AB", with_root, remarks=remarks, others=others, left=["w1"], **view).verdict
+    assert (verdict.root, verdict.outvoted) == (b"a", ("w1",))
