@@ -196,3 +196,15 @@ def test_a_fast_limit_is_outgrown_though_the_streams_never_quite_reach_it():
         pacer.observe(tick * TICK_S, {0: Path(int(sent), 0, 0.027, 0.008 if tick < 5 else 0.002)})
         assert tick != 4 or pacer.rate < 1.2e9
     assert pacer.rate > 3e9
+
+
+def test_a_donor_that_is_paused_for_minutes_while_its_limit_rises_goes_on():
+    nic = Nic(1)
+    nic.run(2)
+    nic.rate *= 20
+    while nic.pacer.rate < 1.5 * NIC:
+        nic.run(TICK_S)
+    assert nic.pacer.rate < math.inf
+    nic._now += 300
+    nic.run(TICK_S)
+    assert nic.pacer.rate == math.inf

@@ -2,6 +2,7 @@
 
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.bulk.flow import Flow, Intake, Reading
+from swarmfill.transfer.fetch.steps import Position, held_up_at
 from tests.transfer.links import Donor, Run
 
 
@@ -39,3 +40,15 @@ def test_its_own_pause_is_not_the_donors_silence():
     flow = flow_that_stops()
     flow.observe(10.0, flow.reading, busy=True)
     assert not flow.mute
+
+
+def test_donors_that_have_all_stopped_behind_the_joiner_are_not_tried_in_turn():
+    """The joiner has an update that they lack, as when the only voter is cut off from them."""
+    run = Run([250_000] * 40, [Donor(0.02, 2, waits_at=0.0) for _ in range(4)]).finish(0.2)
+    run.ledger.step += 1
+    run.finish(5)
+    assert max(run.planner._restarts.values(), default=0) < 5
+
+
+def test_a_bundle_may_have_been_begun_any_number_of_times():
+    assert held_up_at(0.1, [Position(3, 0.0, 0.4, 4)], tries=5000) is None

@@ -168,7 +168,7 @@ class Pacer:
             self.rate = max(rate, (_CROWDS_SHARE if crowd else LEAST_SHARE) * self._capacity)
         # A crowd would fill the queue faster than the next span can show it.
         elif not (crowd or self._fast) and self.rate > beyond * self._capacity:
-            self.rate *= 2 ** (span_s / _ESCAPE_S)
+            self.rate *= 2 ** min(span_s / _ESCAPE_S, 32)
             self.rate = math.inf if self.rate > 2 * max(best, self._capacity) else self.rate
         elif self.rate == math.inf or (self._calm >= _LIFTING_SPANS and not self.saturated):
             self.rate = math.inf

@@ -362,8 +362,8 @@ class Planner:
     def _take_over(self, draft: Draft, end_s: float, others: list[Supplier]) -> None:
         """They have left the draft's step, so they would have to begin its bundle again."""
         shards, left = self._shape.shards[draft.bundle], self._ledger.left
-        size = self._shape.bundle_bytes[draft.bundle]
-        lines = {d: d.line(self._now, 0, d.all_room) for d in others if d.has(shards)}
+        size, step = self._shape.bundle_bytes[draft.bundle], self._ledger.step
+        lines = {d: d.line(self._now, step, d.all_room) for d in others if d.has(shards)}
         again_s = max(deal(len(shards), lines)[1], size / self._intake.ceiling) + self._bound
         again_s *= 1 + self._restarts[draft.bundle] / 2
         sent: float = size - sum(left[n] for n in shards)

@@ -73,7 +73,7 @@ def first_safe(now: float, positions: Collection[Position], margin_s: float) -> 
 
 def held_up_at(now: float, positions: Collection[Position], tries: int) -> int | None:
     """The group's step, if the next is clearly late, as when it waits for a hung trainer."""
-    step, slack = max(each.step for each in positions), 1 + 2**tries / 2
+    step, slack = max(each.step for each in positions), 1 + 2 ** min(tries, 32) / 2
     latest = (each for each in positions if each.step == step and each.is_stepping(now))
     return None if any(now - each.began_at < slack * each.period_s for each in latest) else step
 
