@@ -150,6 +150,8 @@ def _delay(context: Context, replica: Replica) -> str:
     if not (collection.contributors or replica.round.pace_s):
         return "no trainer has given a gradient"
     awaited = context.active & ~collection.covered or context.active & ~collection.contributors
+    if not awaited:
+        return "every trainer has given its gradient, and their sum is not finished"
     names = [view.slots[rank] for rank in bits.ranks(awaited)]
     more = f" and {len(names) - _NAMED} more" if len(names) > _NAMED else ""
     return f"the gradients of {', '.join(names[:_NAMED])}{more} have not all arrived"
