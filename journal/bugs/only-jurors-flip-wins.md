@@ -14,4 +14,15 @@ another the juror's gives X rightly, and the newcomer is misbuilt. Every root be
 Stopping the run would let one misbuilt newcomer end it. The other cases need more hashes of everything, at [this price](large-states-wrong-gradients-count.md) for a large state.
 The simulator excuses them, and counts them.
 
+**Tried** for the other cases, in staged stories with a whole state and with one in parts.
+
+| change | what it mends | what it breaks |
+| --- | --- | --- |
+| The juror hashes again at the verdict. | A flip during `commit`, beside a standby | The newcomer is still stopped, and every audited step takes one more hash. |
+| The same, and it pulls if its root has changed. | That flip beside a newcomer too | A lone worker took 1 step in the next minute, where it takes 40. Nobody can serve it. |
+| The founder hashes as the run starts. | A flip before the first step, beside a newcomer that pulled in parts | A founder that sets its state up before its first `commit` is never looked at again, and a later flip then stopped its standby. Nor is it known yet whether a hash is cheap. |
+| A change of several bits counts too. | A flip of two bits | The very same story is a program's change of two bits, which is then undone. |
+
+None was kept.
+
 Test: `tests/known/test_witness.py::test_the_only_jurors_flip_does_not_beat_a_newcomers_right_state`.

@@ -2,8 +2,9 @@
 
 import pytest
 
+from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
-from tests.simulator.staging import group, next_step, run_briskly_until, take_steps, view
+from tests.simulator.staging import flip, group, next_step, run_briskly_until, take_steps, view
 from tests.simulator.test_last_step import slow_down
 from tests.simulator.test_nat import one_open
 
@@ -59,4 +60,19 @@ def test_the_largest_lab_may_die_while_the_only_open_member_hangs():
     for name in ("h1", "h2", "h3", "h4"):
         world.kill(name)
     world.timeline.run(25)
+    take_steps(world, 5)
+
+
+@known("A standby is not asked to hash again, so it is judged by its root from before the flip.")
+def test_a_last_standby_that_flips_is_not_taken_to_differ_from_its_own_copy():
+    world = group("a", step_s=1.5)
+    take_steps(world, 3)
+    next_step(world)
+    world.join(Host("spare", stable=True), standby=True)
+    run_briskly_until(world, lambda: "spare" in view(world).members)
+    world.timeline.run(0.1)
+    flip(world, "spare")
+    world.leave("w0")
+    world.timeline.run(2)
+    world.join(Host("w1"), ("spare",))
     take_steps(world, 5)
