@@ -1,16 +1,22 @@
-# A stray that never had the name ended a lone run's checkpoints
+# A stray that never had the name ends a lone run's checkpoints
 
-Subject: Operators. Rank 2. Fixed.
+Subject: Operators. Rank 2. Open.
 
 **Found by** an independent test of the fixes, by a model. It showed 2 times of 2. One pull came while the real run's only member was paused, and
-rightly put a stray of two workers beside `FILE`. Every later pull saved the stray, and `FILE` stayed at its step.
+rightly put a stray of two workers beside `FILE`. Every later pull saves the stray, with status 4 and a warning, and `FILE` stays at its step.
+Stopping the stray ends it.
 
-**Cause.** [472fc8c](one-stall-hands-the-timer-to-a-stray.md) took the run of the last confirmed file for one that `FILE`'s run had
-displaced, also if that file had never had the name.
+**Cause.** [472fc8c](one-stall-hands-the-timer-to-a-stray.md) takes the run of the last confirmed file for one that `FILE`'s run has
+displaced, also if that file never had the name.
 
-**Fix.** A run counts as displaced only if its first file in the folder is no newer than the first of `FILE`'s run. The finder's
-program then passed.
+**Tried, and undone.** In a92b7c5 a run counted as displaced only if its first file in the folder was no newer than the first of `FILE`'s
+run. The finder's program then passed. But a former run's leftover nearly always has an older file, so
+[one stall gave it the timer for good](leftover-with-an-older-file-keeps-the-timer.md), 2 times of 2. That befalls a real run of any size, with
+status 0, and so it is worse.
 
-**Cost.** With `--keep 0` there are no first files, so by reading the two runs are then saved in turn.
+**Why a record would not settle it.** A file's header could say whose file it has displaced. But take the finder's own case: a lone worker
+trains in `FILE`'s run, and two train in a later run that is behind `FILE` and never had the name. If the two were founded by mistake, the lone one is real. If an
+operator thought the lone one dead, and restored an older file, the two are. Every status and every file is the same in both. A record
+would choose the lone one in both, and so trade this bug for one with status 0. It was not built.
 
-**Test.** `tests/worker/test_checkpoint_retention.py::test_only_a_run_that_came_first_counts_as_displaced`
+**Test.** `tests/worker/test_checkpoint_retention.py::test_a_stray_that_never_had_the_name_does_not_count_as_displaced` is expected to fail.

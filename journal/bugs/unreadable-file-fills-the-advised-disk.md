@@ -7,9 +7,10 @@ Subject: Operators. Rank 2. Fixed.
 
 **Cause.** Since f787bab such a file keeps its name, and no file could make way unless `FILE` opened.
 
-**Fix.** The latest file beside it stands for it, if that is newer than `FILE` and whole. The last files of former runs stay.
+**Fix.** The newest whole file beside it that can be read stands for it, and stays. The last files of former runs stay too.
 
-**A wrong guess.** The first form took any file beside it, so that a former run's old file let the present run's earlier ones go.
+**Two wrong guesses.** The first form looked only at files that are not earlier ones, so a former run's old file let all of the present run's
+go. The second, a92b7c5, took only a file newer than `FILE`, [which a full disk never gets](unreadable-file-on-a-full-disk-saves-nothing.md).
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ import pytest
 import swarmfill
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import retention
+from swarmfill.checkpoint.copies import Copy
 from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
 from swarmfill.checkpoint.retention import place
 from swarmfill.errors import SwarmfillError
@@ -246,30 +247,46 @@ def test_every_narrow_float_is_read_as_pytorch_reads_it():
         assert found == list(map(kind, values)), name
 
 
-@pytest.mark.parametrize(("first", "expected"), [("x", b"x" * 16), ("y", b"")])
-def test_only_a_run_that_came_first_counts_as_displaced(tmp_path, first, expected):
-    """Two workers train x, and one trains y, which is ahead."""
+def test_a_run_counts_as_displaced_though_the_leftover_has_an_older_file(tmp_path):
+    """Three workers train x, which was restored from y's file. One trains on in y, ahead of x."""
     shelf = Shelf(tmp_path, keep=6)
-    for at, run in enumerate((first, *"yxyx")):
-        saved = shelf.save(run, at, at) if run == "x" else shelf.save(run, 90 + at, at, ALONE)
-        os.utime(saved.path, (at, at))
-    assert shelf.holds[0] == ("y", 93)
-    assert retention.confirmed_run(shelf.file) == expected
+    for run, step, witnesses in ("y", 1, ALONE), ("x", 2, THREE), ("y", 90, ALONE):
+        os.utime(shelf.save(run, step, step, witnesses).path, (step, step))
+    assert shelf.holds == [("y", 90), ("x", 2), ("y", 1)]
+    assert retention.confirmed_run(shelf.file) == b"x" * 16
 
 
-def test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read(tmp_path, monkeypatch):
+@pytest.mark.xfail(reason="The stray looks like a new run beside a leftover.", strict=True)
+def test_a_stray_that_never_had_the_name_does_not_count_as_displaced(tmp_path):
+    """One worker trains y. Two have founded x by mistake, and one pull has saved that."""
+    shelf = Shelf(tmp_path, keep=6)
+    shelf.save("y", 90, witnesses=ALONE)
+    shelf.save("x", 2)
+    assert retention.confirmed_run(shelf.file) != b"x" * 16
+
+
+@pytest.mark.parametrize(
+    ("trouble", "steps"), [("", {2, 3}), ("a later file", {2, 3, 4}), ("damage", {2, 4})]
+)
+def test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read(
+    tmp_path, monkeypatch, trouble, steps
+):
+    """The newest whole file that can be read stays, and so does the former run's last."""
+
     def guarded(path, real=form.Stored):
         if path == shelf.file:
             raise PermissionError(errno.EACCES, "Permission denied")
         return real(path)
 
     shelf = Shelf(tmp_path, keep=6)
-    for run, step in ("w", 1), ("x", 2), ("x", 3), ("x", 4):
+    for step, run in enumerate("wxxxx", 1):
         os.utime(shelf.save(run, step, step).path, (step, step))
     monkeypatch.setattr(form, "Stored", guarded)
-    assert not any(retention.expendable(shelf.file))
-    with pytest.raises(SwarmfillError, match="Give the file to this user"):
-        shelf.save("x", 5, 5)
+    if trouble == "a later file":
+        with pytest.raises(SwarmfillError, match="Give the file to this user"):
+            shelf.save("x", 6, 6)
+    elif trouble == "damage":
+        [newest] = tmp_path.glob("*-4-*")
+        newest.write_bytes(newest.read_bytes()[:-1] + b"!")
     found = retention.expendable(shelf.file)
-    monkeypatch.undo()
-    assert {shelf.read(path)[:2] for group in found for path in group} == {("x", 2), ("x", 3)}
+    assert {Copy(path).contents.step for group in found for path in group} == steps

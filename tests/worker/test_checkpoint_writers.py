@@ -324,6 +324,14 @@ def test_a_pull_follows_a_save_on_a_disk_with_room_for_two(site, monkeypatch):
     site.pull(51, small)
 
 
+def test_a_full_disk_names_a_file_that_this_user_may_not_read(site, monkeypatch):
+    site.save(1)
+    limit(monkeypatch, site.folder, 1.5)
+    monkeypatch.setattr(os, "access", lambda path, _: path != site.path)
+    with pytest.raises(swarmfill.SwarmfillError, match=r"No space.* may not read it"):
+        site.save(2)
+
+
 @pytest.mark.parametrize(("keep", "kept"), [(1, 6), (9, 9)])
 def test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told(site, keep, kept):
     for step in range(4):

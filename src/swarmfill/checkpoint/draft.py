@@ -281,6 +281,8 @@ class Draft:
     def _failure(self, what: str, error: OSError) -> SwarmfillError:
         self._worthless = True
         kept = f" {self._target} is unchanged." if self._target.exists() else ""
+        if kept and error.errno in history.FULL and not os.access(self._target, os.R_OK):
+            kept += " This user may not read it, which leaves less room. Give it to this user."
         return SwarmfillError(f"{what}: {error.strerror}.{kept}")
 
     def _give_up(self, what: str, error: OSError) -> NoReturn:
