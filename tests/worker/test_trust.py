@@ -95,6 +95,25 @@ def test_a_revoked_member_raises_in_commit(run):
             train(thief)
 
 
+@pytest.mark.parametrize(
+    ("name", "missed"),
+    [("oslo", "oslo/"), ("a1", "oslo/a1"), ("/oslo", ""), ("away", ""), ("os", ""), ("b", "")],
+)
+def test_a_bare_name_does_not_pass_for_a_labs_or_its_workers(run, tmp_path, name, missed):
+    for each in "oslo/a1", "oslo/b":
+        run.keys[each] = tmp_path / each.replace("/", "-")
+        run.authority.issue(run.keys[each], each)
+    with contextlib.ExitStack() as stack:
+        a = stack.enter_context(run.found("oslo/a1"))
+        for each in ("b", "oslo/b") if name == "b" else ():
+            stack.enter_context(swarmfill.standby({}, id, run.config(each, a)))
+            wait_until(lambda each=each: each in run.ask(a, wire.AskStatus(), wire.Status).standbys)
+        result = run.revoke_as_operator(name, a)
+        assert result.exit_code == bool(missed), result.output
+        assert (f"does not shut out {missed}" in result.stderr) == bool(missed)
+        assert run.revoked_at(a) == (name.lstrip("/"),)
+
+
 def test_the_only_member_answers_its_own_revocation_first(run):
     with run.found("a") as a:
         run.revoke("a", a)

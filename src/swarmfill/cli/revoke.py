@@ -52,6 +52,9 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
                 abort=True,
             )
             break
+    # It is revoked all the same, since a worker of no lab may have that name and be away.
+    missed = [] if "/" in name else revoking.lookalikes(name, entry.name, seen)
+    missed = [each for each in missed if not signed.covers(each)]
     unsaved = ""
     try:
         signed.save()
@@ -63,8 +66,8 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
     verb = "Revoked" if outcome.enforced else "Not every member enforces the revocation of"
     click.echo(f"{verb} {entry.name}. Workers that have confirmed it: {len(outcome.confirmed)}.")
     click.echo(f"Members shut out: {', '.join(outcome.shut_out) or 'none'}.")
-    for name, address in outcome.unconfirmed.items():
-        click.echo(plain(f"{name}, at {address}, has not confirmed it.").plain)
+    for silent, address in outcome.unconfirmed.items():
+        click.echo(plain(f"{silent}, at {address}, has not confirmed it.").plain)
     for address in dict.fromkeys(config.neighbors):
         if address not in {*seen, *outcome.unconfirmed.values()}:
             click.echo(f"{address} did not answer.")
@@ -80,5 +83,12 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
             "address of a live member, and run this again. If the run has stopped, recover it.",
             err=True,
         )
-    if unsaved or not outcome.enforced:
+    if missed:
+        click.echo(
+            f"Error: No worker in the run is named {entry.name}, and this does not shut out "
+            f"{' or '.join(missed)}. Run it again with the whole name. If you do mean a worker "
+            f"that is away, write /{name}.",
+            err=True,
+        )
+    if unsaved or missed or not outcome.enforced:
         sys.exit(1)

@@ -44,6 +44,18 @@ def present(seen: Mapping[str, Status]) -> dict[str, Status]:
     return {at: each for at, each in placed.items() if _is_live(each)} or placed
 
 
+def lookalikes(name: str, revoked: str, seen: Mapping[str, Status]) -> list[str]:
+    """The labs, and labs' workers, that a bare `name` may mean, if no worker is `revoked`."""
+    known: set[str] = set()
+    for each in seen.values():
+        known.update([each.name], each.joining, each.standbys)
+        known.update(member.name for member in each.group.members)
+    if revoked in known:
+        return []
+    labs = {f"{name}/" for each in known if each.startswith(f"{name}/")}
+    return sorted(labs | {each for each in known if each.endswith(f"/{revoked}")})
+
+
 async def spread(
     signed: Revocations, seen: Mapping[str, Status], credentials: Credentials
 ) -> Outcome:
