@@ -10,7 +10,8 @@ takes for ever, so the pull began again with larger pools.
 
 **Fix.** Once a second has been fast enough, it takes three slow ones in a row. The same case took 10.7 s and sent 704 MB, in one run.
 
-**Cost.** A link that slows late holds training up for two seconds more. An outage of over three seconds still begins the pull again.
+**Cost.** A link that slows late holds training up for two seconds more: [a resumed pull](resumed-pull-stops-training.md) stopped
+steps for 5.35 s, where it had been 3.1 s, in one run each. An outage of over three seconds still begins the pull again.
 
 **Test.** `tests/transfer/test_stays.py::test_a_stay_is_long_if_its_recent_pace_leaves_ten_more_seconds`. Its case of a link that
 slows now has three slow seconds, where it had one.

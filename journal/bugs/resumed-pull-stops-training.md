@@ -8,8 +8,9 @@ stopped steps for 29 s. The timer always resumes.
 **Cause.** A pull gives up holding the trainers if the rest would take over 10 s. It took its pace over the whole stay, and the blocks that the file already
 had counted as moved. A link that slowed late escaped in the same way.
 
-**Fix.** The pace is that of the last second. The same case then stopped steps for 3.1 s. It now takes
-[three slow seconds](hiccup-restarts-a-checkpoint.md) once a second was fast enough.
+**Fix.** The pace is that of the last second. It has since come to take
+[three slow seconds](hiccup-restarts-a-checkpoint.md) once a second was fast enough. With that, the same case stops steps for 5.35 s, in one run by an
+independent test. With one slow second it was 3.1 s.
 
 **Cost.** Three seconds with little progress, at any time of a stay, now make the donors take their free memory.
 
