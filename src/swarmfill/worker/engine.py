@@ -482,6 +482,7 @@ class Engine:
             keeper=self._keeper,
             address=self.sidecar.address,
             dialer=self._take_dialer() or preparation.dialer_for(self._config, self.credentials),
+            trains=True,
             wall=self._wall,
             on_wait=self._heed_notice,
         )

@@ -278,7 +278,7 @@ class Join:
             return
         reached = (each for each in roster.members.values() if each.line.rtt_s < math.inf)
         awaited = any(each.promising and not each.opened for each in reached)
-        denied = [roster.is_final(m.line.error) for m in roster.members.values()]
+        denied = [roster.is_final(m.line.error) or m.foreign for m in roster.members.values()]
         patience_s = max(self.patience_s, FIRST_ANSWER_S * awaited)
         if (denied and all(denied)) or (
             now - roster.served_at > patience_s and not roster.hopeful(now)

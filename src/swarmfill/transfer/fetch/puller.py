@@ -96,6 +96,7 @@ class Puller:
     and the others' blocks count wherever they match its own. With `salvage`, standbys serve too,
     one copy is enough once the group has stopped, and training waits if nothing else fits.
     With a `keeper`, other joiners are served at the `address` if the donors are too slow for all.
+    One that `trains` refuses the workers of a release whose group it could not join.
     `on_wait` is called many times a second while a pull waits, and may end it by raising.
     """
 
@@ -111,6 +112,7 @@ class Puller:
         address: str | None = None,
         authority: str | None = None,
         salvage: bool = False,
+        trains: bool = False,
         patience_s: float = PATIENCE_S,
         dialer: Dialer | None = None,
         wall: Wall | None = None,
@@ -122,7 +124,7 @@ class Puller:
             raise ConfigError(f"The shard count must be at least 1, not {shards}.")
         options = discovery, salvage, authority, address if keeper else None
         terms = Terms(credentials.name, listed, secrets.token_bytes(16), run, 0, *options)
-        self._terms = terms._replace(wall=wall)
+        self._terms = terms._replace(wall=wall, trains=trains)
         self._shards, self._keeper, self._patience_s = shards, keeper, patience_s
         self._dialer, self._on_wait = dialer or Dialer(credentials), on_wait
         self._drive: Drive[Any] | None = None

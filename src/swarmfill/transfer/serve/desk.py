@@ -292,6 +292,7 @@ class Desk:
             self._extra(pool, visit),
             bool(self._stay) and visit.stay is None,
             bool(self._kept_since) and not any(each.take.terms.kept for each in holds),
+            wire.GROUP_PROTOCOL,
         )
 
 
