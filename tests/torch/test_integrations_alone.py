@@ -19,7 +19,7 @@ import torch
 from swarmfill import ConfigError
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
-from swarmfill.torch.integrations import folders, passing, stages
+from swarmfill.torch.integrations import folders, in_place, passing, stages
 from swarmfill.worker import blame
 from tests.torch import job
 from tests.torch.test_integrations import (
@@ -153,11 +153,16 @@ def test_a_subclass_keeps_a_copy_of_its_last_checkpoint_and_a_link(group):
     assert (Path("out/logs/own").read_text(), Path("out/logs/own").is_symlink()) == ("kept", False)
 
 
+def save_in(home, act):
+    """A save whose own code does `act` beside its folder."""
+    target = home / "checkpoint-1"
+    with folders.claim(home, folders.Stamp(1, 1, "a"), lambda: False) as claim:
+        in_place.write(target, claim, lambda: (target.mkdir(), act(claim)), "sign")
+
+
 @pytest.mark.parametrize("hard_links", [True, False])
 @pytest.mark.parametrize("seed", range(25))
-def test_the_stand_in_for_a_folder_ends_as_the_folder_would(
-    tmp_path, monkeypatch, seed, hard_links
-):
+def test_the_folder_around_a_save_ends_as_it_would_alone(tmp_path, monkeypatch, seed, hard_links):
     def change(folder):
         dice = random.Random(seed)
         for turn in range(6):
@@ -183,11 +188,7 @@ def test_the_stand_in_for_a_folder_ends_as_the_folder_would(
             (folder / name).write_text(name)
     if not hard_links:
         monkeypatch.setattr(Path, "hardlink_to", unsupported)
-    with (
-        folders.claim(ours, folders.Stamp(), lambda: False) as draft,
-        draft.posing_as(ours, hiding="checkpoint-"),
-    ):
-        change(draft.root)
+    save_in(ours, lambda _: change(ours))
     change(plain)
     assert content(ours) == content(plain)
 
@@ -263,33 +264,29 @@ def test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint(group, log, na
     assert Path("checkpoints/checkpoint-small/0").exists()
 
 
-@pytest.mark.parametrize("through", ["the stand-in", "the real path"])
-def test_a_folder_that_is_deleted_during_a_save_stays_so(tmp_path, through):
-    fill(tmp_path / "export/in", 2)
-    with (
-        folders.claim(tmp_path, folders.Stamp(), lambda: False) as draft,
-        draft.posing_as(tmp_path, hiding="checkpoint-"),
-    ):
-        shutil.rmtree((draft.root if through == "the stand-in" else tmp_path) / "export")
-    assert not os.listdir(tmp_path)
+@pytest.mark.parametrize("through", ["the given folder", "the real path"])
+def test_a_folder_that_is_deleted_during_a_save_stays_so(group, through):
+    def delete(folder):
+        if own.step == 1:
+            home = folder.parent if through == "the given folder" else Path("checkpoints")
+            shutil.rmtree(home / "export")
+
+    fill("checkpoints/export/in", 2)
+    saving_with(own := group(), delete, "last")
+    assert os.listdir("checkpoints") == ["last"]
 
 
-def test_a_writer_whose_draft_was_taken_away_replaces_nothing_beside_it(tmp_path):
+def test_a_writer_whose_claim_was_taken_away_replaces_nothing_beside_it(tmp_path):
+    def late(claim):
+        shutil.rmtree(claim.root)
+        write_beside(tmp_path / "checkpoint-1", 1)
+
     (tmp_path / "log").write_text("earlier")
-    with (
-        folders.claim(tmp_path, folders.Stamp(), lambda: False) as draft,
-        draft.posing_as(tmp_path, hiding="checkpoint-"),
-    ):
-        shutil.rmtree(draft.root)
-        draft.folder.mkdir(parents=True)
-        write_beside(draft.folder, 1)
-    assert (tmp_path / "log").read_text() == "earlier"
+    save_in(tmp_path, late)
+    assert (tmp_path / "log").read_text() == "earlier1"
 
 
-LINKED = pytest.mark.xfail(reason="It is shown as one link.", raises=OSError, strict=True)
-
-
-@pytest.mark.parametrize("files", [1, pytest.param(2001, marks=LINKED)], ids=["small", "large"])
+@pytest.mark.parametrize("files", [1, 2001], ids=["small", "large"])
 def test_a_hook_replaces_a_folder_beside_a_checkpoint(group, files):
     def renew(folder):
         if (last := folder.parent / "last").exists():
@@ -1102,17 +1099,17 @@ def test_a_training_loop_after_the_runs_end_changes_nothing(group):
     assert_near(loop.models, Loop(None).run(epochs=1))
 
 
-@pytest.mark.xfail(reason="It links every file.", raises=AssertionError, strict=True)
-def test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder(tmp_path):
-    (tmp_path / "data").mkdir()
-    for number in range(50):
-        (tmp_path / f"data/{number}").touch()
-    with (
-        folders.claim(tmp_path, folders.Stamp(), lambda: False) as draft,
-        draft.posing_as(tmp_path, hiding="checkpoint-"),
-    ):
-        made = sum(len(names) for _, _, names in os.walk(draft.root))
-    assert made < 50
+def test_a_subclasss_save_does_nothing_for_each_other_file_of_its_folder(group):
+    class Own(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            made.append(sum(len(names) for _, _, names in os.walk("out")) - 50)
+
+    fill("out/data", 50)
+    trainer, made = trainer_of(group(), max_steps=1), []
+    trainer.__class__ = type("Worker", (Trainer, Own), {})
+    trainer.train()
+    assert made[0] < 50
 
 
 @pytest.mark.parametrize(("epochs", "scheduled"), [(2, True), (3, False), (3, True)])

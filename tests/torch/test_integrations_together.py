@@ -17,6 +17,7 @@ from swarmfill.worker.results import Update
 from tests.torch.test_integrations import (
     DATA,
     Group,
+    Trainer,
     alone,  # noqa: F401
     assert_same,
     job,
@@ -172,7 +173,6 @@ def test_a_checkpoint_that_a_subclass_renames_is_announced(alone):  # noqa: F811
     assert saves_of_a_subclass_that_renames(alone, 0) == [4]
 
 
-@pytest.mark.xfail(reason="Only its folder shows that it was written.", strict=False)
 def test_a_last_checkpoint_that_a_subclass_renames_is_written_once(together):
     assert sorted(together(saves_of_a_subclass_that_renames)) == [[], [4]]
 
@@ -191,6 +191,13 @@ def test_a_checkpoint_that_a_subclass_writes_by_itself_is_announced_once(togethe
     assert sorted(together(work)) == [[], [4]]
 
 
+@pytest.fixture(params=[False, True], ids=["draft", "in place"])
+def either_way(request, monkeypatch):
+    """A test's own patch of a saving method would always have the checkpoint written in place."""
+    monkeypatch.setattr(Trainer, "_shows_folder", lambda _: request.param)
+
+
+@pytest.mark.usefixtures("either_way")
 @pytest.mark.parametrize("where", ["before it writes", "while it writes"])
 def test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint(together, where):
     def work(group, index):
@@ -215,6 +222,7 @@ def test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint(together, wh
     torch.testing.assert_close(saved.state_dict(), weights, rtol=0, atol=0)
 
 
+@pytest.mark.usefixtures("either_way")
 def test_another_worker_writes_the_last_checkpoint_if_its_writer_dies(together, monkeypatch):
     monkeypatch.setattr("swarmfill.torch.integrations.folders.SILENCE_S", 1.0)
 

@@ -4,11 +4,11 @@ from __future__ import annotations
 
 import dataclasses
 import functools
+import itertools
 import math
 import weakref
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +19,7 @@ from accelerate.scheduler import AcceleratedScheduler
 from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.integrations import folders
+from swarmfill.torch.integrations import folders, in_place
 from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_values
 from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
@@ -30,7 +30,7 @@ __all__ = ["Accelerator", "Group"]
 
 require_names(accelerate, {accelerate.Accelerator: "_do_sync"})
 
-_NUMBERED = "checkpoint_"
+_NUMBERED, _SIGN = "checkpoint_", "custom_checkpoint_0.pkl"
 
 
 class Accelerator(accelerate.Accelerator):
@@ -183,29 +183,31 @@ class Accelerator(accelerate.Accelerator):
         project = self.project_configuration
         automatic = project.automatic_checkpoint_naming
 
-        def write(draft: folders.Draft) -> None:
+        def write(folder: Path, given: Any = None) -> None:
             project.automatic_checkpoint_naming = False
-            as_path = isinstance(output_dir, Path) and not automatic  # As the hooks expect it.
-            place = self._next_numbered() if automatic else Path(output_dir)
             try:
-                with self._showing_hooks(draft, place.absolute()):
-                    folder = draft.folder if as_path else str(draft.folder)
-                    super(Accelerator, self).save_state(folder, *args, **kwargs)
+                super(Accelerator, self).save_state(given or str(folder), *args, **kwargs)
             finally:
                 project.automatic_checkpoint_naming = automatic
-            draft.finish()
 
         if automatic:
             return self._save_numbered(write)
         target, stamp = Path(output_dir), self.group.stamp
         home = target if target.is_dir() else target.parent
+        if hooked := bool(self._save_model_state_pre_hook):
+            home = in_place.home_of(target)
 
         def written() -> bool:
             return folders.stamp_of(target).replaces(stamp)
 
         with folders.claim(home, stamp, written, target.name) as draft:
-            if draft:
-                write(draft)
+            if draft and hooked:
+                target.mkdir(parents=True, exist_ok=True)
+                folders.finish_merge(target)
+                in_place.write(target, draft, lambda: write(target, output_dir), _SIGN)
+            elif draft:
+                write(draft.folder)
+                draft.finish()
                 if not written() and (home == target or not draft.rename(target)):
                     draft.merge(target)
         return target
@@ -213,9 +215,12 @@ class Accelerator(accelerate.Accelerator):
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
         """The newest is the one with the latest step, whichever was written last."""
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
-            input_dir = next(reversed(self._numbered()), None)
+            found = list(reversed(self._numbered()))
+            input_dir = next(itertools.chain(filter(in_place.whole, found), found), None)
         if input_dir is not None:
-            folders.finish_merge(Path(input_dir).expanduser())
+            folders.finish_merge(folder := Path(input_dir).expanduser())
+            if (whole := in_place.require_whole(folder)) != folder:
+                input_dir = str(whole)
         return super().load_state(input_dir, *args, **kwargs)
 
     def batches(self) -> Iterator[Any]:
@@ -277,29 +282,13 @@ class Accelerator(accelerate.Accelerator):
         ours = self._progress, self.scaler, *modules
         return isinstance(registered, stepped) or any(registered is each for each in ours)
 
-    @contextmanager
-    def _showing_hooks(self, draft: folders.Draft, place: Path) -> Iterator[None]:
-        """A hook may write beside the folder that it is given, and use that folder's name."""
-        if not self._save_model_state_pre_hook:
-            yield
-            return
-        place.parent.mkdir(parents=True, exist_ok=True)
-        hiding = draft.folder.name
-        with draft.named(place.name), draft.posing_as(place.parent, hiding, folders=False):
-            yield
-
-    def _next_numbered(self) -> Path:
-        after = (each + 1 for each in self._numbered().values())
-        number = max([self.project_configuration.iteration, *after])
-        return Path(self.project_dir, "checkpoints", f"{_NUMBERED}{number}")
-
     def _numbered(self) -> dict[Path, int]:
         return folders.numbered(Path(self.project_dir, "checkpoints"), _NUMBERED)
 
-    def _save_numbered(self, write: Callable[[folders.Draft], None]) -> Path | None:
+    def _save_numbered(self, write: Callable[[Path], None]) -> Path | None:
         """The numbers go on from those in the folder, which other workers may have written."""
         project, stamp = self.project_configuration, self.group.stamp
-        number, home = project.iteration, Path(self.project_dir, "checkpoints")
+        first, home = project.iteration, Path(self.project_dir, "checkpoints")
 
         def written() -> bool:
             stamps = map(folders.stamp_of, self._numbered())
@@ -307,17 +296,27 @@ class Accelerator(accelerate.Accelerator):
 
         with folders.claim(home.parent, stamp, written) as draft:
             if draft:
-                write(draft)
                 home.mkdir(exist_ok=True)
-                number = max([number, *(each + 1 for each in self._numbered().values())])
-                while not draft.rename(home / f"{_NUMBERED}{number}"):
-                    number += 1
+                if self._save_model_state_pre_hook:
+                    number = self._take_number(first, _make)
+                    target = home / f"{_NUMBERED}{number}"
+                    in_place.write(target, draft, lambda: write(target), _SIGN)
+                else:
+                    write(draft.folder)
+                    draft.finish()
+                    number = self._take_number(first, draft.rename)
                 project.iteration = number + 1
-                folders.rotate(self._numbered(), project.total_limit, (), draft)
+                in_place.rotate(self._numbered(), project.total_limit, (), draft)
         found = (
             each for each in reversed(self._numbered()) if folders.stamp_of(each)[:2] == stamp[:2]
         )
         return next(found, None)
+
+    def _take_number(self, first: int, take: Callable[[Path], bool]) -> int:
+        number = max([first, *(each + 1 for each in self._numbered().values())])
+        while not take(Path(self.project_dir, "checkpoints", f"{_NUMBERED}{number}")):
+            number += 1
+        return number
 
     def _commit_skipped(self, turn: _Turn) -> None:
         """The loop has passed over the share's last batch, or has thrown its gradient away."""
@@ -459,6 +458,14 @@ class _Progress:
         if self._group.running:
             return
         self.saved = Saved(text, state_dict.get("objects")) if text else None
+
+
+def _make(folder: Path) -> bool:
+    try:
+        folder.mkdir()
+    except FileExistsError:
+        return False
+    return True
 
 
 def _with_gradients(optimizer: Any) -> list[torch.Tensor]:

@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import contextlib
-import errno
 import itertools
 import json
 import logging
-import os
 import re
 import shutil
 import time
@@ -24,8 +22,6 @@ STAMP = "swarmfill_stamp.json"
 SILENCE_S = 10.0
 """A writer that has not touched its draft for so long has died, or is paused."""
 _ABANDONED_S = 60.0
-_FEW = 2000
-"""So many entries of the folders beside a checkpoint are shown to a hook one by one, at most."""
 _DRAFT, _HELD, _MERGING = ".swarmfill-draft", "held", "merging"
 
 
@@ -70,8 +66,10 @@ def numbered(home: Path, prefix: str) -> dict[Path, int]:
 class Draft:
     """A checkpoint is written to `folder`, and takes its name only once it is whole."""
 
-    def __init__(self, root: Path, stamp: Stamp) -> None:
+    def __init__(self, root: Path, stamp: Stamp, silent: Iterable[Path] = ()) -> None:
         self.root, self.stamp = root, stamp
+        self.silent = list(silent)
+        """The drafts of the writers that this one has taken over from."""
         self.folder = root / f"checkpoint-{stamp.step}"
 
     @property
@@ -114,58 +112,6 @@ class Draft:
             _move(self.folder, target, last)
             raise
 
-    @contextlib.contextmanager
-    def posing_as(self, home: Path, hiding: str, folders: bool = True) -> Iterator[None]:
-        """`root` has links to the files in `home`, and what is put there goes to `home` after.
-
-        It lacks the names that begin with `hiding`, and without `folders` all checkpoints. A
-        large folder or a hidden name is then one symbolic link, since `home` may be anything.
-        """
-        home, root = home.absolute(), self.root.absolute()
-        linked: dict[Path, int | None] = {}
-        made: list[Path] = []
-        shown = [
-            each
-            for each in home.glob("*")
-            if not each.name.startswith((hiding, _DRAFT))
-            and each.name not in (_HELD, _MERGING, self.folder.name)
-            and (folders or not os.path.exists(each / STAMP))
-        ]
-        share = _FEW // max(sum(map(os.path.isdir, shown)), 1)
-        for each in shown:
-            opens = folders or (each.name[0] != "." and _fits(each, iter(range(1, share))))
-            _show(each, root / each.name, root, linked, made if opens else None)
-        yield
-        if not self.held:  # The links have gone with the draft, so what is there began empty.
-            return
-        _fill_renamed(root, {home / p.relative_to(root): p for p in linked if linked[p] is None})
-        for path, inode in linked.items():
-            if not os.path.lexists(path):
-                if self.held:  # Otherwise it has gone with the draft.
-                    (home / path.relative_to(root)).unlink(missing_ok=True)
-            elif path.lstat().st_ino == inode:
-                path.unlink()
-        for path in reversed(made):
-            if not os.path.lexists(path) and self.held:
-                with contextlib.suppress(OSError):
-                    (home / path.relative_to(root)).rmdir()
-        mirrors = set(made)
-        for each in list(root.iterdir()):
-            if each.name not in (self.folder.name, _HELD):
-                _bring_home(each, root, home, mirrors)
-
-    @contextlib.contextmanager
-    def named(self, name: str) -> Iterator[None]:
-        """For code that writes `folder`, and makes other names from that of the checkpoint."""
-        usual = self.folder
-        if name not in ("", "..", _HELD, _MERGING):
-            self.folder = self.root / name
-        try:
-            yield
-            self.folder.rename(usual)
-        finally:
-            self.folder = usual
-
     def displace(self, target: Path) -> None:
         """Takes the place of another checkpoint, of which nothing stays."""
         with contextlib.suppress(FileNotFoundError):
@@ -189,18 +135,28 @@ def claim(
         try:
             root.mkdir()
         except FileExistsError:
-            if _falls_silent(root):
+            if falls_silent(root):
                 silent.append(root)
                 root = next(roots)
             continue
-        with _holding(draft := Draft(root, stamp)):
+        with _holding(draft := Draft(root, stamp, silent)):
             yield None if written() else draft
-            now_s = _touched_s(root) or 0.0
-            others = home.glob(f"{_DRAFT}-*")
-            old = [each for each in others if (_touched_s(each) or now_s) < now_s - _ABANDONED_S]
+            now_s = touched_s(root) or 0.0
+            others = claims_in(home)
+            old = [each for each in others if (touched_s(each) or now_s) < now_s - _ABANDONED_S]
             remove([*silent, *old], draft)
         return
     yield None
+
+
+def claims_in(home: Path) -> list[Path]:
+    return list(home.glob(f"{_DRAFT}-*"))
+
+
+def order_of(root: Path) -> tuple[int, int, str]:
+    """Claims go by their run, their step and then their attempt."""
+    founded_ns, step, rest = root.name.removeprefix(f"{_DRAFT}-").split("-", 2)
+    return int(founded_ns), int(step), rest
 
 
 def finish_merge(target: Path) -> None:
@@ -212,12 +168,12 @@ def finish_merge(target: Path) -> None:
 
 def is_being_written(home: Path, stamp: Stamp) -> bool:
     drafts = home.glob(f"{_name_of(stamp)}*")
-    return any(time.time() - (_touched_s(each) or 0.0) < SILENCE_S for each in drafts)
+    return any(time.time() - (touched_s(each) or 0.0) < SILENCE_S for each in drafts)
 
 
-def rotate(folders: Iterable[Path], limit: int | None, spared: Iterable[Path], by: Draft) -> None:
+def rotate(folders: Iterable[Path], limit: int, spared: Iterable[Path], by: Draft) -> None:
     """Deletes the oldest down to `limit`, but not the newest of all, or of the draft's run."""
-    if not limit or limit <= 0 or not (ordered := list(folders)):
+    if not (ordered := list(folders)):
         return
     own = [each for each in ordered if stamp_of(each).founded_ns == by.stamp.founded_ns]
     kept = {*spared, ordered[-1], *own[-1:]}
@@ -245,78 +201,6 @@ def _holding(draft: Draft) -> Iterator[None]:
             shutil.rmtree(draft.root, ignore_errors=True)
 
 
-def _fits(path: Path, budget: Iterator[int]) -> bool:
-    """Whether it is no folder, or has no more entries than `budget`. It reads no further."""
-    try:
-        if path.is_symlink() or not path.is_dir():
-            return True
-        with os.scandir(path) as entries:
-            return all(next(budget, 0) > 0 and _fits(Path(each), budget) for each in entries)
-    except OSError:
-        return False
-
-
-def _show(
-    real: Path, shown: Path, root: Path, linked: dict[Path, int | None], made: list[Path] | None
-) -> None:
-    """By a hard link if it can, and without `made` by one symbolic link.
-
-    `linked` gets each file, with the inode of a hard link, and `made` gets each folder.
-    """
-    with contextlib.suppress(OSError):
-        if made is not None and real.is_file() and not real.is_symlink():
-            shown.hardlink_to(real)
-            linked[shown] = shown.lstat().st_ino
-            return
-    with contextlib.suppress(OSError):
-        if made is None or real.is_symlink() or not real.is_dir() or root.is_relative_to(real):
-            shown.symlink_to(real)
-            if real.is_file() and not real.is_symlink():
-                linked[shown] = None
-        else:
-            shown.mkdir(real.stat().st_mode & 0o777 | 0o700)
-            made.append(shown)
-            for each in real.iterdir():
-                _show(each, shown / each.name, root, linked, made)
-
-
-def _fill_renamed(root: Path, shown: dict[Path, Path]) -> None:
-    """A symbolic link that has been renamed becomes a copy, since its file is about to go."""
-
-    def leads_to(path: Path) -> Path | None:
-        return path.readlink() if path.is_symlink() else None
-
-    gone = {real for real, path in shown.items() if leads_to(path) != real}
-    for path in list(root.rglob("*")) if gone else ():
-        if (real := leads_to(path)) in gone and real.exists():
-            path.unlink()
-            shutil.copyfile(real, path)
-
-
-def _bring_home(path: Path, root: Path, home: Path, mirrors: set[Path]) -> None:
-    """One of the `mirrors`, whose real folder has gone, comes back only for what is new in it."""
-    place = home / path.relative_to(root)
-    if path.is_symlink():
-        if (leads_to := path.readlink()) == place:
-            path.unlink()
-            return
-        if (found := leads_to.absolute()).is_relative_to(root):
-            path.unlink()
-            path.symlink_to(home / found.relative_to(root))
-    elif path.is_dir() and (path in mirrors or place.is_dir()):
-        for each in list(path.iterdir()):
-            _bring_home(each, root, home, mirrors)
-        shutil.rmtree(path, ignore_errors=True)
-        return
-    place.parent.mkdir(parents=True, exist_ok=True)
-    try:
-        path.replace(place)
-    except OSError as error:
-        if error.errno != errno.EXDEV:
-            raise
-        shutil.move(path, place)
-
-
 def _merging(target: Path) -> list[Path]:
     marks = target.glob(f"{_DRAFT}-*/{_MERGING}")
     return [each for mark in marks for each in mark.parent.glob("checkpoint-*")]
@@ -340,19 +224,22 @@ def _name_of(stamp: Stamp) -> str:
     return f"{_DRAFT}-{stamp.founded_ns}-{stamp.step}-"
 
 
-def _touched_s(root: Path) -> float | None:
+def touched_s(root: Path) -> float | None:
     try:
         return root.stat().st_mtime
     except FileNotFoundError:
         return None
 
 
-def _falls_silent(root: Path) -> bool:
-    """Waits for that, or until the draft is gone. It compares no clock with another machine's."""
+def falls_silent(root: Path, holding: str = "") -> bool:
+    """Waits for that, or until the draft or its file `holding` is gone.
+
+    It compares no clock with another machine's.
+    """
     seen, since_s = None, time.monotonic()
-    while (touched_s := _touched_s(root)) is not None:
-        if touched_s != seen:
-            seen, since_s = touched_s, time.monotonic()
+    while (root / holding).exists() and (at_s := touched_s(root)) is not None:
+        if at_s != seen:
+            seen, since_s = at_s, time.monotonic()
         elif time.monotonic() - since_s > SILENCE_S:
             return True
         time.sleep(0.05)

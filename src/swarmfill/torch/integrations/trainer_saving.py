@@ -3,29 +3,50 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import json
-from collections.abc import Iterator
+import logging
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import torch
 import transformers
 
-from swarmfill.torch.integrations import folders
+from swarmfill.torch.integrations import folders, in_place
 from swarmfill.torch.integrations.group import Group
 from swarmfill.torch.integrations.saved import Saved, require_saved
 from swarmfill.worker.results import Update
 
+log = logging.getLogger(__name__)
+
 SAVED, OBJECTS = "swarmfill_state.txt", "swarmfill_objects.pt"
 """In each checkpoint's folder."""
 _PREFIX, _STATE = "checkpoint-", "trainer_state.json"
+_MOVED = ".swarmfill-moved"
+"""Beside the checkpoints, it has the stamp of the last one that the program has moved away."""
+_LIBRARIES = "transformers", "peft", "huggingface_hub", "swarmfill"
+"""Their saving methods write nothing outside the folder that they are given."""
 
 
 def last_in(home: str) -> str | None:
     """A kill may leave the folder that `enable_jit_checkpoint` makes before it writes."""
     found = folders.numbered(Path(home), _PREFIX)
-    whole = [folder for folder in found if (folder / _STATE).exists()]
+    whole = [folder for folder in found if (folder / _STATE).exists() and in_place.whole(folder)]
     return str(max(whole, key=found.__getitem__)) if whole else None
+
+
+def whole_for(checkpoint: str) -> str:
+    """`get_last_checkpoint` may name a folder whose writer was killed. The one before it serves."""
+    folder = Path(checkpoint)
+    found = folders.numbered(folder.parent, _PREFIX)
+    is_last = folder == max(found, key=found.__getitem__, default=None)
+    if is_last and not in_place.whole(folder) and (last := last_in(str(folder.parent))):
+        log.warning("The save to %s did not finish. The run resumes from %s.", folder, last)
+        folder = Path(last)
+    whole = in_place.require_whole(folder)
+    return checkpoint if whole == Path(checkpoint) else str(whole)
 
 
 def saved_in(folder: str) -> Saved:
@@ -46,9 +67,9 @@ class Saving(transformers.Trainer):
     group: Group
     control: Any
     _draft: folders.Draft | None = None
-    _shown_for: str | None = None
-    """The real `output_dir`, while `args` names the draft's."""
-    _writing = _holding = _asked = _drafted = _placed = False
+    _folder: Path | None = None
+    """Where a checkpoint is being written."""
+    _holding = _asked = _drafted = _placed = False
 
     def begin_saving(self) -> None:
         self._due: folders.Stamp | None = None
@@ -106,6 +127,9 @@ class Saving(transformers.Trainer):
                 self._save_checkpoint(model, trial)
                 if (by_itself := not self._drafted) and target.is_dir():
                     self.group.stamp.write_to(target)
+                if self._placed and not target.is_dir():
+                    (moved := target.with_name(_MOVED)).mkdir(exist_ok=True)
+                    self.group.stamp.write_to(moved)
         if by_itself or self._placed:
             self.control = self.callback_handler.on_save(self.args, self.state, self.control)
 
@@ -132,7 +156,7 @@ class Saving(transformers.Trainer):
         elif not (self._orphaned and self.group.leads) or folders.is_being_written(home, due):
             return False
         self._due = None
-        written = map(folders.stamp_of, folders.numbered(home, _PREFIX))
+        written = map(folders.stamp_of, (*folders.numbered(home, _PREFIX), home / _MOVED))
         return not any(each.reaches(due) for each in written)
 
     @contextlib.contextmanager
@@ -143,7 +167,9 @@ class Saving(transformers.Trainer):
         stamp, target = self.group.stamp, self._target(trial)
 
         def written() -> bool:
-            return folders.stamp_of(target).replaces(stamp)
+            moved = folders.stamp_of(target.with_name(_MOVED))
+            was_moved = moved.replaces(stamp) and moved.step == stamp.step
+            return was_moved or folders.stamp_of(target).replaces(stamp)
 
         try:
             with folders.claim(target.parent, stamp, written) as self._draft:
@@ -160,67 +186,67 @@ class Saving(transformers.Trainer):
             if not (draft := self._draft):
                 return
             self.group.follow_tally()
-            target, state = self._target(trial), self.state
-            self._writing = self._drafted = True
-            try:
-                with self._showing_subclasses(draft):
-                    super()._save_checkpoint(model, trial, *args, **kwargs)
-            finally:
-                self._writing = False
-            best = target if state.best_global_step == draft.stamp.step else self._best(trial)
-            state.best_model_checkpoint = str(best) if best else None
-            state.save_to_json(draft.folder / _STATE)
-            saved = self.group.save()
-            (draft.folder / SAVED).write_text(saved.text)
-            if saved.objects:
-                torch.save(saved.objects, draft.folder / OBJECTS)
-            draft.finish()
-            if not (folders.stamp_of(target).replaces(draft.stamp) or draft.rename(target)):
-                if (target / _STATE).exists():
-                    draft.displace(target)
-                else:
-                    draft.merge(target, last=_STATE)
-            if self.args.push_to_hub:
+            target, self._drafted = self._target(trial), True
+            save = functools.partial(super()._save_checkpoint, model, trial, *args, **kwargs)
+            if self._shows_folder():
+                # `Trainer` would delete older checkpoints before this one is whole.
+                with mock.patch.object(transformers.trainer, "rotate_checkpoints"):
+                    in_place.write(target, draft, lambda: self._fill(target, save, trial), _STATE)
+                moved = draft.held and not target.is_dir()
+            else:
+                self._fill(draft.folder, save, trial)
+                draft.finish()
+                _place(draft, target)
+                moved = False
+            if self.args.push_to_hub and target.is_dir():
                 self._push_from_checkpoint(str(target))
             found = folders.numbered(target.parent, _PREFIX)
-            spared = [best, *(_best_by(each) for each in list(found)[-1:])]
-            folders.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
-            self._placed = folders.stamp_of(target) == draft.stamp  # A subclass may now rename it.
+            best = self.state.best_model_checkpoint
+            spared = [best and Path(best), *(_best_by(each) for each in list(found)[-1:])]
+            in_place.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
+            # A subclass may now rename it.
+            self._placed = moved or folders.stamp_of(target) == draft.stamp
 
-    @contextlib.contextmanager
-    def _showing_subclasses(self, draft: folders.Draft) -> Iterator[None]:
-        """One may look for the checkpoint in `args.output_dir`, or write beside it."""
-        below = getattr(super()._save_checkpoint, "__func__", None)
-        if below is transformers.Trainer._save_checkpoint:
-            hiding = _PREFIX if self._saves_more() else ""  # Every name begins with that.
-            with draft.posing_as(draft.root.parent, hiding):
-                yield
+    def _fill(self, folder: Path, save: Callable[[], object], trial: Any) -> None:
+        """Has `Trainer` write the folder, and adds Swarmfill's part."""
+        self._folder, state = folder, self.state
+        try:
+            save()
+        finally:
+            self._folder = None
+        is_best = state.best_global_step == self.group.step
+        best = self._target(trial) if is_best else self._best(trial)
+        state.best_model_checkpoint = str(best) if best else None
+        if not folder.is_dir():  # A subclass has renamed it, or has written none.
             return
-        self._shown_for = home = self.args.output_dir
-        try:
-            with draft.posing_as(Path(str(home)), hiding=_PREFIX):
-                self.args.output_dir = str(draft.root)
-                yield
-        finally:
-            self.args.output_dir, self._shown_for = home, None
+        state.save_to_json(folder / _STATE)
+        saved = self.group.save()
+        if saved.objects:
+            torch.save(saved.objects, folder / OBJECTS)
+        else:
+            (folder / OBJECTS).unlink(missing_ok=True)
+        (folder / SAVED).write_text(saved.text)
 
-    def _saves_more(self) -> bool:
-        """Whether the program's own code is given the checkpoint's folder."""
-        return any(
-            name.startswith(("_save", "save_model")) and name != "_save_checkpoint"
-            for kind in type(self).__mro__
-            if kind not in (Saving, transformers.Trainer)
-            for name in vars(kind)
-        )
+    def _shows_folder(self) -> bool:
+        """Whether the program's own code runs in the save, and so must be given the real folder."""
+        model = self.accelerator.unwrap_model(self.model, keep_torch_compile=False)
+        tokenizer = getattr(self.data_collator, "tokenizer", None)
+        savers = self, model, getattr(model, "config", None), self.processing_class, tokenizer
+        methods = [
+            method
+            for saver in savers
+            for owner in (saver, *type(saver).__mro__)
+            for name, method in getattr(owner, "__dict__", {}).items()
+            if name.startswith(("save", "_save")) and name != "_save_checkpoint"
+        ]
+        below = super()._save_checkpoint  # One that is above this class sees it finished.
+        return any(callable(each) and not _is_a_librarys(each) for each in (*methods, below))
 
-    def save_model(self, output_dir: str | None = None, *args: Any, **kwargs: Any) -> None:
-        """It stores `args` too, which must name the real folder."""
-        shown = self.args.output_dir
-        self.args.output_dir = self._shown_for or shown
-        try:
-            super().save_model(output_dir, *args, **kwargs)
-        finally:
-            self.args.output_dir = shown
+    def save_model(self, *args: Any, **kwargs: Any) -> None:
+        """In a checkpoint, it is what makes the folder."""
+        super().save_model(*args, **kwargs)
+        if self._draft and self._folder and self._folder != self._draft.folder:
+            in_place.mark(self._folder, self._draft.stamp)
 
     def _best(self, trial: Any) -> Path | None:
         """Not every evaluation has a checkpoint. The best is then the one that was so before."""
@@ -246,10 +272,10 @@ class Saving(transformers.Trainer):
             self.args.save_total_limit = limit
 
     def _get_output_dir(self, trial: Any) -> str:
-        return str(self._draft.root if self._draft and self._writing else self._home(trial))
+        return str(self._folder.parent if self._folder else self._home(trial))
 
     def _push_from_checkpoint(self, checkpoint_folder: str) -> None:
-        if not self._writing:
+        if not self._folder:
             super()._push_from_checkpoint(checkpoint_folder)
 
     def _home(self, trial: Any) -> Path:
@@ -257,6 +283,21 @@ class Saving(transformers.Trainer):
 
     def _target(self, trial: Any) -> Path:
         return self._home(trial) / f"{_PREFIX}{self.group.step}"
+
+
+def _is_a_librarys(method: object) -> bool:
+    """By where it was written, since a patch may take the names of what it wraps."""
+    module = getattr(method, "__globals__", {}).get("__name__", "")
+    return module.partition(".")[0] in _LIBRARIES
+
+
+def _place(draft: folders.Draft, target: Path) -> None:
+    if folders.stamp_of(target).replaces(draft.stamp) or draft.rename(target):
+        return
+    if (target / _STATE).exists():
+        draft.displace(target)
+    else:
+        draft.merge(target, last=_STATE)
 
 
 def _best_by(folder: Path) -> Path | None:

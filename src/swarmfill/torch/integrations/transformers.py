@@ -9,7 +9,9 @@ from typing import Any
 
 import torch
 import transformers
+import transformers.trainer
 from transformers.trainer_callback import ExportableState
+from transformers.trainer_utils import get_last_checkpoint
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch.integrations.group import (
@@ -20,7 +22,7 @@ from swarmfill.torch.integrations.group import (
     require_values,
 )
 from swarmfill.torch.integrations.hooked import Kept
-from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in
+from swarmfill.torch.integrations.trainer_saving import Saving, last_in, saved_in, whole_for
 from swarmfill.torch.integrations.versions import require_names
 
 __all__ = ["Group", "Trainer"]
@@ -30,7 +32,8 @@ require_names(
     {
         transformers.Trainer: "_clip_grad_norm _evaluate _finalize_training _get_output_dir "
         "_inner_training_loop _maybe_log_save_evaluate _move_model_to_device _push_from_checkpoint "
-        "_run_epoch _save_checkpoint get_batch_samples set_initial_training_values"
+        "_run_epoch _save_checkpoint get_batch_samples set_initial_training_values",
+        transformers.trainer: "rotate_checkpoints",
     },
 )
 
@@ -58,8 +61,11 @@ class Trainer(Saving):
         """A joiner takes the group's state, and so reads no checkpoint."""
         checkpoint = resume_from_checkpoint if self.group.founds else None
         if checkpoint is True:
-            checkpoint = last_in(self.args.output_dir) or True
-        self._saved = saved_in(checkpoint) if checkpoint and checkpoint is not True else None
+            home = self.args.output_dir
+            checkpoint = last_in(home) or get_last_checkpoint(home) or True
+        self._saved = None
+        if checkpoint and checkpoint is not True:
+            self._saved = saved_in(checkpoint := whole_for(checkpoint))
         self.callback_handler.callbacks.insert(0, self._flow)  # The others see the group's counts.
         try:
             return super().train(checkpoint, *args, **kwargs)

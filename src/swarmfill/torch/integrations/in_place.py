@@ -1,0 +1,233 @@
+"""Checkpoints that the program's own code helps to write, and which so need their real name.
+
+A writer marks the folder until it has finished. Where another save could spoil a whole checkpoint,
+the folder also holds a hidden copy of it. None of the program's files is moved or deleted.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import filecmp
+import json
+import logging
+import os
+import shutil
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from urllib.parse import quote
+
+from swarmfill.errors import ConfigError
+from swarmfill.net import files
+from swarmfill.torch.integrations import folders
+from swarmfill.torch.integrations.folders import STAMP, Draft, Stamp, stamp_of
+
+log = logging.getLogger(__name__)
+
+_OURS = ".swarmfill-"
+_MARK, _COPY, _LIST = f"{_OURS}unfinished-", f"{_OURS}whole-", f"{_OURS}files.json"
+_TURN = "writes-"
+"""With a folder's name, it is a file in the claim of a worker that is writing that folder."""
+
+
+def whole(folder: Path) -> Path | None:
+    """Where the folder's checkpoint can be read, or None if no save to it has finished."""
+    if not _marks(folder):
+        return folder
+    if not (copy := _copy_in(folder)):
+        return folder if stamp_of(folder).founded_ns else None
+    same = (
+        (folder / name).is_file() and filecmp.cmp(copy / name, folder / name)
+        for name in _files(copy)
+    )
+    return folder if all(same) else copy
+
+
+def require_whole(folder: Path) -> Path:
+    if not (found := whole(folder)):
+        raise ConfigError(
+            f"The save to {folder} did not finish. Nothing was loaded. Resume from an earlier "
+            "checkpoint."
+        )
+    return found
+
+
+def rotate(found: Iterable[Path], limit: int | None, spared: Iterable[Path], by: Draft) -> None:
+    """Only whole checkpoints count. One that nobody is going to finish is deleted."""
+    if not limit or limit <= 0:
+        return
+    idle = [each for each in found if _writers(each, by).keys() <= {*by.silent}]
+    broken = [each for each in idle if not whole(each)]
+    folders.rotate([each for each in idle if each not in broken], limit, spared, by)
+    folders.remove(broken, by)
+
+
+def home_of(target: Path) -> Path:
+    """Where to claim it, which must not depend on whether a writer has made the folder yet."""
+    real = target.resolve()
+    shut = real.is_dir() and (real.is_mount() or not os.access(real.parent, os.W_OK))
+    return real if shut else real.parent
+
+
+def mark(target: Path, stamp: Stamp) -> None:
+    """A folder that is not there yet is left for the program to make."""
+    with contextlib.suppress(FileNotFoundError):
+        _mark_of(target, stamp).touch()
+        files.sync(target)
+
+
+def write(target: Path, claim: Draft, save: Callable[[], object], sign: str) -> None:
+    """Runs `save`, which writes `target`. A folder with the file `sign` holds a checkpoint.
+
+    A writer that was taken for dead may wake meanwhile and write too. `save` then runs again.
+    """
+    stamp, before, spoiled = claim.stamp, _files(target), False
+    silent = {each: folders.touched_s(each) for each in claim.silent}
+    turn = claim.root / f"{_TURN}{target.resolve().name}"
+
+    def undisturbed() -> bool:
+        still = all(folders.touched_s(each) == at_s for each, at_s in silent.items())
+        alone = _writers(target, claim).keys() <= silent.keys()
+        return still and alone and not stamp_of(target).replaces(stamp)
+
+    while claim.held:
+        _await_turn(target, claim, turn, silent)
+        if (found := stamp_of(target)).replaces(stamp):
+            break
+        if (target / sign).exists() and whole(target) and not _copy_in(target):
+            _keep_copy(target, _listed(target) or _files(target), found, claim, undisturbed)
+        mark(target, stamp)
+        if not undisturbed():
+            continue
+        try:
+            save()
+            # A rotation may have deleted the folder of a writer that has lost its claim.
+            intact = claim.held or _mark_of(target, stamp).exists()
+        finally:
+            mark(target, stamp)
+        spoiled = stamp_of(target).reaches(stamp._replace(step=stamp.step + 1))
+        if intact and _finish(target, claim, before, undisturbed):
+            return
+    if not stamp_of(target).replaces(stamp):
+        log.warning("Gave up the checkpoint of step %d, which was too late.", stamp.step)
+    elif not spoiled:
+        _unmark(target, claim)
+
+
+def _await_turn(target: Path, claim: Draft, turn: Path, silent: dict[Path, float | None]) -> None:
+    """Until each other writer of the folder has ended or is `silent`. The later step goes first."""
+    while True:
+        for each in [each for each, at in silent.items() if folders.touched_s(each) != at]:
+            del silent[each]
+        turn.touch()
+        if not (live := [each for each in _writers(target, claim) if each not in silent]):
+            return
+        other = max(live, key=folders.order_of)
+        if folders.order_of(other) > folders.order_of(claim.root):
+            turn.unlink()
+        if folders.falls_silent(other, turn.name):
+            silent[other] = folders.touched_s(other)
+
+
+def _finish(
+    target: Path, claim: Draft, before: dict[str, tuple[int, int]], undisturbed: Callable[[], bool]
+) -> bool:
+    if not target.is_dir():  # The program has moved it away, or has written none.
+        return True
+    listed, stamp = set(_listed(target)), claim.stamp
+    names = [
+        name for name, now in _files(target).items() if before.get(name) != now or name in listed
+    ]
+    _sync(target, names)
+    of_the_run = set(target.glob(f"{_MARK}{stamp.founded_ns}-*"))
+    if of_the_run - {_mark_of(target, stamp)}:  # That writer may only be paused.
+        _keep_copy(target, names, stamp, claim, undisturbed)
+    if not undisturbed():
+        return False
+    (target / _LIST).write_text(json.dumps(names))
+    stamp.write_to(target)
+    _sync(target, [_LIST, STAMP])
+    for each in _marks(target) - of_the_run:
+        each.unlink(missing_ok=True)
+    _unmark(target, claim)
+    return True
+
+
+def _unmark(target: Path, claim: Draft) -> None:
+    copies = list(target.glob(f"{_COPY}*"))
+    _mark_of(target, claim.stamp).unlink(missing_ok=True)
+    _sync(target, [])
+    needed = _copy_in(target)
+    claim.root.mkdir(exist_ok=True)
+    folders.remove([each for each in copies if each != needed], claim)
+
+
+def _keep_copy(
+    target: Path, names: Iterable[str], stamp: Stamp, claim: Draft, undisturbed: Callable[[], bool]
+) -> None:
+    """A hard link would not do, since programs write over their files."""
+    claim.folder.mkdir(parents=True)
+    copied = [name for name in names if (target / name).is_file()]
+    for name in copied:
+        (claim.folder / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy2(target / name, claim.folder / name)
+    stamp.write_to(claim.folder)
+    _sync(claim.folder, [*copied, STAMP])
+    if undisturbed():
+        claim.rename(target / f"{_COPY}{time.time_ns()}")
+    else:
+        shutil.rmtree(claim.folder)
+
+
+def _copy_in(folder: Path) -> Path | None:
+    """That of its latest checkpoint, if a writer that has not finished may have spoiled it."""
+    copies = folder.glob(f"{_COPY}*") if _marks(folder) else ()
+    newest = max(copies, key=lambda each: (stamp_of(each)[:2], each.name), default=None)
+    return newest if newest and stamp_of(newest)[:2] >= stamp_of(folder)[:2] else None
+
+
+def _writers(target: Path, but: Draft) -> dict[Path, float | None]:
+    """The other claims that are writing the folder, and when each was last touched."""
+    turn = f"{_TURN}{target.resolve().name}"
+    others = (each for each in folders.claims_in(but.root.parent) if each != but.root)
+    return {each: folders.touched_s(each) for each in others if (each / turn).exists()}
+
+
+def _marks(folder: Path) -> set[Path]:
+    return set(folder.glob(f"{_MARK}*"))
+
+
+def _mark_of(target: Path, stamp: Stamp) -> Path:
+    return target / f"{_MARK}{stamp.founded_ns}-{quote(stamp.writer, safe='')}"
+
+
+def _listed(folder: Path) -> list[str]:
+    """The files that saves have written there. The folder may hold any number of others."""
+    try:
+        return list(json.loads((folder / _LIST).read_bytes()))
+    except (FileNotFoundError, ValueError):
+        return []
+
+
+def _files(folder: Path) -> dict[str, tuple[int, int]]:
+    """The size and time of each, without Swarmfill's own and those of other checkpoints."""
+    found = {}
+    for home, inner, names in os.walk(folder):
+        inner[:] = [
+            each
+            for each in inner
+            if not (each.startswith(_OURS) or os.path.exists(Path(home, each, STAMP)))
+        ]
+        for path in (Path(home, name) for name in names):
+            with contextlib.suppress(OSError):
+                if not path.name.startswith((_OURS, STAMP)) and path.is_file():
+                    status = path.stat()
+                    found[str(path.relative_to(folder))] = status.st_size, status.st_mtime_ns
+    return found
+
+
+def _sync(folder: Path, names: list[str]) -> None:
+    paths = [folder / name for name in names]
+    for path in (*paths, *{folder, *(each.parent for each in paths)}, folder.parent):
+        with contextlib.suppress(FileNotFoundError, PermissionError):  # It is another program's.
+            files.sync(path)
