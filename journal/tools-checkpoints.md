@@ -26,3 +26,32 @@ the time at which the run was founded, and the step. A resume is always later th
 the writer's run and the best are never deleted.
 
 A folder that the program names itself may hold other files, so a checkpoint that replaces one there is moved in file by file, once it is whole.
+
+## When the program's own code is given the folder
+
+A draft's name and parent are not the real ones. A stand-in for the parent mirrored the other files by links, and applied the changes afterwards. Each fix of it brought new bugs, most of
+which lost a user's file. A mirror has the wrong times, cannot tell an append from a rewrite, and holds the only copy of a renamed file while it is applied. It was removed.
+
+| option | fault |
+| --- | --- |
+| A draft beside the checkpoint | The parent is real and the name is not. A step that is read from it, a file named after it and a link to it all go wrong. |
+| The real name as a link to the draft | `..` and `resolve()` lead into the draft, which is deleted. |
+| The real name for every save | A plain program would gain nothing, and lose the folder that is whole for every reader. |
+| The real name, with the earlier folder moved aside | It moves a user's files. A hook that appends to one of them would begin it empty. |
+| **The real name only where such code runs, with a mark and a copy** | Below. |
+
+Only the last was built. Whether such code runs is exact for Accelerate, which has a list of hooks. For `Trainer` it goes by the module in which each saving method of the trainer, model, config and tokenizer was
+written. The first rule took PyTorch's `_save_to_state_dict` for the program's, so every save went in place, and the connectors' other tests all passed that way too.
+
+- A writer puts a mark in the folder, and takes it out after the stamp. A marked folder with no stamp is never loaded, and does not count for the limit.
+- Before a save over a checkpoint, the files that earlier saves wrote are copied inside the folder. Hard links would not do, since `torch.save` truncates. A reader takes the copy if there is a mark and the
+  files differ. Nothing is ever copied back, so no file of the program's is replaced.
+- Nothing can stop a paused writer from writing when it wakes. So a writer that finishes beside another's mark leaves a copy too, and one that sees a silent writer stir during its own save saves again.
+- Writers of one name take turns, and the later step goes first.
+- `Trainer` deletes older checkpoints inside its `_save_checkpoint`. That function is switched off for the call. To hide `save_total_limit` would break a subclass that reads it.
+
+Three workers saved to one name every four steps, with a hook that wrote three files, and a silence of 2 s. In three runs writers were paused in the hook for 2.2 to 7 s, and all were frozen for a look at 821 random moments.
+What a resume would read was of one step each time, and no older than the last save that had returned. It was the copy 513 times.
+
+**Costs.** A save over a checkpoint writes twice as much. After a takeover the folder keeps its copy, until it is deleted or a later run saves there. [Other readers may see a part or a mix](bugs/in-place-save-shows-a-mix.md), as with the tool alone.
+The program's code sees hidden entries in its folder and beside it, and one that calls `os.remove` on each raises. A checkpoint of 028297a has no list of its files, so the first save over it copies all of its folder.

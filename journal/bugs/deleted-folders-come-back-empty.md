@@ -12,4 +12,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
+**Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
+
 **Test.** `tests/torch/test_integrations_alone.py::test_a_folder_that_is_deleted_during_a_save_stays_so`

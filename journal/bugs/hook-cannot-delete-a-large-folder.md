@@ -1,6 +1,6 @@
 # A hook of Accelerate cannot delete a large or hidden folder beside the checkpoint
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Fixed.
 
 **Found by.** A model, while it tested [the fix for appends](hook-sees-no-folders-beside-checkpoint.md). 028297a did not have it.
 
@@ -8,6 +8,8 @@ Subject: Connectors. Rank 3. Open.
 
 **Cause.** The stand-in has one symbolic link for it.
 
-**Tried.** To hide the folder destroys files that a hook appends to, and to show each file costs seconds at every save. That entry has the numbers.
+**At first.** To hide the folder destroys files that a hook appends to, and to show each file costs seconds at every save. That entry has the numbers.
 
-**Test.** `tests/torch/test_integrations_alone.py::test_a_hook_replaces_a_folder_beside_a_checkpoint` is expected to fail for the large folder.
+**Fix.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder).
+
+**Test.** `tests/torch/test_integrations_alone.py::test_a_hook_replaces_a_folder_beside_a_checkpoint`

@@ -15,4 +15,6 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** A hook [cannot delete a folder that is shown as a link](hook-cannot-delete-a-large-folder.md). A draft that a kill has left holds these links until a later save removes it.
 
+**Later.** The stand-in is gone, and the program's code [is given the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). That replaces this fix and its cost.
+
 **Test.** `tests/torch/test_integrations_alone.py::test_a_hook_appends_to_a_file_in_a_folder_beside_a_checkpoint`

@@ -1,6 +1,6 @@
 # A last checkpoint that a `Trainer` subclass renames is written again
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Fixed.
 
 **Found by.** An independent test of the fixes, by a model. 028297a did not have it.
 
@@ -9,8 +9,9 @@ rename raised `OSError`.
 
 **Cause.** Both went by the stamp in a folder that had been moved.
 
-**Fixed in part.** `on_save` goes by whether the draft got its name. Every worker that stops still offers to write, and finds no folder. That needs a mark which outlives the folder,
-and none was built.
+**Fix.** `on_save` goes by whether the checkpoint was finished. A writer that then finds its folder gone leaves the stamp in `.swarmfill-moved` beside it, and the other workers go by that.
 
-**Test.** In `tests/torch/test_integrations_together.py`, `test_a_last_checkpoint_that_a_subclass_renames_is_written_once` is expected to fail.
-`test_a_checkpoint_that_a_subclass_renames_is_announced` shows the part that is fixed.
+**Cost.** One hidden folder, for such a program only.
+
+**Test.** `tests/torch/test_integrations_together.py::test_a_last_checkpoint_that_a_subclass_renames_is_written_once` and
+`test_a_checkpoint_that_a_subclass_renames_is_announced`

@@ -156,6 +156,20 @@ def test_a_subclasss_unfinished_checkpoint_costs_no_older_one(make, resume):
     assert_same(resumed.model, first.model)
 
 
+def test_a_checkpoint_that_a_subclass_numbers_anew_is_rotated_like_any(make):
+    class Own(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            step = self.state.global_step
+            os.rename(f"out/checkpoint-{step}", f"out/checkpoint-{step:03}")
+
+    trainer = trainer_of(make(), max_steps=3, save_steps=1, save_total_limit=2)
+    trainer.__class__ = type("Worker", (Trainer, Own), {})
+    trainer.train()
+    kept = {each.parent.name for each in Path("out").glob("*/model.safetensors")}
+    assert kept == {"checkpoint-002", "checkpoint-003"}
+
+
 def with_weights_by_hooks(loop, then=lambda: None):
     def save(models, weights, folder):
         torch.save([weights.pop(0) for _ in models], Path(folder, "own.pt"))
@@ -219,20 +233,36 @@ def read(target):
     return [(in_place.require_whole(target) / name).read_text() for name in "xy"]
 
 
-@pytest.mark.parametrize("later", [4, 8])
-def test_a_writer_that_wakes_spoils_no_later_checkpoint(tmp_path, monkeypatch, later):
-    def pause():
-        if not paused:
-            paused.append(True)
-            save(target, later, "b")
+@pytest.fixture
+def overtaken(tmp_path, monkeypatch):
+    """Gives a folder whose writer of step 4 was paused while another wrote step `later`."""
+
+    def run(later):
+        def pause():
+            if not paused:
+                paused.append(True)
+                save(target, later, "b")
+
+        paused, target = [], tmp_path / "latest"
+        save(target, 2, "a")
+        save(target, 4, "a", pause)
+        return target
 
     monkeypatch.setattr(folders, "SILENCE_S", 0.1)
     monkeypatch.setattr(folders, "beating", lambda *_: contextlib.nullcontext())
-    paused, target = [], tmp_path / "latest"
-    save(target, 2, "a")
-    save(target, 4, "a", pause)
-    assert read(target) == [str(later)] * 2
+    return run
+
+
+@pytest.mark.parametrize("later", [4, 8])
+def test_a_writer_that_wakes_spoils_no_later_checkpoint(overtaken, later):
+    assert read(target := overtaken(later)) == [str(later)] * 2
     assert (in_place.whole(target) == target) == (later == 4)
+
+
+@pytest.mark.xfail(reason="Only the hidden copy is whole.", raises=AssertionError, strict=True)
+def test_another_program_reads_one_step_after_a_writer_has_woken(overtaken):
+    target = overtaken(8)
+    assert [(target / name).read_text() for name in "xy"] == ["8", "8"]
 
 
 @pytest.mark.parametrize("seed", range(10))

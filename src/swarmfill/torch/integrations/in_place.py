@@ -49,6 +49,10 @@ def require_whole(folder: Path) -> Path:
             f"The save to {folder} did not finish. Nothing was loaded. Resume from an earlier "
             "checkpoint."
         )
+    if found != folder:
+        log.warning(
+            "%s has changed since its last whole save. That is read from %s.", folder, found
+        )
     return found
 
 
@@ -57,7 +61,7 @@ def rotate(found: Iterable[Path], limit: int | None, spared: Iterable[Path], by:
     if not limit or limit <= 0:
         return
     idle = [each for each in found if _writers(each, by).keys() <= {*by.silent}]
-    broken = [each for each in idle if not whole(each)]
+    broken = [each for each in idle if not whole(each) and _was_marked_as(each)]
     folders.rotate([each for each in idle if each not in broken], limit, spared, by)
     folders.remove(broken, by)
 
@@ -72,7 +76,7 @@ def home_of(target: Path) -> Path:
 def mark(target: Path, stamp: Stamp) -> None:
     """A folder that is not there yet is left for the program to make."""
     with contextlib.suppress(FileNotFoundError):
-        _mark_of(target, stamp).touch()
+        _mark_of(target, stamp).write_bytes(os.fsencode(target.name))
         files.sync(target)
 
 
@@ -195,6 +199,13 @@ def _writers(target: Path, but: Draft) -> dict[Path, float | None]:
 
 def _marks(folder: Path) -> set[Path]:
     return set(folder.glob(f"{_MARK}*"))
+
+
+def _was_marked_as(folder: Path) -> bool:
+    """False for a folder that the program has made from its checkpoint, by a rename or a copy."""
+    with contextlib.suppress(FileNotFoundError):
+        return any(each.read_bytes() == os.fsencode(folder.name) for each in _marks(folder))
+    return False
 
 
 def _mark_of(target: Path, stamp: Stamp) -> Path:

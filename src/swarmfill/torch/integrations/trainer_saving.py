@@ -26,7 +26,7 @@ SAVED, OBJECTS = "swarmfill_state.txt", "swarmfill_objects.pt"
 _PREFIX, _STATE = "checkpoint-", "trainer_state.json"
 _MOVED = ".swarmfill-moved"
 """Beside the checkpoints, it has the stamp of the last one that the program has moved away."""
-_LIBRARIES = "transformers", "peft", "huggingface_hub", "swarmfill"
+_LIBRARIES = "transformers", "peft", "huggingface_hub", "torch", "swarmfill"
 """Their saving methods write nothing outside the folder that they are given."""
 
 
