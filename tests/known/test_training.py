@@ -191,22 +191,3 @@ def test_an_optimizer_does_not_decay_towards_a_random_start(configs, tmp_path): 
     with later.replica.found(configs[0], step=step) as worker:
         later.step(worker, 0.0)
     torch.testing.assert_close(later.weights(), founder.weights())
-
-
-@known("A copy is only told if the step writes it to every parameter.")
-def test_an_empty_models_slow_weights_are_found_beside_an_unused_parameter(configs, tmp_path):  # noqa: F811
-    lookahead = pytest.importorskip("pytorch_optimizer").Lookahead
-
-    def of_an_empty_model(params, lr):
-        inner = torch.optim.SGD(list(map(torch.nn.init.zeros_, params)), lr)
-        inner.params = list(inner.param_groups[0]["params"])  # So it cannot be tried.
-        return lookahead(inner)
-
-    saved, job = Job("diloco"), Job("diloco", of_an_empty_model)
-    with saved.replica.found(configs[0]) as worker:
-        path = worker.save(tmp_path / "saved")
-    with job.replica.found(configs[0], step=swarmfill.restore(job.replica.state, path)) as worker:
-        for _ in range(12):
-            (0 * job.bare.weight.sum()).backward()
-            worker.commit()
-    torch.testing.assert_close(job.weights(), saved.weights())

@@ -239,9 +239,9 @@ class Early(Listing):
 
 @both_dilocos
 @pytest.mark.parametrize("garbage", [0.0, math.nan])
-@pytest.mark.parametrize("waits", [5, 30])
+@pytest.mark.parametrize(("waits", "uses_bias"), [(5, True), (30, True), (5, False)])
 def test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads(
-    configs, tmp_path, scheme, garbage, waits
+    configs, tmp_path, scheme, garbage, waits, uses_bias
 ):
     lookahead = pytest.importorskip("pytorch_optimizer").Lookahead
 
@@ -255,7 +255,8 @@ def test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads(
         path = worker.save(tmp_path / "saved")
     with job.replica.found(configs[0], step=swarmfill.restore(job.replica.state, path)) as worker:
         for _ in range(2 * waits + 2):
-            job.step(worker, 0.0)
+            (0 * (job.model(torch.ones(5)) if uses_bias else job.bare.weight).sum()).backward()
+            worker.commit()
     torch.testing.assert_close(job.weights(), saved.weights(), atol=0.005, rtol=0)
 
 

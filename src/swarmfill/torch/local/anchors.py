@@ -8,7 +8,7 @@ from __future__ import annotations
 import logging
 import math
 import numbers
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -107,14 +107,14 @@ def keys_seen(optimizer: Optimizer) -> frozenset[Key]:
     return frozenset(key for key, (distance, size) in norms.items() if distance < size * _CLOSE)
 
 
-def keys_in_doubt(optimizer: Optimizer) -> frozenset[Key]:
+def keys_in_doubt(optimizer: Optimizer, params: Sequence[torch.Tensor]) -> frozenset[Key]:
     """Those whose tensors are the same as weights that were never set, as after `to_empty`.
 
     They may be copies, or moments that start from the zeros that such weights often are.
     """
     alike: dict[Key, bool] = {}
     for at, layer in enumerate(layers(optimizer)):
-        for key, value, param in _entries(layer, stepping.params_of(optimizer)):
+        for key, value, param in _entries(layer, params):
             if pair := _comparable(value, param):
                 same = torch.allclose(*pair, rtol=0, atol=0, equal_nan=True)
                 alike[at, key] = same and alike.get((at, key), True)

@@ -48,7 +48,8 @@ class InnerOptimizer:
         self._keys = keys_seen(optimizer) if tried is None else tried
         self._untried = tried is None
         """Its first real step has to show which copies it makes."""
-        self._in_doubt = keys_in_doubt(optimizer) - self._keys if self._untried else frozenset()
+        params = list(stepping.params_of(optimizer)) if self._untried else []
+        self._in_doubt = keys_in_doubt(optimizer, params) - self._keys
         self._steps_in_doubt = 0
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
@@ -66,11 +67,13 @@ class InnerOptimizer:
 
         State that a step leaves as it was stays in doubt, since slow weights wait for some steps.
         """
-        rows = [local(param) for param in stepping.params_of(self.optimizer)]
+        params = list(stepping.params_of(self.optimizer))
+        rows = [local(param) for param in params]
         before = [each.to("cpu", copy=True) for each in rows]
         sums = {key: self._checksum(key) for key in self._in_doubt}
         self._step()
-        stale = self._in_doubt & (self._keys | keys_in_doubt(self.optimizer))
+        moved = [p for p, old in zip(params, before, strict=True) if not local(p).cpu().equal(old)]
+        stale = self._in_doubt & (self._keys | keys_in_doubt(self.optimizer, moved))
         self._steps_in_doubt += 1
         watched = self._in_doubt - stale if self._steps_in_doubt < _MOST_STEPS_IN_DOUBT else ()
         self._in_doubt = frozenset(key for key in watched if sums[key].matches(self._checksum(key)))
