@@ -5,7 +5,7 @@ import pytest
 from swarmfill import Sampler
 from swarmfill.group.events import IN_ORDER
 from swarmfill.worker.bans import Bans
-from tests.worker.test_blame import Leases, beside_two_fatal_samples, outlasts
+from tests.worker.test_blame import Leases, beside_two_fatal_samples, holders_of, outlasts
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last worker is spared it.")
@@ -25,16 +25,15 @@ def test_two_samples_that_kill_silently_spare_the_last_of_five_workers():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="A lease is not taken back for it.")
 def test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company():
-    group = Leases(Sampler(2000, 4), "abc", held=10)
+    group = Leases(Sampler(4000, 4), "abcd", held=2)
     group.play()
-    batch = group.in_hand("c")
-    group.play({"c": batch.seed})
-    while not (
-        holders := [n for n in "ab" if any(c["raised"] for c in group.lender.lease(n).cases)]
-    ):
+    fatal = group.in_hand("d")[0]
+    while len(group.names) > 2:
+        group.play({name: None for name in group.names if fatal in group.in_hand(name)})
+    while not (holders := holders_of(group, "lost", 2)):
         group.play()
-    group.play(dict.fromkeys({*"ab"} - {*holders}, IN_ORDER))
-    outlasts(group, {batch[0]})
+    group.play(dict.fromkeys({*group.names} - holders, IN_ORDER))
+    outlasts(group, {fatal}, raises=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Bans count as of the report.")

@@ -297,6 +297,23 @@ def outlasts(group, fatal, raises=True):
     assert group.sampler.done
 
 
+def holders_of(group, evidence, least=1):
+    leases = {name: group.lender.lease(name).cases for name in group.names}
+    return {name for name, cases in leases.items() if any(c[evidence] >= least for c in cases)}
+
+
+def test_the_last_worker_leaves_out_a_batch_that_raised_and_was_lent_while_it_had_company():
+    group = Leases(Sampler(2000, 4), "abc", held=10)
+    group.play()
+    batch = group.in_hand("c")
+    group.play({"c": batch.seed})
+    while not (holders := holders_of(group, "raised")):
+        group.play()
+    group.play(dict.fromkeys({*"ab"} - holders, IN_ORDER))
+    outlasts(group, {batch[0]})
+    assert group.sampler.skipped == 4
+
+
 @pytest.mark.parametrize("gap", [1, 4, 8])
 def test_one_exception_spares_the_last_worker_whoever_else_has_died(gap):
     outlasts(Leases(Sampler(1200, 8, shuffle=False), "abc", held=1), {800, 800 + 8 * gap})

@@ -124,6 +124,10 @@ class Lender:
             )
             leased = [case for each in leases.values() for case in each.cases]
             self._sampler.account(outcome, shares, rest, hung=hung, leased=leased)
+            if update.size - len(update.departed) == 1:
+                # Without a report, it has most likely been through such a batch already.
+                ahead = (each.cases for name, each in leases.items() if name in reports)
+                self._sampler.spare_lent(itertools.chain(*ahead))
 
     def adopt(self, name: str, lease: int, reached: int, unused: Collection[int]) -> None:
         """That worker's own weights become the group's, with all that it had trained on.

@@ -453,6 +453,16 @@ class Sampler:
         self._skip(indices, f"{until}, since {case['lost']} workers died on them")
         (bans.ban if convicted else bans.spare)(indices)
 
+    def spare_lent(self, cases: Iterable[Case]) -> None:
+        """Empties those of the last worker's batches on which another has raised an exception.
+
+        They were lent while it had company. Their samples are counted when they are reported.
+        """
+        for case in cases:
+            if case["raised"] and (indices := self._indices(case)):
+                log.warning("The last worker leaves out samples that ended another: %s", indices)
+                Bans(self.state).spare(indices)
+
     def _on_trial(self, case: Case) -> list[int]:
         tried = Bans(self.state).on_trial(case["start"])
         return sorted(tried.intersection(self._indices(case))) if tried else []
