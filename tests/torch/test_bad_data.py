@@ -213,7 +213,28 @@ def test_each_batch_is_loaded_with_its_epoch_and_its_own_random_numbers():
     assert torch.equal(draws(num_workers=2, worker_init_fn=opens_its_data_set), here)
 
 
-def test_an_outage_that_a_cache_hides_in_part_blames_no_sample(monkeypatch):
+def in_pairs(samples):
+    return torch.tensor(samples).view(-1, 2).flatten()
+
+
+def test_a_collate_fn_that_needs_pairs_does_not_make_one_bad_sample_an_outage(monkeypatch):
+    class Truncated(list):
+        def __getitem__(self, index):
+            if index == 403:
+                raise OSError("the file is truncated")
+            return index
+
+    sampler = Sampler(1600, 8, shuffle=False)
+    reader = Loader(sampler, Truncated(range(1600)), {"collate_fn": in_pairs})
+    monkeypatch.setattr(loader.time, "sleep", lambda _: pytest.fail("It waits for the storage."))
+    while sampler.state["next"] < 400:
+        reader.load(0, 1, 0)
+        sampler.state["next"] += 8
+    assert 403 in reader.load(0, 1, 0).samples
+
+
+@pytest.mark.parametrize("collate", [None, in_pairs])
+def test_an_outage_that_a_cache_hides_in_part_blames_no_sample(monkeypatch, collate):
     class Cached:
         away = False
 
@@ -226,7 +247,7 @@ def test_an_outage_that_a_cache_hides_in_part_blames_no_sample(monkeypatch):
             return index
 
     cached, dataset, sampler = range(2000), Cached(), Sampler(4000, 8, shuffle=False)
-    reader = Loader(sampler, dataset, {})
+    reader = Loader(sampler, dataset, {"collate_fn": collate})
     while sampler.state["next"] < 2000:
         reader.load(0, 1, 0)
         sampler.state["next"] += 8
@@ -272,13 +293,9 @@ def quietly(worker, body):
         body()
 
 
-@pytest.mark.parametrize("leave", [in_a_generator, by_an_exit, quietly])
-@pytest.mark.parametrize("committed", [False, True])
-def test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order(
-    configs, monkeypatch, leave, committed
-):
+def farewells(config, monkeypatch, leave, committed):
     model, replica, _ = job(None)
-    worker, said = replica.found(configs[0]), []
+    worker, said = replica.found(config), []
     monkeypatch.setattr(worker.core._engine.sidecar, "bid_farewell", said.append)
 
     def body():
@@ -287,7 +304,33 @@ def test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order(
             worker.commit()
 
     leave(worker, body)
-    assert said == [IN_ORDER] * committed
+    return said
+
+
+@pytest.mark.parametrize("leave", [in_a_generator, by_an_exit, quietly])
+@pytest.mark.parametrize("committed", [False, True])
+def test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order(
+    configs, monkeypatch, leave, committed
+):
+    assert farewells(configs[0], monkeypatch, leave, committed) == [IN_ORDER] * committed
+
+
+def by_an_error(worker, body):
+    with contextlib.suppress(IndexError), worker:
+        body()
+        raise IndexError
+
+
+@pytest.mark.parametrize("leave", [by_an_exit, quietly, by_an_error])
+@pytest.mark.parametrize("committed", [False, True])
+def test_an_exception_that_was_handled_before_the_worker_began_is_not_why_it_leaves(
+    configs, monkeypatch, leave, committed
+):
+    usual = farewells(configs[0], monkeypatch, leave, committed)
+    try:
+        raise FileNotFoundError("There is no checkpoint yet.")
+    except FileNotFoundError:
+        assert farewells(configs[0], monkeypatch, leave, committed) == usual
 
 
 def test_a_slow_data_set_is_not_probed_for_so_long_that_the_worker_is_dropped(monkeypatch):

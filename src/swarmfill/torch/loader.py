@@ -147,16 +147,23 @@ class Loader:
         """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
         draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
         fails: list[bool] = []
-        spent_s = {False: 0.0, True: 0.0}
+        spent_s, company = {False: 0.0, True: 0.0}, self._company()
         for index in (each for each in draws if each not in batch):
             began = time.monotonic()
-            fails.append(self._fails(batch.like([index])))
+            fails.append(self._fails(batch.like([index, *company])))
             spent_s[fails[-1]] += time.monotonic() - began
             # Unusually many reads that time out are no reason to believe the cached ones sooner.
             counted_s = spent_s[False] + (spent_s[True] if self._excess(fails) <= 0 else 0.0)
             if counted_s > _PROBING_S and fails[-_SOUND_RUN:] == [False] * _SOUND_RUN:
                 break
         return fails
+
+    def _company(self) -> list[int]:
+        """Sound samples to fill a probe's batch with, if `collate_fn` refuses a single one."""
+        last = self._seen.last_read
+        return (
+            last[1:] if last and self._fails(last.like(last[:1])) and not self._fails(last) else []
+        )
 
     def _excess(self, fails: list[bool]) -> float:
         return sum(fails) - _USUAL_TIMES * self._bad_share * len(fails)

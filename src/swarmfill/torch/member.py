@@ -26,7 +26,7 @@ from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.loader import Loader, Seen, Unreadable
 from swarmfill.torch.state import TorchState
-from swarmfill.worker import api
+from swarmfill.worker import api, handled
 from swarmfill.worker.gradients import require_room
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.sampler import Batch, Sampler
@@ -213,6 +213,7 @@ class Worker:
 
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
+        handled.note_beginning()
         self._closed = False
         self._commits = 0
         self._seen = Seen()
@@ -343,7 +344,7 @@ class Worker:
         return self.core.statistics()
 
     def close(self) -> None:
-        error, batch, self._in_hand = sys.exception(), self._in_hand, None
+        error, batch, self._in_hand = handled.own(sys.exception()), self._in_hand, None
         if not isinstance(error, Exception) or isinstance(error, SwarmfillError):
             batch = None
         if batch:

@@ -30,7 +30,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
-from swarmfill.worker import effects, notice, preparation
+from swarmfill.worker import effects, handled, notice, preparation
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.backup import Backup
 from swarmfill.worker.cadence import Cadence
@@ -62,7 +62,7 @@ class Paused(Exception):
 
 def _is_orderly(error: BaseException | None) -> bool:
     """An exit by a signal's handler is, and one by the handler of an exception is not."""
-    while error and not isinstance(error, Exception):
+    while (error := handled.own(error)) and not isinstance(error, Exception):
         error = error.__context__
     return error is None
 
