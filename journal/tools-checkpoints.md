@@ -52,6 +52,8 @@ written. The first rule took PyTorch's `_save_to_state_dict` for the program's, 
 
 Three workers saved to one name every four steps, with a hook that wrote three files, and a silence of 2 s. In three runs writers were paused in the hook for 2.2 to 7 s, and all were frozen for a look at 821 random moments.
 What a resume would read was of one step each time, and no older than the last save that had returned. It was the copy 513 times.
+The same with a `Trainer` subclass failed at 65 of 812 moments. Its folder is marked only after the weights, since a subclass may expect to make it, and a resume from `get_last_checkpoint` was refused
+until then. A last folder with no `trainer_state.json` now counts as unfinished too.
 
 **Costs.** A save over a checkpoint writes twice as much. After a takeover the folder keeps its copy, until it is deleted or a later run saves there. [Other readers may see a part or a mix](bugs/in-place-save-shows-a-mix.md), as with the tool alone.
 The program's code sees hidden entries in its folder and beside it, and one that calls `os.remove` on each raises. A checkpoint of 028297a has no list of its files, so the first save over it copies all of its folder.

@@ -11,7 +11,11 @@ Subject: Connectors. Rank 2. Open.
 **Fixed in part.** A module's attribute that is a list, tuple or dict of nothing but the model's tensors is lent too. It is replaced by a copy, since an optimizer may share it.
 A parameter in a closure, in another object, or in a nested or mixed container is still missed.
 
-**Options that lost.** Neither was built. The group's state is read through the parameters, so to write in place, as 028297a did, or to point them at the average's
+**Tried.** A `TorchFunctionMode` that hands each operation the average's tensor in the place of the model's was built, and undone. It passed the test below. But PyTorch takes other paths under such a mode:
+the mean output of a padded `TransformerEncoder` moved by 0.66 with the same weights, which is a wrong answer for programs that are right today. A forward pass of the tests' small Llama took 9.0 to 10.1 ms for 1.6 ms, in three runs on one core. A TorchScript
+function still saw the trained values.
+
+**Other options.** Neither was built. The group's state is read through the parameters, so to write in place, as 028297a did, or to point them at the average's
 memory, changes what a donor serves. A donor notices such a swap only on the CPU, and serves nothing while it lasts.
 
 **Test.** `tests/torch/test_integrations_alone.py::test_a_parameter_in_a_plain_object_is_validated_with_its_average` is expected to fail.

@@ -9,7 +9,11 @@ with a limit of 1 that deletes the one which the callback meant to keep.
 
 **Cause.** The worker cannot tell a checkpoint that was called off from one whose writer died. Both leave no folder, and it has not run the hook for that step.
 
-**Tried.** Nothing was built. To make none up would bring back the loss of a checkpoint whenever its writer dies. The verdict would have to travel with a later step, and a writer that dies
-first never sends it.
+**Fixed in part.** Once a worker has seen a callback call a checkpoint off, one that it makes up deletes nothing. The next ordinary one deletes down to the limit. Until then there is one more folder, so this is not done for
+other programs, whose disks may have no room for it. The checkpoint is still written and later counts for the limit, and a worker that has seen no such call still deletes.
+
+**Why not in full.** Take two runs in which the writer dies just before its hook. In one the hook would have kept the checkpoint, and in the other called it off. The survivor sees the same in both, and
+no hook has run anywhere. To make none up would bring back the loss of a checkpoint whenever its writer dies.
 
 **Test.** `tests/torch/test_integrations_together.py::test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluations` is expected to fail.
+`test_a_made_up_checkpoint_deletes_none_that_a_callback_has_chosen` shows the part that is fixed.

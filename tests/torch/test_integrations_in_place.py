@@ -138,17 +138,18 @@ def test_a_hook_may_clear_the_folder_around_its_own(make):
     Loop(make()).accelerator.load_state("checkpoints/step3")
 
 
+@pytest.mark.parametrize("after", ["_save", "_save_checkpoint"])
 @pytest.mark.parametrize("resume", [True, "killed/checkpoint-3"])
-def test_a_subclasss_unfinished_checkpoint_costs_no_older_one(make, resume):
-    class Own(transformers.Trainer):
-        def _save_checkpoint(self, model, trial):
-            super()._save_checkpoint(model, trial)
-            if self.state.global_step == 3:
-                shutil.copytree("out", "killed")
+def test_a_subclasss_unfinished_checkpoint_costs_no_older_one(make, resume, after):
+    def save(self, *args, **options):
+        getattr(transformers.Trainer, after)(self, *args, **options)
+        if self.state.global_step == 3:
+            shutil.copytree("out", "killed")
 
+    own = type("Own", (transformers.Trainer,), {after: save})
     options = {"max_steps": 4, "save_steps": 1, "save_total_limit": 1}
     first = trainer_of(make(), **options)
-    first.__class__ = type("Worker", (Trainer, Own), {})
+    first.__class__ = type("Worker", (Trainer, own), {})
     first.train()
     assert os.listdir("out") == ["checkpoint-4"]
     (resumed := trainer_of(make(), "killed", **options)).train(resume)

@@ -138,8 +138,7 @@ def test_a_checkpoint_that_was_called_off_is_not_made_up_when_its_writer_goes(al
     assert os.listdir("out") == ["checkpoint-2"]
 
 
-@pytest.mark.xfail(reason="No hook runs before it.", raises=AssertionError, strict=True)
-def test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluations(alone):  # noqa: F811
+def left_by_a_made_up_checkpoint(group):
     def decide(step, control):
         control.should_save &= step == 2
 
@@ -149,10 +148,19 @@ def test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluation
             trainer._orphaned = True
 
     options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "save_total_limit": 1}
-    trainer = trainer_of(alone(), max_steps=6, **options)
+    trainer = trainer_of(group(), max_steps=6, **options)
     trainer.add_callback(hooks(on_evaluate=decide, on_step_end=sit_out_step_4_and_lose_its_writer))
     trainer.train()
-    assert os.listdir("out") == ["checkpoint-2"]
+    return os.listdir("out")
+
+
+@pytest.mark.xfail(reason="No hook runs before it.", raises=AssertionError, strict=True)
+def test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluations(alone):  # noqa: F811
+    assert left_by_a_made_up_checkpoint(alone) == ["checkpoint-2"]
+
+
+def test_a_made_up_checkpoint_deletes_none_that_a_callback_has_chosen(alone):  # noqa: F811
+    assert "checkpoint-2" in left_by_a_made_up_checkpoint(alone)
 
 
 def saves_of_a_subclass_that_renames(group, index):

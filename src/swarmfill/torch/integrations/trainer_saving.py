@@ -33,7 +33,7 @@ _LIBRARIES = "transformers", "peft", "huggingface_hub", "torch", "swarmfill"
 def last_in(home: str) -> str | None:
     """A kill may leave the folder that `enable_jit_checkpoint` makes before it writes."""
     found = folders.numbered(Path(home), _PREFIX)
-    whole = [folder for folder in found if (folder / _STATE).exists() and in_place.whole(folder)]
+    whole = list(filter(_is_finished, found))
     return str(max(whole, key=found.__getitem__)) if whole else None
 
 
@@ -42,7 +42,7 @@ def whole_for(checkpoint: str) -> str:
     folder = Path(checkpoint)
     found = folders.numbered(folder.parent, _PREFIX)
     is_last = folder == max(found, key=found.__getitem__, default=None)
-    if is_last and not in_place.whole(folder) and (last := last_in(str(folder.parent))):
+    if is_last and not _is_finished(folder) and (last := last_in(str(folder.parent))):
         log.warning("The save to %s did not finish. The run resumes from %s.", folder, last)
         folder = Path(last)
     whole = in_place.require_whole(folder)
@@ -70,6 +70,8 @@ class Saving(transformers.Trainer):
     _folder: Path | None = None
     """Where a checkpoint is being written."""
     _holding = _asked = _drafted = _placed = False
+    _choosy = _made_up = False
+    """Whether a callback has ever called a checkpoint off, and whether this one is for another."""
 
     def begin_saving(self) -> None:
         self._due: folders.Stamp | None = None
@@ -113,10 +115,15 @@ class Saving(transformers.Trainer):
         finally:
             self._holding = False
         if was_asked and not self._asked:
-            self._due = None
+            self._due, self._choosy = None, True
         stops = self.control.should_training_stop or not self.group.replica.steps_left()
-        if self._owes(self._home(trial)) or (self._asked and (owed or self.group.leads or stops)):
-            self._write(model, trial)
+        late = self._owes(self._home(trial))
+        if late or (self._asked and (owed or self.group.leads or stops)):
+            self._made_up = owed or late
+            try:
+                self._write(model, trial)
+            finally:
+                self._made_up = False
 
     def _write(self, model: Any, trial: Any) -> None:
         """A subclass may write the whole checkpoint by itself, with no draft."""
@@ -203,7 +210,8 @@ class Saving(transformers.Trainer):
             found = folders.numbered(target.parent, _PREFIX)
             best = self.state.best_model_checkpoint
             spared = [best and Path(best), *(_best_by(each) for each in list(found)[-1:])]
-            in_place.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
+            if not (self._made_up and self._choosy):  # The callback may not have been asked.
+                in_place.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
             # A subclass may now rename it.
             self._placed = moved or folders.stamp_of(target) == draft.stamp
 
@@ -283,6 +291,12 @@ class Saving(transformers.Trainer):
 
     def _target(self, trial: Any) -> Path:
         return self._home(trial) / f"{_PREFIX}{self.group.step}"
+
+
+def _is_finished(folder: Path) -> bool:
+    """A folder has no mark yet while its weights are written."""
+    whole = in_place.whole(folder)
+    return bool(whole and (whole / _STATE).exists())
 
 
 def _is_a_librarys(method: object) -> bool:
