@@ -15,8 +15,9 @@ such, it raises `JoinRefused` at once, naming the cause, with its state untouche
 **Options that lost.** A new version of the transfer would also refuse `pull` across releases, which works, and which a timer needs if it is
 upgraded first. Treating the release like a wrong certificate was built: with one dead neighbor, the joiner then waited 600 s for a founder.
 
-**Limit.** A joiner of 028297a is not changed by this. It logs the cause at once, and fails late.
+**The other way round.** A donor refuses a worker whose `Open` tells another version, or none. A joiner of 028297a then fails after 11 s, and names the cause.
+By reading, if the run has one member it instead logs the cause every 10 s while it waits for a founder.
 
-**Cost.** One new field in `Opened`, which older releases ignore.
+**Cost.** One new field in `Open` and in `Opened`, which older releases ignore.
 
 **Test.** `tests/worker/test_releases.py::test_another_release_is_refused_with_its_state_untouched`

@@ -17,7 +17,8 @@ spared, and only a new confirmed file, for which there is no room, would free ei
 | Pull into memory, and delete the confirmed file for a better confirmed state in hand | Built in de96da7, and undone: [a deletion may free nothing](confirmed-file-deleted-in-vain.md). |
 
 **Why it stays.** Three different states must exist at once, in room for two: `FILE` until its successor is on the disk, the last
-confirmed one until another is, and the new one. Each of these ways can lose one of the first two. The writer refuses by name and
+confirmed one until another is, and the new one. Weights hardly compress, so whatever the way, one of the first two
+is no longer whole before the new one's last byte is written, and a power cut at that moment loses it. The writer refuses by name and
 deletes nothing.
 
 **Test.** `tests/worker/test_checkpoint_writers.py::test_a_pull_follows_a_save_on_a_disk_with_room_for_two`

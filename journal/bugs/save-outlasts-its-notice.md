@@ -13,4 +13,7 @@ must take 0.96 GB/s. That is arithmetic: no save of 24 GB has been timed.
 **Tried.** The earlier fix took out the work that could wait. What is left is one hash, one write, one sync and one look for NaN.
 Having each worker write a share would need a new format, and would fail if any one of them were late.
 
+**Why no fix is possible.** Take a lone worker whose step has changed every weight, and a disk that takes fewer bytes during the notice than
+the state holds. No program puts that step on that disk in time. To write each step before it is confirmed would hold training to the disk's pace.
+
 **Test.** `tests/worker/test_checkpoint_writers.py::test_a_save_outlasts_no_notice` ends a save after its first write.

@@ -12,12 +12,15 @@ from tests.worker.test_trust import run  # noqa: F401
 pytestmark = pytest.mark.timeout(120)
 
 
-@pytest.mark.parametrize("dead", [0, 1])
-def test_another_release_is_refused_with_its_state_untouched(run, monkeypatch, dead):  # noqa: F811
-    """The donor serves from its sidecar, which does not see the patch."""
+@pytest.mark.parametrize(("noticed_by", "dead"), [("joiner", 0), ("joiner", 1), ("donor", 0)])
+def test_another_release_is_refused_with_its_state_untouched(run, monkeypatch, noticed_by, dead):  # noqa: F811
+    """An older release makes no check. The donor's sidecar does not see the patches."""
+    opening, ours = wire.Open, wire.GROUP_PROTOCOL
+    told, expected = (ours, ours + 1) if noticed_by == "joiner" else (0, ours)
     state = {"w": np.zeros(4)}
     with swarmfill.found({"w": np.ones(4)}, id, run.config("a")) as a:
-        monkeypatch.setattr(wire, "GROUP_PROTOCOL", wire.GROUP_PROTOCOL + 1)
+        monkeypatch.setattr(wire, "GROUP_PROTOCOL", expected)
+        monkeypatch.setattr(wire, "Open", lambda *fields: opening(*fields[:-1], told))
         with pytest.raises(swarmfill.JoinRefused, match="runs another release"):
             swarmfill.standby(state, id, run.config("b", a, *[free_address()] * dead)).close()
         assert not state["w"].any()

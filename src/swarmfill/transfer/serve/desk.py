@@ -218,6 +218,8 @@ class Desk:
 
     def _objection(self, visit: Visit) -> str:
         request = visit.request
+        if request.address and request.protocol != wire.GROUP_PROTOCOL:  # Only a worker has one.
+            return wire.OTHER_RELEASE
         partly = request.fellow and bool(self._published) and not self._membership.verified
         following = request.salvage or request.fellow
         return self._membership.objection(request.run, following, partly) or self._trouble
