@@ -17,6 +17,7 @@ from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.worker.credence import Credence
 from tests.simulator.staging import (
     assert_needs_its_rule,
+    contributors,
     flip,
     gaps_s,
     group,
@@ -437,3 +438,14 @@ def test_a_lab_trains_on_when_the_only_open_member_wakes_too_far_behind_to_repla
     world.pause("w0", 12)
     world.timeline.run(20)
     take_steps(world, 5)
+
+
+@pytest.mark.parametrize("compute_s", [0.2, 1.5])
+@pytest.mark.parametrize("lab", ["AAA", "AAAAA"])
+def test_the_first_joiner_from_another_hidden_lab_is_not_taken_for_a_slow_link(lab, compute_s):
+    world = labs(lab, striped=True)
+    world.join(Host("far", "b", compute_s, nat="B"), ("w0",))
+    run_briskly_until(world, lambda: "far" in view(world).ranked)
+    first = view(world).step + 1
+    take_steps(world, 6)
+    assert all("far" in contributors(world, step) for step in range(first, first + 5))

@@ -259,9 +259,12 @@ class Steward:
         culprit = _culprit(edges)
         if not culprit or culprit in self._unfit or culprit == context.me.name:
             return 0
-        if {name for edge in edges for name in edge} - {*context.view.hidden} == {culprit}:
+        view = context.view
+        if {name for edge in edges for name in edge} - {*view.hidden} == {culprit}:
             return 0  # It may be behind the voters' NAT, and then only its stripes have to move.
-        log.warning(_SLOW_LINK, context.view.step + 1, culprit)
+        if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
+            return 0  # It is new, and may be the first from outside the others' NAT.
+        log.warning(_SLOW_LINK, view.step + 1, culprit)
         self._demote([culprit])
         self._cut |= (mask := self._mask([culprit]))
         return mask
