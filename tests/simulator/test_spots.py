@@ -12,6 +12,7 @@ from swarmfill.worker.credence import Credence
 from tests.simulator.staging import (
     contributors,
     group,
+    listen,
     next_step,
     run_briskly_until,
     take_steps,
@@ -171,3 +172,17 @@ def test_the_checker_objects_to_a_wrong_state_that_outlasts_a_turn(monkeypatch):
     monkeypatch.setattr(model, "covers", lambda *_: False)
     with pytest.raises(Violation, match="whole turn"):
         member_flips()
+
+
+@pytest.mark.parametrize("stable", [False, True])
+def test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again(stable):
+    world = large_group("a")
+    standby = world.join(Host("spare", stable=stable), standby=True)
+    take_steps(world, 20)
+    flip(world, "spare", 0)
+    run_briskly_until(world, lambda: standby.life.credence.disputes)
+    world.pause("spare", 7.0, trainer_only=True)
+    said = listen(world)
+    world.timeline.run(60)
+    assert said("differs at step") == ["spare"]
+    world.settle()
