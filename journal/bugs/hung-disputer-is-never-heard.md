@@ -12,6 +12,6 @@ With two jurors the verdict itself has the standby repair, which hid this.
 
 **Fix.** A worker with no rank that still disputes says so again at each later step, once it has caught up. The next audit hears it, and ends as it would have without the hang.
 
-**Cost.** One more audit after such a hang.
+**Cost.** One more audit after such a hang. Between the only juror and a stable standby that audit is a tie, which stops both, as it does with no hang.
 
 **Test.** `tests/simulator/test_spots.py::test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again`

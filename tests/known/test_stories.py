@@ -76,3 +76,17 @@ def test_a_last_standby_that_flips_is_not_taken_to_differ_from_its_own_copy():
     world.timeline.run(2)
     world.join(Host("w1"), ("spare",))
     take_steps(world, 5)
+
+
+@known("A step goes on without a verdict when all who have answered agree.")
+def test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang():
+    world = group([Host("w0"), Host("w1"), *(Host(f"j{n}", differs_at=12) for n in range(3))])
+    run_briskly_until(world, lambda: all(each.step == 12 for each in world.live()))
+    for name in ("w0", "w1"):
+        world.pause(name, 6.0, trainer_only=True)
+    world.timeline.run(10)
+
+
+@known("Each juror is asked once, and the only live one could not be reached just then.")
+def test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked():
+    play(910006798)

@@ -184,5 +184,5 @@ def test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again(sta
     world.pause("spare", 7.0, trainer_only=True)
     said = listen(world)
     world.timeline.run(60)
-    assert said("differs at step") == ["spare"]
+    assert "spare" in said("none has a majority" if stable else "differs at step")
     world.settle()

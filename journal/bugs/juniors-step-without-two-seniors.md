@@ -1,0 +1,19 @@
+# Another program's gradients count while the two longest-serving jurors are silent
+
+Subject: States. Rank 2. Open.
+
+**Found by** a run of fresh seeds, by a model. Seed 910007516 fails, at 01f64e6 too.
+
+**How it shows.** Three members have an `apply` that matched at first, and differs from some step on. At that very step the two longest-serving jurors are cut off, or hang.
+The three agree, so the step is taken from their gradients, with no verdict. If the two are heard before they are dropped, a later audit stops the three, and those steps stay.
+
+**Cause.** A step waits for absent jurors only if those who have answered differ, or are a single voice.
+
+**Tried.** The step waited whenever two jurors were unheard and the longest-serving was not in the winning camp. The seed and a staged story then pass. But that is also what
+the death of a founding proposer and any other member looks like. Twenty of the stories in `tests/simulator/test_two_faults.py` failed, as did `test_a_region_vanishes_in_one_gap` and
+`test_every_founder_leaves_with_no_timeout`. It was undone.
+
+**Why no rule serves both.** In one run the three have another program, and in another everybody has the same one. The leader sees three equal roots and two silent jurors in both.
+Waiting would not save the seed's run either, if the cut lasted: the two are evicted a second later, and the three are then the only jurors.
+
+**Test.** `tests/known/test_stories.py::test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang`
