@@ -449,3 +449,7 @@ def test_the_first_joiner_from_another_hidden_lab_is_not_taken_for_a_slow_link(l
     first = view(world).step + 1
     take_steps(world, 6)
     assert all("far" in contributors(world, step) for step in range(first, first + 5))
+
+
+def test_a_joiner_whose_dispute_never_reaches_the_proposer_is_refused():
+    play(910013958)
