@@ -3,6 +3,7 @@ import contextlib
 import os
 import random
 import socket
+import time
 import types
 
 import msgspec
@@ -17,6 +18,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, TurnedAway, connect
 from swarmfill.net.revocation import Revocation
+from swarmfill.transfer.background import Background
 from tests.ports import free_port
 
 TEXT = msgspec.msgpack.Decoder(str)
@@ -206,3 +208,36 @@ def test_writing_to_a_peer_that_has_just_died_logs_nothing(keys, caplog):
 
     uvloop.run(main())
     assert "SSL connection is closed" not in caplog.text
+
+
+def test_a_handshake_that_is_given_up_as_it_ends_logs_no_error(keys, caplog, monkeypatch):
+    made = linking.Link.connection_made
+
+    async def lagging(loop, *arguments, **options):
+        """The loop loses its core just after the hello, and so has the answer in that turn."""
+        task = loop.create_task(uvloop.Loop.create_connection(loop, *arguments, **options))
+        loop.call_soon(loop.call_soon, time.sleep, 0.2)
+        return await task
+
+    async def give_up(address):
+        call = asyncio.create_task(connect(address, Service.STATUS, keys["b"]))
+
+        def cancel(link, transport):
+            made(link, transport)
+            if link.credentials is keys["b"]:
+                call.cancel()
+
+        with monkeypatch.context() as patch:
+            patch.setattr(linking.Link, "connection_made", cancel)
+            patch.setattr(type(asyncio.get_running_loop()), "create_connection", lagging)
+            await asyncio.wait([call])
+        assert call.cancelled()
+        await assert_echoes(address, keys["b"])
+
+    async def main():
+        async with echo_server(keys["a"]) as address:
+            with contextlib.closing(Background("swarmfill-puller")) as background:
+                await asyncio.to_thread(background.run, give_up(address))
+
+    asyncio.run(main())
+    assert not [each for each in caplog.records if each.levelname == "ERROR"]

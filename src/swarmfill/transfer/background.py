@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import uvloop
 
 from swarmfill.net import forks
+from swarmfill.net.channel import is_abandoned
 
 T = TypeVar("T")
 _EXIT_S = 2.0
@@ -30,10 +31,16 @@ class _Loop(uvloop.Loop):
             return await asyncio.to_thread(socket.getaddrinfo, host, port, flags=flags, **hints)
 
 
+def _unhandled(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    if not is_abandoned(context):
+        loop.default_exception_handler(context)
+
+
 class Background:
     def __init__(self, name: str) -> None:
         self.owner = forks.Owner(name.removeprefix("swarmfill-"))
         self._loop = _Loop()
+        self._loop.set_exception_handler(_unhandled)
         self._closed, self._ending = False, asyncio.Event()
         self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
         atexit.register(self._halt)
