@@ -10,6 +10,7 @@ from swarmfill.group.log.records import Member
 from swarmfill.group.membership.eviction import Inquiry
 from swarmfill.group.membership.reachability import Reports
 from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.world import World
 from tests.simulator.staging import (
     assert_needs_its_rule,
@@ -186,3 +187,20 @@ def test_stable_members_behind_nat_need_one_that_can_lead():
     members = {name: Member(name, 1, name, "", name in "abcd") for name in "abcdxyz"}
     for hidden, chosen in ("abcd", "xyz"), ("bcd", "a"), ("cd", "abc"):
         assert voters.choose(members, members, (), (), "x", {*hidden}) == tuple(chosen)
+
+
+def test_dead_standbys_do_not_hold_up_the_promotions_once_the_dead_trainers_are_evicted():
+    play(910014601)
+
+
+def test_a_standby_that_pauses_briefly_in_a_run_with_no_trainer_keeps_its_vote():
+    world = group("a")
+    for number in range(3):
+        world.join(Host(f"s{number}", stable=True), standby=True)
+    world.timeline.run(12)
+    world.leave("w0")
+    world.timeline.run(3)
+    before = view(world)
+    world.pause(next(name for name in before.voters if name != before.proposer), 1.6)
+    world.timeline.run(6)
+    assert len(before.voters) == 3 and view(world).index == before.index

@@ -40,6 +40,8 @@ class Inquiry:
         self._deposed = context.view.proposer if context.view.proposer != context.me.name else None
         """Most voters have found it silent, so it needs no second try."""
         self._spared: dict[str, float] = {}
+        self._deserters: set[str] = set()
+        """Silent ever since the last trainers fell silent. Those that vote may be evicted later."""
         self._calling: dict[Member, tuple[float, float]] = {}
         """From when and until when."""
 
@@ -78,6 +80,7 @@ class Inquiry:
         self._opened = {
             name: self._opened.get(name, now) for name in scope if not context.confirms(name)
         }
+        self._deserters &= self._opened.keys()
         self.given_up = self._not_awaited(silent) if self._opened else []
         self._deposed = self._deposed if self._deposed in self._opened else None
         self.given_up += [
@@ -108,6 +111,7 @@ class Inquiry:
         context, members = self._context, self._context.view.members
         now, peers = context.clock.now, context.peers
         if self._deserted():
+            self._deserters = {*self._opened}
             return list(self._opened)
         unanswered = self._unanswered(peers.answer_s() + _GRACE_S) if self._opened else []
         self._spared = {name: self._spared.get(name, now) for name in unanswered}
@@ -145,7 +149,9 @@ class Inquiry:
     def _deserted(self) -> bool:
         """Only standbys are left. There is no step to skip the silent in, so they go at once."""
         view, opened = self._context.view, self._opened
-        if not (view.ranked and view.ranked.keys() <= opened.keys() and view.standbys):
+        trainers = view.ranked.keys()
+        gone = trainers <= opened.keys() if trainers else opened.keys() <= self._deserters
+        if not (gone and view.standbys):
             return False
         late = self._unanswered(self._context.peers.answer_s())
         return len(late) == len(opened) and all(map(self._corroborated, late))
