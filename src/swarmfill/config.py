@@ -47,7 +47,7 @@ class Config:
     listen: str = "0.0.0.0:7400"
     """Port 0 picks a free one."""
     advertise: str | None = None
-    """The address that others dial. By default `listen`, or this host's name for a wildcard."""
+    """The address that others dial. By default `listen`, or one of this host's for a wildcard."""
     neighbors: tuple[str, ...] | list[str] = ()
     region: str = "default"
     discovery: bool = True

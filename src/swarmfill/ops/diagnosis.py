@@ -287,8 +287,9 @@ def _advice(measured: Measured, state_bytes: int, join_s: float, buffered: bool)
     if old := [name for name, host in hosts.items() if host.openssl.startswith(_SLOW_OPENSSL)]:
         yield (
             f"Streams are encrypted with OpenSSL 3.0 on {', '.join(old)}. Later versions are four "
-            "times faster on processors with AVX-512. There, install a wheel from `make wheel`, "
-            "or build again with SWARMFILL_OPENSSL=conda-forge."
+            "times faster on processors with AVX-512. There, install a wheel from `make wheel` "
+            "with `pip install --force-reinstall`, or build again with "
+            "SWARMFILL_OPENSSL=conda-forge."
         )
     if not all(each.steady for each in measured.neighbors):
         yield "The samples were too short to fill every link, so a join or a step may be faster."
