@@ -122,7 +122,7 @@ def test_a_batch_that_a_poll_has_made_anothers_is_not_committed():
             self.sent = gradient[:LENGTH].any(), note
             return Commit(0, True, (), False)
 
-        __enter__ = __exit__ = poll = bid_farewell = lambda *_: None
+        __enter__ = __exit__ = poll = bid_farewell = _trains_on = lambda *_: None
 
     core = Core(step=0, ranked=True, rank=2, size=3, statistics=lambda: SimpleNamespace(reloads=0))
     with Worker(training, core) as worker:

@@ -107,6 +107,25 @@ def test_a_save_that_fails_leaves_the_ranks_in_the_group(lab):
     assert lab.run(2, save_twice, lab.config("a"), path) == [path] * 2
 
 
+def outlives_a_notice(config, scheme, path):
+    """After each event, whether a trainer that has long waited for its group would give up."""
+    job, _, notice.WAIT_S = Job(scheme, "plain"), listen(), -1.0
+    with job.replica.found(config) as worker:
+        warn = functools.partial(signal.raise_signal, signal.SIGTERM)
+        save, step = functools.partial(worker.save, path), functools.partial(job.step, worker)
+        verdicts = []
+        for event in (step, warn, save, step, warn):
+            event()
+            verdicts.append(worker.core._is_overdue(0.0))
+        return verdicts
+
+
+@pytest.mark.parametrize("scheme", SCHEMES)
+def test_a_notice_lapses_when_the_program_has_saved_and_trains_on(lab, scheme):
+    verdicts = lab.run(1, outlives_a_notice, lab.config("a"), scheme, lab.folder / "saved")
+    assert verdicts == [[False, True, True, False, True]]
+
+
 def sole_voter(config, scheme, folder, length):
     job = Job(scheme, "plain", length=length)
     with job.replica.found(config, size=2) as worker:

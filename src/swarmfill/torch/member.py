@@ -306,6 +306,7 @@ class Worker:
         except SwarmfillError:
             self.close()
             raise
+        self.core._trains_on()
         self._commits += 1
         self._dealt_for = self._in_hand = None
         self._between_batches = self._deals

@@ -186,6 +186,11 @@ class Worker(_Peer):
         """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
         self._engine.sidecar.tell(pipe.Overdue(tuple(names)))
 
+    def _trains_on(self) -> None:
+        """For an adapter. A program that does so after its save has outlived that notice."""
+        notice = self._engine.notice
+        notice.survived = notice.answered
+
     def _gives_up(self, waiting_since: float) -> bool:
         """For a trainer that waits while another thread commits: it has a notice, and no group."""
         return self._is_overdue(waiting_since) and bool(self._engine.life.stalled)

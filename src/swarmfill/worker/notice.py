@@ -33,6 +33,8 @@ class Notice:
         self.came_at = self._held_at = math.inf
         self.count = self.answered = 0
         """How many have come, and how many of those a save has followed."""
+        self.survived = 0
+        """How many of those the program has then trained on after, so that they count no more."""
         self.holds = self.held = self._knows = False
         self.tell_others: Callable[[], object] = bool
         """Runs when it can be held no longer, so that every other rank `hears` of it."""
@@ -50,7 +52,8 @@ class Notice:
         return callable(own)
 
     def is_overdue(self, waiting_since: float) -> bool:
-        return time.monotonic() > max(self.came_at, waiting_since) + WAIT_S
+        due_at = max(self.came_at, waiting_since) + WAIT_S
+        return self.count > self.survived and time.monotonic() > due_at
 
     def presses(self, waiting_since: float) -> bool:
         """It is overdue, and the program has yet to save."""
@@ -110,8 +113,9 @@ class _Handler:
         """A fork inherits it, and a later handler of the program's may call it."""
         notices = list(_open) if os.getpid() == self._pid else []
         for each in notices:
-            each.came_at, each._knows = min(each.came_at, time.monotonic()), True
-            each.count += 1
+            if each.count == each.survived:
+                each.came_at = time.monotonic()
+            each.count, each._knows = each.count + 1, True
         in_front = signal.getsignal(number) is self
         if not any(in_front and each.holds and each._hold() for each in notices):
             self.own(number, frame)
