@@ -13,7 +13,8 @@ pytorch-optimizer's, that changes only Prodigy's `p0`, which stays as it did at 
 
 Judging by the 12 steps of the existing trial was not built: MADGRAD with a high momentum pulls back too slowly for it, and a patient `Lookahead` not at all.
 
-**Cost.** Up to a second at the start, for such an optimizer. A reference is still moved if its pull does not go with the rate, or if the optimizer cannot be tried. One
+**Cost.** Up to a second at the start, for such an optimizer. A reference is still moved if its pull does not go with the rate, or if the optimizer cannot be tried even
+[with its first state](reference-made-at-once-moves-with-the-model.md). One
 that was made from an empty model is not filled.
 
 **Test.** `tests/torch/test_inner.py::test_no_sync_moves_the_weights_that_an_optimizer_decays_towards` and `test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one`

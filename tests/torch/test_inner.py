@@ -200,6 +200,43 @@ def test_no_sync_moves_the_weights_that_an_optimizer_decays_towards(configs, sch
     assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
 
 
+class MadeAtOnce(torch.optim.Optimizer):
+    """Only `__init__` makes its state: master weights, a reference, a moment and a count."""
+
+    def __init__(self, params, lr):
+        super().__init__(params, {"lr": lr})
+        for param in self.param_groups[0]["params"]:
+            copies = {key: param.detach().clone() for key in ("master", "first")}
+            self.state[param] = {**copies, "mean": torch.zeros_like(param), "step": 0}
+
+    @torch.no_grad()
+    def step(self):
+        for param in self.params():
+            state = self.state[param]
+            state["step"] += 1
+            mean = state["mean"].lerp_(param.grad + param - state["first"], 0.5)
+            param.copy_(state["master"].sub_(self.param_groups[0]["lr"] * mean))
+
+    def params(self):
+        return self.param_groups[0]["params"]
+
+
+class ByItsState(MadeAtOnce):
+    def params(self):
+        return list(self.state)
+
+
+@both_dilocos
+@pytest.mark.parametrize("kind", [MadeAtOnce, ByItsState])
+def test_of_the_state_that_an_optimizer_is_made_with_only_the_master_follows(configs, scheme, kind):
+    job = Job(scheme, kind)
+    first = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        state = job.run(worker, 24).optimizer.state[job.bare.weight]
+        assert torch.equal(state["first"], first)
+        torch.testing.assert_close(state["master"], job.weights())
+
+
 @pytest.mark.parametrize("slow", ["MADGRAD", 200, 256, 257, 258, 300, 10_000])
 def test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one(slow):
     third, params = pytest.importorskip("pytorch_optimizer"), nn.Linear(5, 3).parameters()

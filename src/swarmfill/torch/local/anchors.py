@@ -5,10 +5,11 @@ It would pull the model back to them after every sync, so they move with the mod
 
 from __future__ import annotations
 
+import copy
 import logging
 import math
 import numbers
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -47,7 +48,10 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
         return None
     try:
         with torch.enable_grad():
-            keys = _Trial(optimizer, 0).keys()
+            first = _Trial(optimizer, 0)
+            if optimizer.state and not first.has_state:  # Only its `__init__` makes any.
+                return None
+            keys = first.keys()
             # Moments that decay has entered also remember the old weights, though only for a while.
             undoes = all(_undoes(optimizer, keys, decays) for decays in (True, False))
     except Exception:  # It may need real shapes, a process group or a closure.
@@ -61,26 +65,37 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
     return frozenset(key for key in keys if not _is_reference(optimizer, key, keys - {key}))
 
 
-def _is_reference(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
+def references_from_the_start(optimizer: Optimizer) -> frozenset[Key]:
+    """For one that could not be tried, perhaps because only its `__init__` makes its state."""
+    keys = frozenset() if _holds_the_model(optimizer) else keys_seen(optimizer)
+    return frozenset(key for key in keys if _is_reference(optimizer, key, keys - {key}, keys))
+
+
+def _is_reference(
+    optimizer: Optimizer, key: Key, others: frozenset[Key], given: frozenset[Key] = frozenset()
+) -> bool:
     """Whether it is a constant of the objective, such as the pretrained weights of L2-SP.
 
     That pulls in proportion to the rate, if it pulls yet. A working copy changes, or pulls back
     at any rate.
     """
+
+    def slow(far: int) -> _Trial:
+        return _Trial(optimizer, far, False, _TINY_RATE, given)
+
     try:
         with torch.enable_grad():
-            here, there = (_Trial(optimizer, far, False, _TINY_RATE) for far in (0, 1))
-            return not any(here.changes(key, others, there)) and not _waits(optimizer, key, others)
+            return not any(slow(0).changes(key, others, slow(1))) and not _waits(slow, key, others)
     except Exception:
         log.debug("The inner optimizer cannot be tried at a tiny rate.", exc_info=True)
         return False
 
 
-def _waits(optimizer: Optimizer, key: Key, others: frozenset[Key]) -> bool:
+def _waits(slow: Callable[[int], _Trial], key: Key, others: frozenset[Key]) -> bool:
     """Whether it is a working copy whose period is longer than a trial, as `Lookahead`'s may be."""
     try:
-        here, there = (_Trial(optimizer, far, False, _TINY_RATE) for far in (0, 1))
-        return here.shorten_periods() and all(here.changes(key, others, there))
+        here = slow(0)
+        return here.shorten_periods() and all(here.changes(key, others, slow(1)))
     except Exception:
         log.debug("The inner optimizer cannot be tried with shorter periods.", exc_info=True)
         return False
@@ -135,10 +150,18 @@ def copies_in(
 
 
 class _Trial:
-    """A copy of the optimizer, after one step from weights that are so `far` from the usual."""
+    """A copy of the optimizer, after one step from weights that are so `far` from the usual.
+
+    With keys that are `given`, it starts from a state like the real one, with its weights there.
+    """
 
     def __init__(
-        self, optimizer: Optimizer, far: int, decays: bool = True, rate: float | None = None
+        self,
+        optimizer: Optimizer,
+        far: int,
+        decays: bool = True,
+        rate: float | None = None,
+        given: frozenset[Key] = frozenset(),
     ) -> None:
         self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
         self._params: list[torch.Tensor] = []
@@ -154,7 +177,13 @@ class _Trial:
                 group["params"] = [trial.parameter(values + far * shift, like)]
                 self._params += group["params"]
         self._optimizer = trial.copy_of(optimizer, groups)
+        if given:
+            self._fill(optimizer, given)
         self._step()
+
+    @property
+    def has_state(self) -> bool:
+        return bool(self._optimizer.state)
 
     def keys(self) -> frozenset[Key]:
         return frozenset(
@@ -210,6 +239,17 @@ class _Trial:
         for _ in range(_STEPS):
             self._step()
         return _joined(self._params)
+
+    def _fill(self, real: Optimizer, given: frozenset[Key]) -> None:
+        likes = [like for group in real.param_groups for like in group["params"][:1]]
+        for at, (ours, its) in enumerate(zip(layers(self._optimizer), layers(real), strict=True)):
+            for like, param in zip(likes, self._params, strict=True):
+                for key, value in its.state.get(like, {}).items():
+                    if torch.is_tensor(value) and value.shape == like.shape:
+                        own = param.detach().to(value.device, value.dtype) * ((at, key) in given)
+                        ours.state[param].setdefault(key, own)
+                    else:
+                        ours.state[param].setdefault(key, copy.deepcopy(value))
 
     def _step(self) -> None:
         self._steps += 1

@@ -10,7 +10,14 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
-from swarmfill.torch.local.anchors import Key, copies_in, keys_in_doubt, keys_of_copies, keys_seen
+from swarmfill.torch.local.anchors import (
+    Key,
+    copies_in,
+    keys_in_doubt,
+    keys_of_copies,
+    keys_seen,
+    references_from_the_start,
+)
 from swarmfill.torch.local.checksum import Checksum
 from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
@@ -45,11 +52,12 @@ class InnerOptimizer:
         self._left_out = SCHEDULED if scheduled else ()
         """A scheduler works these out from their last values, so a reset leaves them to it."""
         self.optimizer, tried = optimizer, keys_of_copies(optimizer)
-        self._keys = keys_seen(optimizer) if tried is None else tried
+        self._references = references_from_the_start(optimizer) if tried is None else frozenset()
+        self._keys = self._seen() if tried is None else tried
         self._untried = tried is None
         """Its first real step has to show which copies it makes."""
         params = list(stepping.params_of(optimizer)) if self._untried else []
-        self._in_doubt = keys_in_doubt(optimizer, params) - self._keys
+        self._in_doubt = keys_in_doubt(optimizer, params) - self._keys - self._references
         self._steps_in_doubt = 0
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
@@ -84,6 +92,9 @@ class InnerOptimizer:
             self.reset()
             self._step()
 
+    def _seen(self) -> frozenset[Key]:
+        return keys_seen(self.optimizer) - self._references
+
     def _checksum(self, key: Key) -> Checksum:
         params, keys = stepping.params_of(self.optimizer), frozenset([key])
         return Checksum(each for param in params for each in copies_in(self.optimizer, keys, param))
@@ -95,7 +106,7 @@ class InnerOptimizer:
         marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
         self.optimizer.step()
         if self._untried and any(layer.state for layer, _ in self._layers):
-            self._keys, self._untried = self._keys | keys_seen(self.optimizer), False
+            self._keys, self._untried = self._keys | self._seen(), False
         for at, group in enumerate(groups):
             for key, value in self._numbers_in(group).items():
                 if marks[at].get(key) != _mark_of(value):
