@@ -6,7 +6,12 @@ It is the harder part of [an error in `apply`](error-in-apply-loses-state.md), w
 `Replica`, the optimizer's step raises, or `after_step` does once it has written to a tensor or an `extra` object. If that happens on every worker, the
 run goes back to its last checkpoint.
 
-The old values are overwritten, and saving the mixture would give a checkpoint of no step, so `save` refuses it. No fix was tried. A copy of the state
-before each step would double a worker's memory. One worker that applied each step only after another had survived it would need no copy.
+The old values are overwritten, and saving the mixture would give a checkpoint of no step, so `save` refuses it.
+
+**Tried, and not kept.** `apply` copied the model's and the optimizer's tensors before each step, and put them back after an error. That took back a hook's write. With 42 million values under AdamW, on one
+thread of a loaded host, a commit went from 228 to 405 ms of processor time, and the process's peak from 2,062 to 2,550 MB (one run each). That is 12 bytes for each parameter, or 84 GB at 7B, so programs that fit
+today would not. It also left out the sampler, the schedulers and `extra` objects, and the save itself was not built on it.
+
+One worker that applied each step only after another had survived it would need no copy. That is a change of the protocol, and was not tried.
 
 Test: `tests/known/test_training.py::test_a_state_can_be_saved_after_an_error_in_the_middle_of_a_step`, which is expected to fail.

@@ -9,7 +9,17 @@ and nothing is logged. A restore does the same. A program that loads the pretrai
 
 **Cause.** The inner optimizer's state is local, and [a reference is left alone](diloco-moves-reference-weights.md).
 
-**Why it stays.** Moving references with the model hid this, but gave a wrong optimum to the program that is right, which 028297a trains correctly. So that fix was not undone. Filling a reference at each load would
-also overwrite a late joiner's true one. The founder's reference, or a checksum of it, would have to be in the state. That was not built.
+**Why it stays.** Moving references with the model hid this, but gave a wrong optimum to the program that is right, which 028297a trains correctly. So that fix was not undone.
+
+**Tried, and not kept.** Each load filled the reference with the loaded weights. The founder's reference was 1.0, and the optimum 2.0. A second program restored its checkpoint, and ended at:
+
+| it starts from | checkpoint of step | today | with the change |
+| --- | --- | --- | --- |
+| 0.3 | 0 | 1.3 | 2.0 |
+| 0.3 | 200 | 1.3 | 3.0 |
+| the pretrained 1.0 | 0 | 2.0 | 2.0 |
+| the pretrained 1.0 | 200 | 2.0 | 3.0 |
+
+So it helps only before the first sync, and spoils the program that is right. The founder's reference would have to be in the state, which is another copy of the model in every join and checkpoint. That was not built.
 
 **Test.** `tests/known/test_training.py::test_an_optimizer_does_not_decay_towards_a_random_start`, which is expected to fail.

@@ -6,6 +6,7 @@ from swarmfill import Sampler
 from swarmfill.group.events import IN_ORDER
 from swarmfill.worker.bans import Bans
 from tests.worker.test_blame import Leases, beside_two_fatal_samples, holders_of, outlasts
+from tests.worker.test_sampler import update
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="The last worker is spared it.")
@@ -54,3 +55,13 @@ def test_exceptions_that_no_sample_caused_cost_the_last_of_four_workers_no_sampl
     for _ in range(200):
         group.play()
     assert (group.sampler.done, group.sampler.skipped) == (True, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their workers look broken.")
+def test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures():
+    sampler, bad = Sampler(1203, 8), set(range(0, 1203, 93))
+    for _ in range(400):  # The sound batches take 76 steps.
+        failed = [rank for rank in range(2) if bad & {*sampler.batch(rank, 2)}]
+        used = [rank for rank in range(2) if rank not in failed]
+        sampler.advance(update(2, used, failed), applied=bool(used))
+    assert sampler.done

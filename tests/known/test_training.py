@@ -191,3 +191,18 @@ def test_an_optimizer_does_not_decay_towards_a_random_start(configs, tmp_path): 
     with later.replica.found(configs[0], step=step) as worker:
         later.step(worker, 0.0)
     torch.testing.assert_close(later.weights(), founder.weights())
+
+
+class AnchoredAndListing(Anchored):
+    def __init__(self, params, lr):
+        super().__init__(params, lr)
+        self.params = list(self.param_groups[0]["params"])
+
+
+@known("It cannot be tried without a copy of the model, so its reference is taken for a copy.")
+def test_no_sync_moves_the_reference_of_an_optimizer_that_holds_the_parameters(configs):  # noqa: F811
+    job = Job("diloco", AnchoredAndListing)
+    first = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        job.run(worker, 24)
+    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)

@@ -1,0 +1,16 @@
+# Several bad batches at once take thousands of steps to be given up
+
+Subject: Training. Rank 3. Open.
+
+**Found by** an independent test of the operator's tools, by a model. 028297a does the same, step for step.
+
+**How it shows.** With 13 samples of 1,203 whose gradient is NaN, two workers took 2,268 steps in place of 226. On the sampler alone, over three epochs, it is 2,635 to 2,822 in place of 227. With 120,003 samples it is 22,738 in
+place of 22,502. No sound batch is given up for it.
+
+**Cause.** A worker that fails on two different batches in a row counts as broken, and only an eighth of its failures count until it succeeds. Once the bad batches and their halves are all that the workers get, none
+succeeds, and a verdict takes up to 160 failures in place of 3.
+
+**Tried, and not kept.** Only a batch that had never failed before spoke against its worker. That took 451 to 459 steps. But a spell of 30 steps in which every gradient is NaN, for a reason that is not in the data, then
+cost 16 sound samples in a pair and 64 among eight workers, where today it costs none. Lost samples are worse than lost steps.
+
+**Test.** `tests/known/test_blame.py::test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures`, which is expected to fail.
