@@ -12,6 +12,6 @@ had the name. After a restore, the former run's file is always the first.
 
 **Fix.** That change is undone, and the finder's program passes.
 
-**Cost.** The other bug is open again. It needs a real run of one member and a stray of two, and its pulls have status 4.
+**Cost.** The other bug is open again. It needs a real run of one member and a stray of two, and its pulls have status 4 until the stray has passed `FILE`.
 
 **Test.** `tests/worker/test_checkpoint_retention.py::test_a_run_counts_as_displaced_though_the_leftover_has_an_older_file`

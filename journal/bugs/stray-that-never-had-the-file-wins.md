@@ -3,8 +3,8 @@
 Subject: Operators. Rank 2. Open.
 
 **Found by** an independent test of the fixes, by a model. It showed 2 times of 2. One pull came while the real run's only member was paused, and
-rightly put a stray of two workers beside `FILE`. Every later pull saves the stray, with status 4 and a warning, and `FILE` stays at its step.
-Stopping the stray ends it.
+rightly put a stray of two workers beside `FILE`. Every later pull saves the stray, with a warning. The status is 4 until the stray has passed
+`FILE`'s step, which took 10 pulls in another independent test. It then takes `FILE`, with status 0, and the real run's last file stays beside it.
 
 **Cause.** [472fc8c](one-stall-hands-the-timer-to-a-stray.md) takes the run of the last confirmed file for one that `FILE`'s run has
 displaced, also if that file never had the name.
@@ -12,7 +12,7 @@ displaced, also if that file never had the name.
 **Tried, and undone.** In a92b7c5 a run counted as displaced only if its first file in the folder was no newer than the first of `FILE`'s
 run. The finder's program then passed. But a former run's leftover nearly always has an older file, so
 [one stall gave it the timer for good](leftover-with-an-older-file-keeps-the-timer.md), 2 times of 2. That befalls a real run of any size, with
-status 0, and so it is worse.
+status 0 from the first pull, and so it is worse.
 
 **Why a record would not settle it.** A file's header could say whose file it has displaced. But take the finder's own case: a lone worker
 trains in `FILE`'s run, and two train in a later run that is behind `FILE` and never had the name. If the two were founded by mistake, the lone one is real. If an

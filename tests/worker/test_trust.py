@@ -114,6 +114,16 @@ def test_a_bare_name_does_not_pass_for_a_labs_or_its_workers(run, tmp_path, name
         assert run.revoked_at(a) == (name.lstrip("/"),)
 
 
+def test_a_bare_name_is_compared_with_the_standbys_that_other_members_feed(run, monkeypatch):
+    async def spread(*_):
+        return revoking.Outcome(confirmed={"a", "oslo/s1"})
+
+    monkeypatch.setattr(revoking, "spread", spread)
+    with run.found("a") as a:
+        result = run.revoke_as_operator("s1", a)
+    assert result.exit_code == 1 and "does not shut out oslo/s1" in result.stderr
+
+
 def test_the_only_member_answers_its_own_revocation_first(run):
     with run.found("a") as a:
         run.revoke("a", a)

@@ -52,15 +52,15 @@ def revoke(config: Config, name: str, folder: Path, yes: bool) -> None:
                 abort=True,
             )
             break
-    # It is revoked all the same, since a worker of no lab may have that name and be away.
-    missed = [] if "/" in name else revoking.lookalikes(name, entry.name, seen)
-    missed = [each for each in missed if not signed.covers(each)]
     unsaved = ""
     try:
         signed.save()
     except OSError as error:  # As on a mounted secret. The run must shut the name out all the same.
         unsaved = f"Cannot write {signed.path}: {error.strerror}."
     outcome = asyncio.run(revoking.spread(signed, seen, credentials))
+    # It is revoked all the same, since a worker of no lab may have that name and be away.
+    missed = [] if "/" in name else revoking.lookalikes(name, entry.name, seen, outcome)
+    missed = [each for each in missed if not signed.covers(each)]
     # So that `pull` and `recover` carry it into a new run.
     credentials.revocations.adopt(signed.entries)
     verb = "Revoked" if outcome.enforced else "Not every member enforces the revocation of"

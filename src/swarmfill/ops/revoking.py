@@ -44,9 +44,9 @@ def present(seen: Mapping[str, Status]) -> dict[str, Status]:
     return {at: each for at, each in placed.items() if _is_live(each)} or placed
 
 
-def lookalikes(name: str, revoked: str, seen: Mapping[str, Status]) -> list[str]:
+def lookalikes(name: str, revoked: str, seen: Mapping[str, Status], outcome: Outcome) -> list[str]:
     """The labs, and labs' workers, that a bare `name` may mean, if no worker is `revoked`."""
-    known: set[str] = set()
+    known = {*outcome.confirmed, *outcome.unconfirmed}  # A member knows only some of the standbys.
     for each in seen.values():
         known.update([each.name], each.joining, each.standbys)
         known.update(member.name for member in each.group.members)
