@@ -206,3 +206,26 @@ def test_no_sync_moves_the_reference_of_an_optimizer_that_holds_the_parameters(c
     with job.replica.found(configs[0]) as worker:
         job.run(worker, 24)
     assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
+
+
+class AnchoredAside(torch.optim.Optimizer):
+    def __init__(self, params, lr):
+        super().__init__(params, {"lr": lr})
+        self.first = [each.detach().clone() for each in self.param_groups[0]["params"]]
+
+    @torch.no_grad()
+    def step(self):
+        group = self.param_groups[0]
+        for param, first in zip(group["params"], self.first, strict=True):
+            param.sub_(group["lr"] * (param.grad + param - first))
+
+
+@known("Any copy outside the state is refused untried.", swarmfill.errors.UnsupportedValue)
+def test_an_optimizer_may_keep_its_reference_in_an_attribute():
+    Job("diloco", AnchoredAside)
+
+
+@known("The adapter keeps the scheduler's state dict, which PyTorch cannot make.", AttributeError)
+def test_a_schedule_may_be_a_lists_own_lookup():
+    table = [1.0] * 100
+    Job("diloco", schedule=lambda each: torch.optim.lr_scheduler.LambdaLR(each, table.__getitem__))
