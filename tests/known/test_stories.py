@@ -90,3 +90,8 @@ def test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang():
 @known("Each juror is asked once, and the only live one could not be reached just then.")
 def test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked():
     play(910006798)
+
+
+@known("The only juror is not known to have matched since it was copied.")
+def test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since():
+    play(910017171)
