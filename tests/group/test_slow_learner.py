@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 
 from swarmfill.group import events
+from swarmfill.group.catchup import pace
 from swarmfill.group.log.records import Member
 from swarmfill.group.log.store import CAP_BYTES, Entry, Log
 from swarmfill.group.messages import Send
@@ -155,3 +156,10 @@ def test_a_rounds_update_is_kept_for_a_learner_through_the_roll_calls_that_follo
         log.append(Entry(None, payload, view(index), 0.0, True, True))
         log.trim(0.0, needed_index=0, fetching=True)
     assert log.after(0)
+
+
+def test_the_time_after_a_refusal_is_not_taken_for_a_slow_link():
+    measured = pace.Pace(None)
+    measured._announced += ((n, pace._Count(n / 10, 0, 0, n * 4_000_000)) for n in range(100))
+    assert measured.overtaken(refused_at=0.1) is None
+    assert measured.overtaken(refused_at=10.0).carried == 0

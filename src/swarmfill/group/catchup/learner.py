@@ -269,7 +269,7 @@ class Follower:
         )
 
     def _too_old(self, step: int) -> None:
-        if shortfall := self.pace.overtaken():
+        if shortfall := self.pace.overtaken(self._refused_at):
             self._give_up(shortfall)
         else:
             self.failure = Failure(f"the updates after step {step} are no longer kept")

@@ -115,11 +115,14 @@ class Pace:
             trial.note(peer)
         return self._judge(trial, count, update_bytes, lag)
 
-    def overtaken(self) -> Shortfall | None:
-        """Whether the links are why its updates were dropped. Large ones are, before any trial."""
-        if not self._announced:
+    def overtaken(self, refused_at: float) -> Shortfall | None:
+        """Whether the links are why its updates were dropped. Large ones are, before any trial.
+
+        Nothing is sent after a refusal, so the time since then says nothing of the links.
+        """
+        if not (announced := [each for each in self._announced if each[1].at <= refused_at]):
             return None
-        (first_step, first), (last_step, last) = self._announced[0], self._announced[-1]
+        (first_step, first), (last_step, last) = announced[0], announced[-1]
         if last_step - first_step < CLOSE_STEPS or (took_s := last.at - first.at) < _WARM_UP_S:
             return None
         needed = (last.made_bytes - first.made_bytes) / took_s
