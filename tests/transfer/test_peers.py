@@ -162,9 +162,9 @@ def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig):
         if len(copies) < len(members[0].server.keeper._layouts.latest.whole.shape.sizes):
             return  # A shard that is copied after the rot would be sound.
         wait_until(lambda: all(each.hashes for each in copies.values()))
-        np.frombuffer(members[0].server.keeper._layouts.latest._memory, np.uint8)[
-            :24_000_000:BLOCK_BYTES
-        ] ^= 1
+        for each in copies.values():  # Any shard may lie in any slot.
+            slot = members[0].server.keeper._layouts.latest.slot(each.slot)
+            np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
         raise Done(rig.pull(ours, members))
 
     with rig.puller(members[:1], "j1") as holder, pytest.raises(Done) as done:
