@@ -223,9 +223,3 @@ class AnchoredAside(torch.optim.Optimizer):
 @known("Any copy outside the state is refused untried.", swarmfill.errors.UnsupportedValue)
 def test_an_optimizer_may_keep_its_reference_in_an_attribute():
     Job("diloco", AnchoredAside)
-
-
-@known("The adapter keeps the scheduler's state dict, which PyTorch cannot make.", AttributeError)
-def test_a_schedule_may_be_a_lists_own_lookup():
-    table = [1.0] * 100
-    Job("diloco", schedule=lambda each: torch.optim.lr_scheduler.LambdaLR(each, table.__getitem__))

@@ -8,6 +8,7 @@ import threading
 import warnings
 from collections import OrderedDict, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from torch.optim import lr_scheduler
 import swarmfill
 from swarmfill.errors import NotReproducible, UnsupportedValue
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, optim
+from swarmfill.torch.local import schedules
 from swarmfill.torch.local.anchors import keys_of_copies
 from tests.torch.nodes import spread, whole
 from tests.torch.support import send, together
@@ -591,6 +593,60 @@ def test_a_scheduler_that_holds_another_goes_back_with_it(configs, tmp_path, sch
     with job.replica.found(configs[0], step=step) as worker:
         assert job.run(worker, 8).rate == rate
     assert job.scheduler.after.optimizer is job.optimizer
+
+
+RATES = [1 / (1 + step) for step in range(20_000)]
+
+
+def lookup(optimizer):
+    """PyTorch cannot make its state dict."""
+    return lr_scheduler.LambdaLR(optimizer, RATES.__getitem__)
+
+
+def late_lookup(optimizer):
+    phases = [lr_scheduler.LinearLR(optimizer), lookup(optimizer)]
+    return lr_scheduler.SequentialLR(optimizer, phases, [6])
+
+
+class Table(lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, kind=list):
+        self.rates = kind(RATES)
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [float(self.rates[self.last_epoch])]
+
+
+class UsedUp(Table):
+    def get_lr(self):
+        return [self.rates.pop(0)]
+
+
+@both_dilocos
+@pytest.mark.parametrize("schedule", [lookup, late_lookup, Table, UsedUp])
+def test_a_schedule_that_is_a_table_goes_back_and_is_joined(configs, tmp_path, scheme, schedule):
+    job, joiner, alone = (Job(scheme, schedule=schedule) for _ in range(3))
+    alone.optimizer.step()
+    rates = [alone.scheduler.step() or alone.rate for _ in range(12)]
+    with job.replica.found(configs[0]) as worker:
+        job.run(worker, 4)
+        path = worker.save(tmp_path / "saved")
+        job.run(worker, 600)
+    for _ in range(2):
+        with job.replica.found(configs[0], step=swarmfill.restore(job.replica.state, path)) as w:
+            assert [job.run(w, step).rate for step in range(4, 13)] == rates[3:]
+    send(job.replica.state, joiner.replica.state)
+    assert joiner.rate == rates[-1]
+
+
+@pytest.mark.parametrize(
+    "kind", [list, tuple, np.array, torch.tensor, lambda rates: dict(enumerate(rates))]
+)
+def test_a_long_table_of_rates_is_neither_walked_nor_sent(monkeypatch, kind):
+    monkeypatch.setattr(schedules, "_frozen", frozen := mock.Mock(wraps=schedules._frozen))
+    wound = schedules.Schedules([Table(torch.optim.SGD(nn.Linear(1, 1).parameters()), kind)], 4)
+    wound.wind(600)
+    assert frozen.call_count < 1000 and len(wound.shared) < 4096
 
 
 def test_the_only_worker_with_gradients_counts_beside_idle_ones(configs, unhurried):

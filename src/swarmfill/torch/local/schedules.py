@@ -7,6 +7,8 @@ keeps marks of where its own were lately, and a joiner with the same schedules s
 from __future__ import annotations
 
 import copy
+import functools
+import math
 from collections import deque
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -22,6 +24,7 @@ from swarmfill.torch import stepping, tensors
 
 SCHEDULED = ("lr", "betas", "momentum", "weight_decay")
 _SPARE_STEPS = 256
+_MOST_VALUES = 4096
 
 
 class _Mark(NamedTuple):
@@ -36,6 +39,17 @@ class _Held:
 
     target: Any
     state: Any
+
+
+@dataclass(frozen=True)
+class _Table:
+    """A shallow copy of more than `_MOST_VALUES`, which would take too long to walk or to send."""
+
+    values: Any
+
+
+class _Attributes(dict[str, Any]):
+    """They stand in for a state dict that a scheduler cannot make."""
 
 
 class Schedules:
@@ -84,20 +98,35 @@ class Schedules:
         return [group for each in held if each for group in each.param_groups]
 
     def _mark(self) -> _Mark:
-        states = [each.state_dict() for each in self._schedulers]
+        states = list(map(_state_of, self._schedulers))
         groups = [{k: group[k] for k in SCHEDULED if k in group} for group in self._groups()]
         held = (getattr(each, "optimizer", None) for each in self._schedulers)
         live = [*self._schedulers, *self._groups(), *(each.param_groups for each in held if each)]
-        return _Mark(self._step, *_frozen([states, groups], set(map(id, live))))
+        frozen = functools.partial(_frozen, live=set(map(id, live)))
+        return _Mark(self._step, list(map(frozen, states)), list(map(frozen, groups)))
 
     def _go_to(self, mark: _Mark) -> None:
         self._step, (states, groups) = mark.step, _thawed([mark.states, mark.groups])
         for scheduler, state in zip(self._schedulers, states, strict=True):
-            scheduler.load_state_dict(state)
+            _load(scheduler, state)
         for group, settings in zip(self._groups(), groups, strict=False):
             for key, value in settings.items():
                 old = group.get(key)
                 group[key] = old.fill_(float(value)) if torch.is_tensor(old) else value
+
+
+def _state_of(scheduler: LRScheduler) -> dict[str, Any]:
+    try:
+        return scheduler.state_dict()
+    except Exception:  # As `LambdaLR` does with a built-in method. Training needs no state dict.
+        return _Attributes({k: v for k, v in vars(scheduler).items() if k != "optimizer"})
+
+
+def _load(scheduler: LRScheduler, state: dict[str, Any]) -> None:
+    if isinstance(state, _Attributes):
+        vars(scheduler).update(state)
+    else:
+        scheduler.load_state_dict(state)
 
 
 def _frozen(value: Any, live: set[int]) -> Any:
@@ -105,15 +134,19 @@ def _frozen(value: Any, live: set[int]) -> Any:
     if id(value) in live or isinstance(value, torch.nn.Parameter):
         return _Held(value, None)
     if isinstance(value, LRScheduler):
-        return _Held(value, _frozen(value.state_dict(), live | {id(value)}))
+        return _Held(value, _frozen(_state_of(value), live | {id(value)}))
+    if _size_of(value) > _MOST_VALUES:
+        return _Table(_shallow(value))
     return _copied(value, lambda each: _frozen(each, live))
 
 
 def _thawed(value: Any) -> Any:
+    if isinstance(value, _Table):
+        return _shallow(value.values)
     if not isinstance(value, _Held):
         return _copied(value, _thawed)
     if value.state is not None:
-        value.target.load_state_dict(_thawed(value.state))
+        _load(value.target, _thawed(value.state))
     return value.target
 
 
@@ -124,11 +157,19 @@ def _copied(value: Any, inner: Callable[[Any], Any]) -> Any:
             value[key] = inner(each)
     elif type(value) in (list, tuple):
         return type(value)(map(inner, value))
-    elif isinstance(value, torch.Tensor):
-        return value.detach().clone()
-    elif isinstance(value, np.ndarray | set | deque):
-        return copy.copy(value)
+    elif isinstance(value, torch.Tensor | np.ndarray | set | deque):
+        return _shallow(value)
     return value
+
+
+def _shallow(value: Any) -> Any:
+    return value.detach().clone() if torch.is_tensor(value) else copy.copy(value)
+
+
+def _size_of(value: Any) -> int:
+    if isinstance(value, torch.Tensor | np.ndarray):
+        return math.prod(value.shape)
+    return len(value) if isinstance(value, list | tuple | dict | set | deque) else 1
 
 
 def _packed(*values: Any) -> bytes:
