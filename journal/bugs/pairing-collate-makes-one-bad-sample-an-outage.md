@@ -8,7 +8,7 @@ Subject: Training. Rank 3. Fixed.
 
 **Cause.** To tell an outage from a bad sample, the loader tries other samples, each as a batch of one. All of those failed in `collate_fn`.
 
-**Fix.** If the last batch still loads, but its first sample alone does not, each probe takes that sample's place in it. So an outage that a cache hides is still seen. Probing without `collate_fn`
+**Fix.** If the last batch still loads, but none of its samples alone does, each probe takes the first one's place in it. So an outage that a cache hides is still seen. Probing without `collate_fn`
 would miss a data set that gives `None` for a file that it cannot read.
 
 **Cost.** One more sample is read after a failure. Such a program's probes are whole batches, within the same limit of time. It gives up the whole batch, since every sample fails alone.

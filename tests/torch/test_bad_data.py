@@ -256,6 +256,26 @@ def test_an_outage_that_a_cache_hides_in_part_blames_no_sample(monkeypatch, coll
     assert reader.load(0, 1, 0).tolist() == list(range(2000, 2008))
 
 
+def test_a_collate_fn_that_drops_unreadable_samples_hides_no_outage(monkeypatch):
+    class Cached(list):
+        away = False
+
+        def __getitem__(self, index):
+            return None if self.away and index % 20 != 19 else torch.tensor(index)
+
+    def collate(samples):
+        return torch.stack([each for each in samples if each is not None])
+
+    dataset, sampler = Cached(range(4000)), Sampler(4000, 8, shuffle=False)
+    reader = Loader(sampler, dataset, {"collate_fn": collate})
+    while sampler.state["next"] < 2000:
+        reader.load(0, 1, 0)
+        sampler.state["next"] += 8
+    dataset.away = True
+    monkeypatch.setattr(loader.time, "sleep", lambda _: setattr(dataset, "away", False))
+    assert reader.load(0, 1, 0).tolist() == list(range(2000, 2008))
+
+
 def test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker(configs, caplog):
     members = [job(None) for _ in range(2)]
 

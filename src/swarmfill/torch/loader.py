@@ -161,9 +161,10 @@ class Loader:
     def _company(self) -> list[int]:
         """Sound samples to fill a probe's batch with, if `collate_fn` refuses a single one."""
         last = self._seen.last_read
-        return (
-            last[1:] if last and self._fails(last.like(last[:1])) and not self._fails(last) else []
-        )
+        if not last or not self._fails(last.like(last[:1])) or self._fails(last):
+            return []
+        # One that drops unreadable samples takes a single one, if a cache has it.
+        return last[1:] if all(self._fails(last.like([each])) for each in last[1:]) else []
 
     def _excess(self, fails: list[bool]) -> float:
         return sum(fails) - _USUAL_TIMES * self._bad_share * len(fails)
