@@ -12,6 +12,6 @@ step loops over its state did nothing in the trial, and so its master weights fo
 **Fix.** Both kinds count as untried. What resembles the weights then goes through [the trial for references](diloco-moves-reference-weights.md), on a state that is filled as the real one is.
 No verdict on pytorch-optimizer's own changes. Filling the state in every trial could have refused optimizers that work today.
 
-**Cost.** Up to a second at the start, for such an optimizer. One that holds the model or its parameters in an attribute is still not tried, so its reference still moves.
+**Cost.** Up to a second at the start, for such an optimizer. It also [left idle slow weights behind](idle-slow-weights-pull-to-a-joiners-start.md) and [let a reset zero the reference](reset-zeroes-a-used-optimizers-reference.md), which are both fixed.
 
 **Test.** `tests/torch/test_inner.py::test_of_the_state_that_an_optimizer_is_made_with_only_the_master_follows`

@@ -193,33 +193,38 @@ def test_an_optimizer_does_not_decay_towards_a_random_start(configs, tmp_path): 
     torch.testing.assert_close(later.weights(), founder.weights())
 
 
-class AnchoredAndListing(Anchored):
+class AnchoredByIdentity(Anchored):
     def __init__(self, params, lr):
         super().__init__(params, lr)
-        self.params = list(self.param_groups[0]["params"])
+        self.names = {id(each): at for at, each in enumerate(self.param_groups[0]["params"])}
+
+    def step(self):
+        assert all(id(each) in self.names for each in self.param_groups[0]["params"])
+        super().step()
 
 
-@known("It cannot be tried without a copy of the model, so its reference is taken for a copy.")
-def test_no_sync_moves_the_reference_of_an_optimizer_that_holds_the_parameters(configs):  # noqa: F811
-    job = Job("diloco", AnchoredAndListing)
+@known("Its step fails on a trial's parameters, so its reference is taken for a working copy.")
+def test_no_sync_moves_the_reference_of_an_optimizer_that_no_trial_can_step(configs):  # noqa: F811
+    job = Job("diloco", AnchoredByIdentity)
     first = job.weights()
     with job.replica.found(configs[0]) as worker:
         job.run(worker, 24)
     assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
 
 
-class AnchoredAside(torch.optim.Optimizer):
-    def __init__(self, params, lr):
-        super().__init__(params, {"lr": lr})
-        self.first = [each.detach().clone() for each in self.param_groups[0]["params"]]
+class SlowOnRequest(torch.optim.SGD):
+    """It makes slow weights in its first step, and leaves it to the program to pull back."""
 
-    @torch.no_grad()
     def step(self):
-        group = self.param_groups[0]
-        for param, first in zip(group["params"], self.first, strict=True):
-            param.sub_(group["lr"] * (param.grad + param - first))
+        for param in self.param_groups[0]["params"]:
+            self.state[param].setdefault("slow", param.detach().clone())
+        super().step()
 
 
-@known("Any copy outside the state is refused untried.", swarmfill.errors.UnsupportedValue)
-def test_an_optimizer_may_keep_its_reference_in_an_attribute():
-    Job("diloco", AnchoredAside)
+@known("To a trial they are a reference whose pull has yet to begin.")
+def test_idle_slow_weights_that_the_first_step_makes_follow_each_sync(configs):  # noqa: F811
+    job = Job("diloco", SlowOnRequest)
+    first = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        job.run(worker, 24)
+    assert not torch.equal(job.optimizer.state[job.bare.weight]["slow"], first)

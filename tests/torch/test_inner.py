@@ -21,6 +21,7 @@ from swarmfill.errors import NotReproducible, UnsupportedValue
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, optim
 from swarmfill.torch.local import schedules
 from swarmfill.torch.local.anchors import keys_of_copies
+from swarmfill.torch.local.optimizer import InnerOptimizer
 from tests.torch.nodes import spread, whole
 from tests.torch.support import send, together
 from tests.torch.test_streaming import wait_for
@@ -202,6 +203,125 @@ def test_no_sync_moves_the_weights_that_an_optimizer_decays_towards(configs, sch
     assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
 
 
+@both_dilocos
+@pytest.mark.parametrize("settings", [{}, {"pull": 0.0}, {"warm_up": 1000}], ids=str)
+@pytest.mark.parametrize("held", ["parameters", "model", "optimizer"])
+def test_no_sync_moves_the_reference_of_an_optimizer_that_holds_the_parameters(
+    configs, scheme, held, settings
+):
+    def holding(params, lr):
+        optimizer = Anchored(params := list(params), lr, **settings)
+        kind = {"parameters": list, "model": nn.ParameterList, "optimizer": torch.optim.Adam}[held]
+        optimizer.held = kind(params)
+        return optimizer
+
+    job = Job(scheme, holding)
+    with job.replica.found(configs[0]) as worker:
+        first = job.weights()
+        job.optimizer.param_groups[0]["pull"] = 1.0
+        job.run(worker, 24)
+    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
+
+
+class OfTheModel(torch.optim.Optimizer):
+    """It finds the parameters through the model, whose head has no reference."""
+
+    def __init__(self, model):
+        super().__init__(model.parameters(), {"lr": 0.01})
+        self.model = model
+
+    @torch.no_grad()
+    def step(self):
+        rate = self.param_groups[0]["lr"]
+        for param in self.model.body.parameters():
+            first = self.state[param].setdefault("first", param.detach().clone())
+            param.sub_(rate * (param.grad + param - first))
+        for param in self.model.head.parameters():
+            master = self.state[param].setdefault("master", param.clone())
+            param.copy_(master.sub_(rate * param.grad))
+
+
+def test_an_optimizer_that_walks_the_model_has_its_master_told_from_its_reference():
+    model = nn.ModuleDict({"body": nn.Linear(5, 3), "head": nn.Linear(3, 1)})
+    inner = InnerOptimizer(OfTheModel(model), scheduled=False)
+    (model.head(model.body(torch.ones(5))) * 0).backward()
+    inner.step()
+    assert inner.copies(model.head.weight) and not inner.copies(model.body.weight)
+
+
+def keeps_its_reference(config, scheme):
+    def holding(params, lr):
+        optimizer = Anchored(params := list(params), lr)
+        optimizer.held = params
+        return optimizer
+
+    job = Job(scheme, holding, kind="fsdp")
+    with job.replica.found(config) as worker:
+        first = job.weights()
+        job.run(worker, 12)
+    return torch.equal(torch.tensor(whole(job.optimizer.state[job.bare.weight]["first"])), first)
+
+
+@both_dilocos
+def test_a_sharded_reference_stays_too(lab, scheme):
+    assert lab.run(2, keeps_its_reference, lab.config("a"), scheme) == [True, True]
+
+
+class KeepsAside(torch.optim.Optimizer):
+    """It has a copy of the weights in an attribute, for some `use`."""
+
+    def __init__(self, params, lr, use):
+        super().__init__(params, {"lr": lr, "step": 0, "period": 1000})
+        self.use, self.params = use, list(self.param_groups[0]["params"])
+        self.kept = [each.detach().clone() for each in self.params]
+
+    @torch.no_grad()
+    def step(self):
+        group = self.param_groups[0]
+        group["step"] += 1
+        for param, kept in zip(self.params, self.kept, strict=True):
+            pull = {"L2-SP": param - kept, "L1-SP": (param - kept).sign()}.get(self.use, 0)
+            param.sub_(change := group["lr"] * (param.grad + pull))
+            if self.use == "master" or (self.use == "real master" and len(param) == 3):
+                param.copy_(kept.sub_(change))
+            if "average" in self.use:
+                kept.lerp_(param, 0.01)
+            if "now and then" in self.use and not group["step"] % group["period"]:
+                param.copy_(kept.lerp_(param, 0.5))
+
+
+@both_dilocos
+@pytest.mark.parametrize("use", ["L2-SP", "L1-SP", "average"])
+def test_an_optimizer_may_keep_its_reference_in_an_attribute(configs, scheme, use):
+    job = Job(scheme, functools.partial(KeepsAside, use=use))
+    first = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        assert (job.run(worker, 24).weights() < first).all()
+    assert torch.equal(job.optimizer.kept[0], first) == (use != "average")
+
+
+@pytest.mark.parametrize("use", ["master", "real master", "now and then", "average now and then"])
+def test_an_attribute_that_is_written_to_the_model_is_refused(use):
+    with pytest.raises(UnsupportedValue, match="'kept'"):
+        Job("diloco", functools.partial(KeepsAside, use=use))
+
+
+class PullsWhenCalled(torch.optim.SGD):
+    def __init__(self, params, lr):
+        super().__init__(params, lr)
+        for param in self.param_groups[0]["params"]:
+            self.state[param]["slow"] = param.detach().clone()
+
+
+@both_dilocos
+def test_slow_weights_that_only_the_program_pulls_back_to_follow_each_sync(configs, scheme):
+    job = Job(scheme, PullsWhenCalled)
+    with job.replica.found(configs[0]) as worker:
+        first = job.weights()
+        job.run(worker, 24)
+    assert not torch.equal(job.optimizer.state[job.bare.weight]["slow"], first)
+
+
 class MadeAtOnce(torch.optim.Optimizer):
     """Only `__init__` makes its state: master weights, a reference, a moment and a count."""
 
@@ -237,6 +357,39 @@ def test_of_the_state_that_an_optimizer_is_made_with_only_the_master_follows(con
         state = job.run(worker, 24).optimizer.state[job.bare.weight]
         assert torch.equal(state["first"], first)
         torch.testing.assert_close(state["master"], job.weights())
+
+
+class Rebinding(MadeAtOnce):
+    def step(self):
+        for state in self.state.values():
+            state["mean"] = state["mean"].clone()
+        super().step()
+
+
+@both_dilocos
+@pytest.mark.parametrize("kind", [MadeAtOnce, Rebinding])
+def test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference(
+    configs, tmp_path, scheme, kind
+):
+    firsts = []
+
+    def warmed_up(params, lr):
+        optimizer = kind(params := list(params), lr)
+        firsts.append(params[0].detach().clone())
+        sum(each.sum() for each in params).backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        return optimizer
+
+    job = Job(scheme, warmed_up)
+    for _ in range(2):
+        with job.replica.found(configs[0]) as worker:
+            path = worker.save(tmp_path / "saved")
+            job.run(worker, 4)
+        swarmfill.restore(job.replica.state, path)
+        state = job.optimizer.state[job.bare.weight]
+        assert torch.equal(state["first"], firsts[0])
+        assert not state["mean"].any() and not state["step"]
 
 
 @pytest.mark.parametrize("slow", ["MADGRAD", 200, 256, 257, 258, 300, 10_000])

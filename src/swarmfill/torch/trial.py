@@ -52,7 +52,7 @@ def copy_of(
 ) -> torch.optim.Optimizer:
     """The optimizer with other groups and no state, sharing nothing that a step could change."""
     wraps = len(layers(optimizer)) > 1
-    trial = _copy(optimizer, [] if wraps else groups, {})
+    trial = copy_with(optimizer, [] if wraps else groups, {})
     for group in groups if wraps else ():  # A wrapper may make its state as it is given them.
         trial.add_param_group(group)
     for layer in layers(trial):
@@ -72,7 +72,7 @@ def twin_of(
         twins[param] = twin = parameter(param.detach().clone(), like=param)
         vars(twin.requires_grad_(param.requires_grad)).update(vars(param))
     replaced = {id(param): twin for param, twin in twins.items()}
-    trial = _copy(optimizer, copy.deepcopy(optimizer.param_groups, replaced), replaced)
+    trial = copy_with(optimizer, copy.deepcopy(optimizer.param_groups, replaced), replaced)
     for ours, theirs in zip(layers(trial), layers(optimizer), strict=True):
         for key, state in list(theirs.state.items()):
             taken = copy.copy(state) if share_state else copy.deepcopy(state, replaced)
@@ -92,9 +92,10 @@ def give_gradient(param: torch.Tensor, values: torch.Tensor) -> None:
     param.grad = torch.empty_like(param, dtype=stepping.gradient_dtype(param)).copy_(values)
 
 
-def _copy(
+def copy_with(
     optimizer: torch.optim.Optimizer, groups: list[dict[str, Any]], replaced: dict[int, Any]
 ) -> torch.optim.Optimizer:
+    """The optimizer with no state, and with what `replaced` has for the objects of those ids."""
     replaced[id(optimizer.param_groups)] = groups
     for layer in reversed(layers(optimizer)):
         replaced.setdefault(id(layer.state), defaultdict(dict))

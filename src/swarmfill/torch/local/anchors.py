@@ -6,6 +6,7 @@ It would pull the model back to them after every sync, so they move with the mod
 from __future__ import annotations
 
 import copy
+import functools
 import logging
 import math
 import numbers
@@ -15,10 +16,10 @@ from typing import Any
 import numpy as np
 import torch
 from torch.optim import Optimizer
-from torch.utils import _pytree as pytree
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import stepping, trial
+from swarmfill.torch.local.miniature import aside, holds_the_model, miniature_of
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import layers
 
@@ -33,7 +34,7 @@ _CLOSE = 0.1
 _TINY_RATE, _LONG_STEPS, _STILL = 1e-10, 256, 0.01
 _HALF_EPS = 1e-3
 """In float16 the squares of a trial's small gradients are 0, and Adam would divide by them."""
-_REMEDY = "Nothing was started. Use one that keeps them in its state, or train in float32."
+_REMEDY = "Use one that keeps them in its state"
 
 
 def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
@@ -43,8 +44,11 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
     """
     if all(type(each).__module__.startswith(_KNOWN) for each in layers(optimizer)):
         return frozenset()
-    _require_no_copies_aside(optimizer)
-    if _holds_the_model(optimizer):  # A copy of it would take as much memory again.
+    for name in (names := _attributes_like_the_weights(optimizer)):
+        if not _is_harmless(optimizer, name):  # Nothing says which parameter such a copy is of.
+            reason = f"it keeps its own weights in {name!r}, where no sync reaches. {_REMEDY}"
+            raise UnsupportedValue(type(optimizer).__name__, reason)
+    if names or holds_the_model(optimizer):  # A copy of it would take as much memory again.
         return None
     try:
         with torch.enable_grad():
@@ -62,27 +66,34 @@ def keys_of_copies(optimizer: Optimizer) -> frozenset[Key] | None:
             f"it moves the weights back to values of its own, and so undoes each sync. {_REMEDY}"
         )
         raise UnsupportedValue(type(optimizer).__name__, reason)
-    return frozenset(key for key in keys if not _is_reference(optimizer, key, keys - {key}))
+    make = functools.partial(_Trial, optimizer)
+    return frozenset(key for key in keys if not _is_reference(make, key, keys - {key}))
 
 
-def references_from_the_start(optimizer: Optimizer) -> frozenset[Key]:
-    """For one that could not be tried, perhaps because only its `__init__` makes its state."""
-    keys = frozenset() if _holds_the_model(optimizer) else keys_seen(optimizer)
-    return frozenset(key for key in keys if _is_reference(optimizer, key, keys - {key}, keys))
+def references_of_untried(optimizer: Optimizer) -> frozenset[Key]:
+    """For one that holds the model, or whose state only its `__init__` makes.
+
+    Its miniature may not do all that it does, so a reference must be seen to count.
+    """
+    seen = keys_seen(optimizer)
+    make = functools.partial(_Trial, optimizer, given=seen)
+    try:
+        with torch.enable_grad():
+            keys = seen | make(0).keys()
+    except Exception:
+        log.debug("The inner optimizer's miniature cannot be tried.", exc_info=True)
+        return frozenset()
+    idle = (key for key in keys if _is_reference(make, key, keys - {key}))
+    return frozenset(key for key in idle if _counts(make, key))
 
 
-def _is_reference(
-    optimizer: Optimizer, key: Key, others: frozenset[Key], given: frozenset[Key] = frozenset()
-) -> bool:
+def _is_reference(make: Callable[..., _Trial], key: Key, others: frozenset[Key]) -> bool:
     """Whether it is a constant of the objective, such as the pretrained weights of L2-SP.
 
     That pulls in proportion to the rate, if it pulls yet. A working copy changes, or pulls back
     at any rate.
     """
-
-    def slow(far: int) -> _Trial:
-        return _Trial(optimizer, far, False, _TINY_RATE, given)
-
+    slow = functools.partial(make, decays=False, rate=_TINY_RATE)
     try:
         with torch.enable_grad():
             return not any(slow(0).changes(key, others, slow(1))) and not _waits(slow, key, others)
@@ -98,6 +109,38 @@ def _waits(slow: Callable[[int], _Trial], key: Key, others: frozenset[Key]) -> b
         return here.shorten_periods() and all(here.changes(key, others, slow(1)))
     except Exception:
         log.debug("The inner optimizer cannot be tried with shorter periods.", exc_info=True)
+        return False
+
+
+def _counts(make: Callable[..., _Trial], place: Key | str) -> bool:
+    """Whether any step reads what is there. A NaN shows even in a pull whose strength is 0."""
+    try:
+        with torch.enable_grad():
+            sound, spoiled = (make(0, rate=1.0) for _ in range(2))
+            for each in spoiled.held(place):
+                each.fill_(math.nan)
+            sound.shorten_periods()
+            spoiled.shorten_periods()
+            rounds = range(_LONG_STEPS // _STEPS + 1)
+            return not all(_same(sound.end(), spoiled.end()) for _ in rounds)
+    except Exception:
+        log.debug("The inner optimizer cannot be tried with a spoiled tensor.", exc_info=True)
+        return False
+
+
+def _is_harmless(optimizer: Optimizer, name: str) -> bool:
+    """Whether an attribute's copies are seen to be in use, and yet not to undo a sync."""
+    make = functools.partial(_Trial, optimizer, given=keys_seen(optimizer))
+    try:
+        with torch.enable_grad():
+            here, there = (make(far, False, _TINY_RATE) for far in (0, 1))
+            before = _joined(here.held(name))
+            here.shorten_periods()
+            if not here.stays(there):
+                return False
+            return not _same(_joined(here.held(name)), before) or _counts(make, name)
+    except Exception:
+        log.debug("The inner optimizer's miniature cannot be tried.", exc_info=True)
         return False
 
 
@@ -131,8 +174,7 @@ def keys_in_doubt(optimizer: Optimizer, params: Sequence[torch.Tensor]) -> froze
     for at, layer in enumerate(layers(optimizer)):
         for key, value, param in _entries(layer, params):
             if pair := _comparable(value, param):
-                same = torch.allclose(*pair, rtol=0, atol=0, equal_nan=True)
-                alike[at, key] = same and alike.get((at, key), True)
+                alike[at, key] = _same(*pair) and alike.get((at, key), True)
     return frozenset(key for key, same in alike.items() if same)
 
 
@@ -152,7 +194,8 @@ def copies_in(
 class _Trial:
     """A copy of the optimizer, after one step from weights that are so `far` from the usual.
 
-    With keys that are `given`, it starts from a state like the real one, with its weights there.
+    It has one parameter in each group. If keys are `given`, it is a miniature with all of them, and
+    starts from a state like the real one, with its weights under those keys.
     """
 
     def __init__(
@@ -161,10 +204,9 @@ class _Trial:
         far: int,
         decays: bool = True,
         rate: float | None = None,
-        given: frozenset[Key] = frozenset(),
+        given: frozenset[Key] | None = None,
     ) -> None:
         self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
-        self._params: list[torch.Tensor] = []
         for group, real in zip(groups, optimizer.param_groups, strict=True):
             if not decays and group.get("weight_decay"):
                 group["weight_decay"] = 0.0
@@ -173,11 +215,15 @@ class _Trial:
             for like in real["params"][:1]:
                 if like.dtype is torch.float16 and isinstance(group.get("eps"), float):
                     group["eps"] = max(group["eps"], _HALF_EPS)
-                values, shift = (self._noise(like) * 64 for _ in range(2))
-                group["params"] = [trial.parameter(values + far * shift, like)]
-                self._params += group["params"]
-        self._optimizer = trial.copy_of(optimizer, groups)
-        if given:
+                if given is None:
+                    values, shift = (self._noise(like) * 64 for _ in range(2))
+                    group["params"] = [trial.parameter(values + far * shift, like)]
+        self._params = [param for group in groups for param in group["params"]]
+        if given is None:
+            self._optimizer = trial.copy_of(optimizer, groups)
+        else:
+            self._optimizer = miniature_of(optimizer, groups, functools.partial(_alike, far=far))
+            self._params = stepping.params_of(self._optimizer)
             self._fill(optimizer, given)
         self._step()
 
@@ -218,30 +264,41 @@ class _Trial:
 
         Both are of the first step in which either does.
         """
-
-        def held() -> torch.Tensor:
-            own = frozenset([key])
-            return _joined(
-                c for each in self._params for c in copies_in(self._optimizer, own, each)
-            )
-
-        first, before = held(), _joined(self._params)
-        self.move(others, to)
-        moved = _joined(self._params)
-        for _ in range(_LONG_STEPS):
-            self._step()
-            still = (_joined(self._params) - moved).norm() < (moved - before).norm() * _STILL
-            if any(changed := (not torch.equal(held(), first), not still)):
+        first = _joined(self.held(key))
+        for still in self._steps_after_move(others, to):
+            if any(changed := (not torch.equal(_joined(self.held(key)), first), not still)):
                 return changed
         return False, False
+
+    def stays(self, to: _Trial) -> bool:
+        """Whether the weights stay where a sync puts them and the copies in its state."""
+        return all(self._steps_after_move(self.keys(), to))
+
+    def held(self, place: Key | str) -> list[torch.Tensor]:
+        """The tensors under a key of its state, or in the attribute of that name."""
+        if not isinstance(place, str):
+            own = frozenset([place])
+            return [c for each in self._params for c in copies_in(self._optimizer, own, each)]
+        params = set(map(id, self._params))
+        leaves = (e for name, e in aside(self._optimizer) if name == place and id(e) not in params)
+        return [each.detach() for each in leaves if torch.is_tensor(each)]
 
     def end(self) -> torch.Tensor:
         for _ in range(_STEPS):
             self._step()
         return _joined(self._params)
 
+    def _steps_after_move(self, keys: frozenset[Key], to: _Trial) -> Iterator[bool]:
+        """After each, whether the weights are still where they were put."""
+        before = _joined(self._params)
+        self.move(keys, to)
+        moved = _joined(self._params)
+        for _ in range(_LONG_STEPS):
+            self._step()
+            yield bool((_joined(self._params) - moved).norm() < (moved - before).norm() * _STILL)
+
     def _fill(self, real: Optimizer, given: frozenset[Key]) -> None:
-        likes = [like for group in real.param_groups for like in group["params"][:1]]
+        likes = stepping.params_of(real)
         for at, (ours, its) in enumerate(zip(layers(self._optimizer), layers(real), strict=True)):
             for like, param in zip(likes, self._params, strict=True):
                 for key, value in its.state.get(like, {}).items():
@@ -259,6 +316,17 @@ class _Trial:
 
     def _noise(self, like: torch.Tensor) -> torch.Tensor:
         return trial.noise(self._bits, [4] * max(like.ndim, 1), like.dtype, like.device)
+
+
+def _alike(like: torch.Tensor, far: int) -> torch.Tensor:
+    """The same for all, as nothing says whose a copy is. Positive, as some are sums of squares."""
+    bits, shape = np.random.PCG64(0), [4] * max(like.ndim, 1)
+    values, shift = (trial.noise(bits, shape, torch.float32, like.device) * 64 for _ in range(2))
+    return (values.abs() + 1 + far * shift).to(like.dtype)
+
+
+def _same(one: torch.Tensor, other: torch.Tensor) -> bool:
+    return torch.allclose(one, other, rtol=0, atol=0, equal_nan=True)
 
 
 def _joined(tensors: Iterable[torch.Tensor]) -> torch.Tensor:
@@ -303,26 +371,13 @@ def _comparable(value: object, param: torch.Tensor) -> tuple[torch.Tensor, torch
     return ours, theirs
 
 
-def _aside(optimizer: Optimizer) -> Iterator[tuple[str, Any]]:
-    """What it holds outside its state and its groups, with the attribute's name."""
-    for layer in layers(optimizer):
-        for name, value in vars(layer).items():
-            if value is not layer.state and value is not layer.param_groups:
-                yield from ((name, leaf) for leaf in pytree.tree_leaves(value))
-
-
-def _holds_the_model(optimizer: Optimizer) -> bool:
-    known, kinds = set(map(id, layers(optimizer))), (torch.nn.Module, torch.nn.Parameter, Optimizer)
-    return any(isinstance(each, kinds) and id(each) not in known for _, each in _aside(optimizer))
-
-
-def _require_no_copies_aside(optimizer: Optimizer) -> None:
-    """Nothing says which parameter such a copy belongs to."""
+def _attributes_like_the_weights(optimizer: Optimizer) -> list[str]:
     params = {id(each): each for each in stepping.params_of(optimizer)}
     largest = max(params.values(), key=torch.numel, default=None)
     if largest is None or largest.is_meta or not local(largest).any():
-        return
-    for name, each in _aside(optimizer):
-        if id(each) not in params and _resembles(each, largest):
-            reason = f"it keeps its own weights in {name!r}, where no sync reaches. {_REMEDY}"
-            raise UnsupportedValue(type(optimizer).__name__, reason)
+        return []
+    names: list[str] = []
+    for name, each in aside(optimizer):
+        if name not in names and id(each) not in params and _resembles(each, largest):
+            names.append(name)
+    return names

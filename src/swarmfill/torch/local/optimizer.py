@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import copy
+import functools
 from typing import Any, NamedTuple
 
 import torch
@@ -10,13 +11,14 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
+from swarmfill.torch.finite import all_finite
 from swarmfill.torch.local.anchors import (
     Key,
     copies_in,
     keys_in_doubt,
     keys_of_copies,
     keys_seen,
-    references_from_the_start,
+    references_of_untried,
 )
 from swarmfill.torch.local.checksum import Checksum
 from swarmfill.torch.local.schedules import SCHEDULED
@@ -28,17 +30,24 @@ _MOST_STEPS_IN_DOUBT = 100
 
 
 class _First:
-    """A tensor that an optimizer had from the start, and its values then, which are mostly one."""
+    """A tensor that an optimizer had from the start, and its values then, which are mostly one.
 
-    def __init__(self, tensor: torch.Tensor, known: bool) -> None:
+    If they are not `known`, it starts from 0, unless it `may_be_constant` and no step changes it.
+    """
+
+    def __init__(self, tensor: torch.Tensor, known: bool, may_be_constant: bool) -> None:
         self._tensor, rows = tensor, local(tensor)
+        self._sum = Checksum([tensor]) if may_be_constant and _is_sound(rows) else None
         self._values = torch.zeros((), dtype=rows.dtype, device="cpu")
         if known and rows.numel():
             one = rows.flatten()[0]
             self._values = (one if bool((rows == one).all()) else rows).to("cpu", copy=True)
 
-    def again(self) -> torch.Tensor:
-        local(self._tensor).copy_(self._values)
+    def again(self, held: set[int]) -> torch.Tensor:
+        """A step may have put another in its place, and then its id is not among those `held`."""
+        tensor = self._tensor
+        if not (self._sum and id(tensor) in held and self._sum.matches(Checksum([tensor]))):
+            local(tensor).copy_(self._values)
         return self._tensor
 
 
@@ -52,7 +61,7 @@ class InnerOptimizer:
         self._left_out = SCHEDULED if scheduled else ()
         """A scheduler works these out from their last values, so a reset leaves them to it."""
         self.optimizer, tried = optimizer, keys_of_copies(optimizer)
-        self._references = references_from_the_start(optimizer) if tried is None else frozenset()
+        self._references = references_of_untried(optimizer) if tried is None else frozenset()
         self._keys = self._seen() if tried is None else tried
         self._untried = tried is None
         """Its first real step has to show which copies it makes."""
@@ -117,11 +126,13 @@ class InnerOptimizer:
         return copies_in(self.optimizer, self._keys, param)
 
     def reset(self) -> None:
+        tables = [list(layer.state.values()) for layer, _ in self._layers]
+        again = functools.partial(_again, held=set(map(id, pytree.tree_leaves(tables))))
         for layer, _ in self._layers:
             layer.state.clear()
         for layer, states in self._layers:
             for key, state in states.items():
-                layer.state[key] = pytree.tree_map(_again, state)
+                layer.state[key] = pytree.tree_map(again, state)
         for (at, key), first in self._counters.items():
             self.optimizer.param_groups[at].pop(key, None)
             if first is not None:
@@ -153,13 +164,18 @@ class InnerOptimizer:
         def first(leaf: Any) -> Any:
             if not torch.is_tensor(leaf):
                 return type(leaf)() if used and type(leaf) in (int, float) else copy.copy(leaf)
-            return _First(leaf, known=not used and local(leaf).data_ptr() not in copies)
+            own = local(leaf).data_ptr() not in copies
+            return _First(leaf, own and not used, own and used and not stepping.is_ours(layer))
 
         return {key: pytree.tree_map(first, state) for key, state in layer.state.items()}
 
 
-def _again(leaf: Any) -> Any:
-    return leaf.again() if isinstance(leaf, _First) else copy.copy(leaf)
+def _is_sound(rows: torch.Tensor) -> bool:
+    return type(rows) is torch.Tensor and rows.layout is torch.strided and all_finite([rows])
+
+
+def _again(leaf: Any, held: set[int]) -> Any:
+    return leaf.again(held) if isinstance(leaf, _First) else copy.copy(leaf)
 
 
 def _mark_of(value: Any) -> object:
