@@ -9,6 +9,7 @@ Subject: States. Rank 1. Fixed.
 **Cause.** A pull in parts needs only one witness that gave none of the bytes. A copy with one witness was marked as resting on that one's word, and so did not second it.
 
 **Fix.** It is marked so only if the check had no second juror to ask. Otherwise the donor's bytes are the second word.
+They are independent of the witness, since the check asks two jurors about a bundle that came from the witness, from another joiner, or from a copy that rests on one word.
 
 **Cost.** None.
 

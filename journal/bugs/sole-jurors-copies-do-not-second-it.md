@@ -9,6 +9,10 @@ they were copied, then differs. The audit is a tie, so all four stop and keep th
 
 **Cause.** A copy seconds its donor only if both the donor and the rival are known to have matched the group since. The juror's own record of that stood at the recovery's step.
 
-**Not tried**, for lack of time. Counting a copy wrongly would overwrite a right state, which is worse than this tie.
+The rival had matched that juror as it replayed, but its lineage keeps only the step of a match, and not with whom it was.
+
+**Tried.** Counting the match of every rival that once had the same donor, and not only of those that were never compared. The seed then passes, and so do the 337 tests of the jury and of one word.
+But such a rival may have matched another juror. Given a flipped senior, one copy of it, and two right jurors of which one was once that senior's copy, the audit then chose the flip and stopped both right jurors.
+Today they win. That is worse than a tie which keeps every state, so it was undone. A fix would have to carry the name of the matched juror in each lineage.
 
 **Test.** `tests/known/test_stories.py::test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since`
