@@ -207,7 +207,8 @@ def test_a_save_that_is_killed_after_its_hook_leaves_the_one_before(make, name):
     second.accelerator.load_state(name and f"out/{name}")
     assert second.accelerator._progress.saved._counts().step == 2
     assert_same(second.run(turn, epochs=1), first.models)
-    assert not list(Path("out").glob("*/**/.swarmfill-w*"))
+    # The former run's writer may only be paused.
+    assert len(list(Path("out").glob("*/**/.swarmfill-w*"))) == (1 if name else 0)
 
 
 def test_an_unfinished_folder_is_refused_by_name(make):

@@ -10,7 +10,7 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
 
@@ -143,14 +143,16 @@ class Others:
 
 
 @contextlib.contextmanager
-def beating(draft: Path, patience_s: float | None = None) -> Iterator[None]:
+def beating(
+    draft: Path, patience_s: float | None = None, touch: Callable[[Path], None] = os.utime
+) -> Iterator[None]:
     """A lock outlives a machine that is frozen or gone, and a long sync shows no progress."""
     done = threading.Event()
 
     def beat() -> None:
         while not done.wait((patience_s or TURN_S) / 10):
             with contextlib.suppress(OSError):
-                os.utime(draft)  # By name, so as to leave the checkpoint that it becomes alone.
+                touch(draft)  # By name, so as to leave the checkpoint that it becomes alone.
 
     (thread := threading.Thread(target=beat, name="swarmfill-save", daemon=True)).start()
     try:

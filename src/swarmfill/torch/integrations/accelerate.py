@@ -216,7 +216,8 @@ class Accelerator(accelerate.Accelerator):
         """The newest is the one with the latest step, whichever was written last."""
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
             found = list(reversed(self._numbered()))
-            input_dir = next(itertools.chain(filter(in_place.whole, found), found), None)
+            finished = (each for each in found if in_place.is_finished(each, _SIGN))
+            input_dir = next(itertools.chain(finished, found), None)
         if input_dir is not None:
             folders.finish_merge(folder := Path(input_dir).expanduser())
             if (whole := in_place.require_whole(folder)) != folder:
@@ -306,7 +307,7 @@ class Accelerator(accelerate.Accelerator):
                     draft.finish()
                     number = self._take_number(first, draft.rename)
                 project.iteration = number + 1
-                in_place.rotate(self._numbered(), project.total_limit, (), draft)
+                in_place.rotate(self._numbered(), project.total_limit, (), draft, _SIGN)
         found = (
             each for each in reversed(self._numbered()) if folders.stamp_of(each)[:2] == stamp[:2]
         )

@@ -144,7 +144,7 @@ def claim(
             now_s = touched_s(root) or 0.0
             others = claims_in(home)
             old = [each for each in others if (touched_s(each) or now_s) < now_s - _ABANDONED_S]
-            remove([*silent, *old], draft)
+            remove([*draft.silent, *old], draft)
         return
     yield None
 

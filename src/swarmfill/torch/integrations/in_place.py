@@ -2,11 +2,15 @@
 
 A writer marks the folder until it has finished. Where another save could spoil a whole checkpoint,
 the folder also holds a hidden copy of it. None of the program's files is moved or deleted.
+
+A dead writer cannot be told from a paused one. So a mark is taken out only by its own writer, and
+once that has written anything, only after a whole save that nobody disturbed.
 """
 
 from __future__ import annotations
 
 import contextlib
+import errno
 import filecmp
 import json
 import logging
@@ -17,6 +21,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from urllib.parse import quote
 
+from swarmfill.checkpoint.writers import beating
 from swarmfill.errors import ConfigError
 from swarmfill.net import files
 from swarmfill.torch.integrations import folders
@@ -43,6 +48,11 @@ def whole(folder: Path) -> Path | None:
     return folder if all(same) else copy
 
 
+def is_finished(folder: Path, sign: str) -> bool:
+    """A folder that has just been made has no mark yet. One with a checkpoint has a file `sign`."""
+    return bool((found := whole(folder)) and (found / sign).exists())
+
+
 def require_whole(folder: Path) -> Path:
     if not (found := whole(folder)):
         raise ConfigError(
@@ -56,24 +66,45 @@ def require_whole(folder: Path) -> Path:
     return found
 
 
-def rotate(found: Iterable[Path], limit: int | None, spared: Iterable[Path], by: Draft) -> None:
+def rotate(
+    found: Iterable[Path], limit: int | None, spared: Iterable[Path], by: Draft, sign: str
+) -> None:
     """Only whole checkpoints count. One that nobody is going to finish is deleted."""
     if not limit or limit <= 0:
         return
     idle = [each for each in found if _writers(each, by).keys() <= {*by.silent}]
     broken = [each for each in idle if not whole(each) and _was_marked_as(each)]
-    folders.rotate([each for each in idle if each not in broken], limit, spared, by)
+    rest = sorted(
+        (each for each in idle if each not in broken), key=lambda each: is_finished(each, sign)
+    )
+    folders.rotate(rest, limit, spared, by)
     folders.remove(broken, by)
 
 
 def home_of(target: Path) -> Path:
     """Where to claim it, which must not depend on whether a writer has made the folder yet."""
     real = target.resolve()
-    shut = real.is_dir() and (real.is_mount() or not os.access(real.parent, os.W_OK))
+    shut = real.is_dir() and (_is_mount(real) or not os.access(real.parent, os.W_OK))
     return real if shut else real.parent
 
 
-def mark(target: Path, stamp: Stamp) -> None:
+def _is_mount(folder: Path) -> bool:
+    """Only a rename shows a bind mount. Linux compares the mounts before it looks for the file."""
+    try:
+        (folder / f"{_OURS}none").rename(folder.parent / f"{_OURS}none")
+    except OSError as error:
+        return error.errno == errno.EXDEV or folder.is_mount()
+    return False
+
+
+def mark_written(target: Path, stamp: Stamp) -> None:
+    """A checkpoint that has been written over, and has no copy, is one no longer."""
+    _mark(target, stamp)
+    if target.is_dir() and not _copy_in(target):
+        (target / STAMP).unlink(missing_ok=True)
+
+
+def _mark(target: Path, stamp: Stamp) -> None:
     """A folder that is not there yet is left for the program to make."""
     with contextlib.suppress(FileNotFoundError):
         _mark_of(target, stamp).write_bytes(os.fsencode(target.name))
@@ -85,37 +116,72 @@ def write(target: Path, claim: Draft, save: Callable[[], object], sign: str) -> 
 
     A writer that was taken for dead may wake meanwhile and write too. `save` then runs again.
     """
-    stamp, before, spoiled = claim.stamp, _files(target), False
+    stamp, before, first = claim.stamp, _files(target), stamp_of(target)
+    spoiled, left = _mark_of(target, stamp).exists(), None
     silent = {each: folders.touched_s(each) for each in claim.silent}
     turn = claim.root / f"{_TURN}{target.resolve().name}"
 
+    def overtaken(by: Stamp) -> bool:
+        return by.replaces(stamp) or (by != first and by.founded_ns > stamp.founded_ns)
+
     def undisturbed() -> bool:
-        still = all(folders.touched_s(each) == at_s for each, at_s in silent.items())
-        alone = _writers(target, claim).keys() <= silent.keys()
-        return still and alone and not stamp_of(target).replaces(stamp)
+        return (
+            all(folders.touched_s(each) == at_s for each, at_s in silent.items())
+            and _writers(target, claim).keys() <= silent.keys()
+            and _others_marks(target, stamp).items() <= marks.items()
+            and stamp_of(target) in (found, stamp, Stamp())
+        )
+
+    def show_again(root: Path) -> None:
+        """One that wakes to find its claim removed is still writing, and others must wait."""
+        root.mkdir()
+        turn.touch()
 
     while claim.held:
         _await_turn(target, claim, turn, silent)
-        if (found := stamp_of(target)).replaces(stamp):
+        marks = _others_marks(target, stamp)
+        if overtaken(found := stamp_of(target)):
+            if left not in (None, found):  # That save began after this one had ended.
+                spoiled = False
             break
-        if (target / sign).exists() and whole(target) and not _copy_in(target):
-            _keep_copy(target, _listed(target) or _files(target), found, claim, undisturbed)
-        mark(target, stamp)
-        if not undisturbed():
+        if not _protect(target, claim, sign, undisturbed):
             continue
+        _mark(target, stamp)
+        if not (claim.held and undisturbed()):
+            continue
+        spoiled = True
         try:
-            save()
-            # A rotation may have deleted the folder of a writer that has lost its claim.
-            intact = claim.held or _mark_of(target, stamp).exists()
+            with beating(claim.root, folders.SILENCE_S, show_again):
+                save()
+            intact = claim.held or not _may_have_been_deleted(target, stamp)
         finally:
-            mark(target, stamp)
-        spoiled = stamp_of(target).reaches(stamp._replace(step=stamp.step + 1))
+            mark_written(target, stamp)
+        left = stamp_of(target)
         if intact and _finish(target, claim, before, undisturbed):
+            earlier = folders.order_of(claim.root)
+            claim.silent += [each for each in silent if folders.order_of(each) < earlier]
             return
-    if not stamp_of(target).replaces(stamp):
+    if not overtaken(stamp_of(target)):
         log.warning("Gave up the checkpoint of step %d, which was too late.", stamp.step)
-    elif not spoiled:
+    if not spoiled:
         _unmark(target, claim)
+
+
+def _protect(target: Path, claim: Draft, sign: str, undisturbed: Callable[[], bool]) -> bool:
+    """Sees that the folder's checkpoint has a copy. False if another writer came between."""
+    if copy := _copy_in(target):
+        if whole(target) == target:
+            _link_the_rest(target, copy)
+    elif is_finished(target, sign):
+        names = _listed(target) or _files(target)
+        return _keep_copy(target, names, stamp_of(target), claim, undisturbed)
+    return True
+
+
+def _may_have_been_deleted(target: Path, stamp: Stamp) -> bool:
+    """By the rotation of a later checkpoint. The rest of the save would have made it again."""
+    beside = (stamp_of(each.parent) for each in target.parent.glob(f"*/{STAMP}"))
+    return not _mark_of(target, stamp).exists() or any(each[:2] > stamp[:2] for each in beside)
 
 
 def _await_turn(target: Path, claim: Draft, turn: Path, silent: dict[Path, float | None]) -> None:
@@ -143,18 +209,33 @@ def _finish(
         name for name, now in _files(target).items() if before.get(name) != now or name in listed
     ]
     _sync(target, names)
-    of_the_run = set(target.glob(f"{_MARK}{stamp.founded_ns}-*"))
-    if of_the_run - {_mark_of(target, stamp)}:  # That writer may only be paused.
-        _keep_copy(target, names, stamp, claim, undisturbed)
-    if not undisturbed():
+    if _writers(target, claim) and not _others_marks(target, stamp):
+        _mark(target, stamp._replace(writer=""))  # It fell silent before the folder had its mark.
+
+    def copy() -> bool:
+        alone = _marks(target) <= {_mark_of(target, stamp)}
+        return alone or _keep_copy(target, names, stamp, claim, undisturbed)
+
+    try:
+        copied = copy()
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        copied = None  # The former copy must make room first.
+    if copied is False or not undisturbed():
         return False
     (target / _LIST).write_text(json.dumps(names))
     stamp.write_to(target)
     _sync(target, [_LIST, STAMP])
-    for each in _marks(target) - of_the_run:
-        each.unlink(missing_ok=True)
+    if not undisturbed():
+        mark_written(target, stamp)
+        return False
     _unmark(target, claim)
-    return True
+    try:
+        return copied or copy()
+    except OSError as error:
+        log.warning("%s is whole, but has no copy in case a paused writer wakes: %s", target, error)
+        return True
 
 
 def _unmark(target: Path, claim: Draft) -> None:
@@ -168,26 +249,44 @@ def _unmark(target: Path, claim: Draft) -> None:
 
 def _keep_copy(
     target: Path, names: Iterable[str], stamp: Stamp, claim: Draft, undisturbed: Callable[[], bool]
-) -> None:
+) -> bool:
     """A hard link would not do, since programs write over their files."""
     claim.folder.mkdir(parents=True)
     copied = [name for name in names if (target / name).is_file()]
-    for name in copied:
-        (claim.folder / name).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy2(target / name, claim.folder / name)
-    stamp.write_to(claim.folder)
-    _sync(claim.folder, [*copied, STAMP])
-    if undisturbed():
-        claim.rename(target / f"{_COPY}{time.time_ns()}")
-    else:
-        shutil.rmtree(claim.folder)
+    try:
+        for name in copied:
+            (claim.folder / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy2(target / name, claim.folder / name)
+        stamp.write_to(claim.folder)
+        _sync(claim.folder, [*copied, STAMP])
+        if kept := undisturbed():
+            claim.rename(copy := target / f"{_COPY}{time.time_ns()}")
+            _link_the_rest(target, copy)
+        return kept
+    finally:
+        shutil.rmtree(claim.folder, ignore_errors=True)
+
+
+def _link_the_rest(folder: Path, copy: Path) -> None:
+    """The program's code that loads a checkpoint may also read files that no save has written."""
+    for path in folder.iterdir():
+        if path.name.startswith(_OURS) or os.path.exists(path / STAMP):
+            continue
+        with contextlib.suppress(OSError):  # Not every file system has links.
+            if (place := copy / path.name).is_dir() and not place.is_symlink():
+                _link_the_rest(path, place)
+            elif not os.path.lexists(place):
+                place.symlink_to(os.path.relpath(path, copy))
 
 
 def _copy_in(folder: Path) -> Path | None:
     """That of its latest checkpoint, if a writer that has not finished may have spoiled it."""
-    copies = folder.glob(f"{_COPY}*") if _marks(folder) else ()
-    newest = max(copies, key=lambda each: (stamp_of(each)[:2], each.name), default=None)
-    return newest if newest and stamp_of(newest)[:2] >= stamp_of(folder)[:2] else None
+    own = stamp_of(folder)
+    copies = {each: stamp_of(each) for each in folder.glob(f"{_COPY}*") if _marks(folder)}
+    newest = max(
+        copies, key=lambda each: (copies[each] == own, copies[each][:2], each), default=None
+    )
+    return newest if newest and copies[newest][:2] >= own[:2] else None
 
 
 def _writers(target: Path, but: Draft) -> dict[Path, float | None]:
@@ -199,6 +298,12 @@ def _writers(target: Path, but: Draft) -> dict[Path, float | None]:
 
 def _marks(folder: Path) -> set[Path]:
     return set(folder.glob(f"{_MARK}*"))
+
+
+def _others_marks(folder: Path, stamp: Stamp) -> dict[Path, float | None]:
+    """When each was put there. A writer does that again when it has written."""
+    own = {_mark_of(folder, stamp), _mark_of(folder, stamp._replace(writer=""))}
+    return {each: folders.touched_s(each) for each in _marks(folder) - own}
 
 
 def _was_marked_as(folder: Path) -> bool:

@@ -205,23 +205,31 @@ class Saving(transformers.Trainer):
                 draft.finish()
                 _place(draft, target)
                 moved = False
-            if self.args.push_to_hub and target.is_dir():
+            if self.args.push_to_hub and folders.stamp_of(target) == draft.stamp:
                 self._push_from_checkpoint(str(target))
             found = folders.numbered(target.parent, _PREFIX)
-            best = self.state.best_model_checkpoint
-            spared = [best and Path(best), *(_best_by(each) for each in list(found)[-1:])]
             if not (self._made_up and self._choosy):  # The callback may not have been asked.
-                in_place.rotate(found, self.args.save_total_limit, filter(None, spared), draft)
+                spared = filter(None, self._spared(list(found)))
+                in_place.rotate(found, self.args.save_total_limit, spared, draft, _STATE)
             # A subclass may now rename it.
             self._placed = moved or folders.stamp_of(target) == draft.stamp
+
+    def _spared(self, found: list[Path]) -> Iterator[Path | None]:
+        """They are looked for last, since another worker may just be finishing the best."""
+        if best := self.state.best_model_checkpoint:
+            yield Path(best)
+        yield _best_by_last(found)
 
     def _fill(self, folder: Path, save: Callable[[], object], trial: Any) -> None:
         """Has `Trainer` write the folder, and adds Swarmfill's part."""
         self._folder, state = folder, self.state
+        named = state.best_model_checkpoint
         try:
             save()
         finally:
             self._folder = None
+        if state.best_model_checkpoint and not _may_be_best(Path(state.best_model_checkpoint)):
+            state.best_model_checkpoint = named  # `Trainer` takes any folder of the right name.
         is_best = state.best_global_step == self.group.step
         best = self._target(trial) if is_best else self._best(trial)
         state.best_model_checkpoint = str(best) if best else None
@@ -254,7 +262,7 @@ class Saving(transformers.Trainer):
         """In a checkpoint, it is what makes the folder."""
         super().save_model(*args, **kwargs)
         if self._draft and self._folder and self._folder != self._draft.folder:
-            in_place.mark(self._folder, self._draft.stamp)
+            in_place.mark_written(self._folder, self._draft.stamp)
 
     def _best(self, trial: Any) -> Path | None:
         """Not every evaluation has a checkpoint. The best is then the one that was so before."""
@@ -266,8 +274,8 @@ class Saving(transformers.Trainer):
             each for each in folders.numbered(home, _PREFIX) if folders.stamp_of(each).reaches(own)
         ]
         named = Path(state.best_model_checkpoint) if state.best_model_checkpoint else None
-        found = [home / f"{_PREFIX}{state.best_global_step}", *map(_best_by, earlier[-1:]), named]
-        return next((each for each in found if each and each.is_dir()), None)
+        found = [home / f"{_PREFIX}{state.best_global_step}", _best_by_last(earlier), named]
+        return next((each for each in found if each and _may_be_best(each)), None)
 
     def _finalize_training(self, trial: Any, *args: Any, **kwargs: Any) -> Any:
         """With a limit of 1, each worker that ends would delete all but its own best checkpoint."""
@@ -294,9 +302,12 @@ class Saving(transformers.Trainer):
 
 
 def _is_finished(folder: Path) -> bool:
-    """A folder has no mark yet while its weights are written."""
-    whole = in_place.whole(folder)
-    return bool(whole and (whole / _STATE).exists())
+    return in_place.is_finished(folder, _STATE)
+
+
+def _may_be_best(folder: Path) -> bool:
+    """The program may name a folder of its own."""
+    return _is_finished(folder) if folder.name.startswith(_PREFIX) else folder.is_dir()
 
 
 def _is_a_librarys(method: object) -> bool:
@@ -314,16 +325,16 @@ def _place(draft: folders.Draft, target: Path) -> None:
         draft.merge(target, last=_STATE)
 
 
-def _best_by(folder: Path) -> Path | None:
-    """The checkpoint that this one calls the best. Workers may reach its folder by other paths."""
+def _best_by_last(found: list[Path]) -> Path | None:
+    """What the last finished one calls the best. Workers may reach its folder by other paths."""
+    if not (folder := next(filter(_is_finished, reversed(found)), None)):
+        return None
     try:
-        state = json.loads((folder / _STATE).read_bytes())
+        state = json.loads(((in_place.whole(folder) or folder) / _STATE).read_bytes())
     except (FileNotFoundError, ValueError):
         return None
     names = (
         f"{_PREFIX}{state.get('best_global_step')}",
         Path(state.get("best_model_checkpoint") or "").name,
     )
-    return next(
-        (folder.parent / each for each in names if each and (folder.parent / each).is_dir()), None
-    )
+    return next(filter(_may_be_best, (folder.parent / each for each in names if each)), None)
