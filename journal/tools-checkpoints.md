@@ -47,6 +47,10 @@ written. The first rule took PyTorch's `_save_to_state_dict` for the program's, 
 - Before a save over a checkpoint, the files that earlier saves wrote are copied inside the folder. Hard links would not do, since `torch.save` truncates. A reader takes the copy if there is a mark and the
   files differ. Nothing is ever copied back, so no file of the program's is replaced.
 - Nothing can stop a paused writer from writing when it wakes. So a writer that finishes beside another's mark leaves a copy too, and one that sees a silent writer stir during its own save saves again.
+- A writer that has written, and was disturbed, has spoiled the folder, whatever the step or run. Its mark stays until a later whole save. Nobody takes out another's mark. The first version
+  trusted two saves of one step to have equal bytes, and a former run's writer to be dead. Both guesses were wrong.
+- A folder that `Trainer` has yet to make has no mark, so whoever takes over puts one there for the silent writer. One that has written over a checkpoint with no copy removes the stamp.
+- A woken writer whose claim was removed shows it again while it writes, and renews its mark at the end. Either makes another writer save again.
 - Writers of one name take turns, and the later step goes first.
 - `Trainer` deletes older checkpoints inside its `_save_checkpoint`. That function is switched off for the call. To hide `save_total_limit` would break a subclass that reads it.
 
@@ -55,5 +59,6 @@ What a resume would read was of one step each time, and no older than the last s
 The same with a `Trainer` subclass failed at 65 of 812 moments. Its folder is marked only after the weights, since a subclass may expect to make it, and a resume from `get_last_checkpoint` was refused
 until then. A last folder with no `trainer_state.json` now counts as unfinished too.
 
-**Costs.** A save over a checkpoint writes twice as much. After a takeover the folder keeps its copy, until it is deleted or a later run saves there. [Other readers may see a part or a mix](bugs/in-place-save-shows-a-mix.md), as with the tool alone.
+**Costs.** A save over a checkpoint writes twice as much. After a kill or a takeover the folder keeps its copy, also in later runs. A save there takes room for a third for a moment, and on a full disk deletes the former copy first.
+A lock could have told a dead writer from a paused one, but a file server also frees the locks of a suspended machine, so it was not built. [Other readers may see a part or a mix](bugs/in-place-save-shows-a-mix.md), as with the tool alone.
 The program's code sees hidden entries in its folder and beside it, and one that calls `os.remove` on each raises. A checkpoint of 028297a has no list of its files, so the first save over it copies all of its folder.

@@ -15,6 +15,7 @@ from tests.torch.test_integrations import (
     Trainer,
     alone,  # noqa: F401
     trainer_of,
+    transformers,
 )
 from tests.torch.test_integrations_alone import group  # noqa: F401
 
@@ -220,3 +221,20 @@ def test_an_unfinished_folder_is_not_taken_for_the_best(group, marked):  # noqa:
     trainer.train()
     assert trainer.state.best_model_checkpoint == "out/checkpoint-1"
     assert sorted(os.listdir("out")) == ["checkpoint-1", "checkpoint-5"]
+
+
+def test_a_save_that_a_subclass_skips_leaves_an_earlier_runs_checkpoint_alone(group):  # noqa: F811
+    class Own(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            if self.state.global_step == 2:
+                super()._save_checkpoint(model, trial)
+
+    def look():
+        return {each.name: each.read_bytes() for each in Path("out/checkpoint-1").iterdir()}
+
+    trainer_of(group(), max_steps=1).train()
+    before, trainer = look(), trainer_of(group(), max_steps=2, save_steps=1)
+    trainer.__class__ = type("Worker", (Trainer, Own), {})
+    trainer.train()
+    assert look() == before
+    assert Path("out/checkpoint-2/trainer_state.json").exists()

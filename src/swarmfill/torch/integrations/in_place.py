@@ -43,7 +43,7 @@ def whole(folder: Path) -> Path | None:
         return folder if stamp_of(folder).founded_ns else None
     same = (
         (folder / name).is_file() and filecmp.cmp(copy / name, folder / name)
-        for name in _files(copy)
+        for name in files_in(copy)
     )
     return folder if all(same) else copy
 
@@ -115,8 +115,9 @@ def write(target: Path, claim: Draft, save: Callable[[], object], sign: str) -> 
     """Runs `save`, which writes `target`. A folder with the file `sign` holds a checkpoint.
 
     A writer that was taken for dead may wake meanwhile and write too. `save` then runs again.
+    It gives False if it has chosen to write nothing.
     """
-    stamp, before, first = claim.stamp, _files(target), stamp_of(target)
+    stamp, before, first = claim.stamp, files_in(target), stamp_of(target)
     spoiled, left = _mark_of(target, stamp).exists(), None
     silent = {each: folders.touched_s(each) for each in claim.silent}
     turn = claim.root / f"{_TURN}{target.resolve().name}"
@@ -149,14 +150,19 @@ def write(target: Path, claim: Draft, save: Callable[[], object], sign: str) -> 
         _mark(target, stamp)
         if not (claim.held and undisturbed()):
             continue
-        spoiled = True
         try:
             with beating(claim.root, folders.SILENCE_S, show_again):
-                save()
+                skipped = save() is False
             intact = claim.held or not _may_have_been_deleted(target, stamp)
         finally:
             mark_written(target, stamp)
-        left = stamp_of(target)
+        if skipped:
+            if not spoiled:
+                _unmark(target, claim)
+            return
+        spoiled, left = True, stamp_of(target)
+        if _writers(target, claim).keys() & silent.keys() and not _others_marks(target, stamp):
+            _mark(target, stamp._replace(writer=""))  # It fell silent before it could put its own.
         if intact and _finish(target, claim, before, undisturbed):
             earlier = folders.order_of(claim.root)
             claim.silent += [each for each in silent if folders.order_of(each) < earlier]
@@ -173,7 +179,7 @@ def _protect(target: Path, claim: Draft, sign: str, undisturbed: Callable[[], bo
         if whole(target) == target:
             _link_the_rest(target, copy)
     elif is_finished(target, sign):
-        names = _listed(target) or _files(target)
+        names = _listed(target) or files_in(target)
         return _keep_copy(target, names, stamp_of(target), claim, undisturbed)
     return True
 
@@ -206,11 +212,9 @@ def _finish(
         return True
     listed, stamp = set(_listed(target)), claim.stamp
     names = [
-        name for name, now in _files(target).items() if before.get(name) != now or name in listed
+        name for name, now in files_in(target).items() if before.get(name) != now or name in listed
     ]
     _sync(target, names)
-    if _writers(target, claim) and not _others_marks(target, stamp):
-        _mark(target, stamp._replace(writer=""))  # It fell silent before the folder had its mark.
 
     def copy() -> bool:
         alone = _marks(target) <= {_mark_of(target, stamp)}
@@ -325,7 +329,7 @@ def _listed(folder: Path) -> list[str]:
         return []
 
 
-def _files(folder: Path) -> dict[str, tuple[int, int]]:
+def files_in(folder: Path) -> dict[str, tuple[int, int]]:
     """The size and time of each, without Swarmfill's own and those of other checkpoints."""
     found = {}
     for home, inner, names in os.walk(folder):

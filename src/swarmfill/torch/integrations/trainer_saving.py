@@ -212,7 +212,7 @@ class Saving(transformers.Trainer):
                 spared = filter(None, self._spared(list(found)))
                 in_place.rotate(found, self.args.save_total_limit, spared, draft, _STATE)
             # A subclass may now rename it.
-            self._placed = moved or folders.stamp_of(target) == draft.stamp
+            self._placed |= moved or folders.stamp_of(target) == draft.stamp
 
     def _spared(self, found: list[Path]) -> Iterator[Path | None]:
         """They are looked for last, since another worker may just be finishing the best."""
@@ -220,10 +220,10 @@ class Saving(transformers.Trainer):
             yield Path(best)
         yield _best_by_last(found)
 
-    def _fill(self, folder: Path, save: Callable[[], object], trial: Any) -> None:
-        """Has `Trainer` write the folder, and adds Swarmfill's part."""
+    def _fill(self, folder: Path, save: Callable[[], object], trial: Any) -> bool:
+        """Has `Trainer` write the folder, and adds Swarmfill's part. False if it is as it was."""
         self._folder, state = folder, self.state
-        named = state.best_model_checkpoint
+        named, before = state.best_model_checkpoint, in_place.files_in(folder)
         try:
             save()
         finally:
@@ -234,7 +234,10 @@ class Saving(transformers.Trainer):
         best = self._target(trial) if is_best else self._best(trial)
         state.best_model_checkpoint = str(best) if best else None
         if not folder.is_dir():  # A subclass has renamed it, or has written none.
-            return
+            return True
+        if before and before == in_place.files_in(folder):  # It is an earlier run's.
+            self._placed = True
+            return False
         state.save_to_json(folder / _STATE)
         saved = self.group.save()
         if saved.objects:
@@ -242,6 +245,7 @@ class Saving(transformers.Trainer):
         else:
             (folder / OBJECTS).unlink(missing_ok=True)
         (folder / SAVED).write_text(saved.text)
+        return True
 
     def _shows_folder(self) -> bool:
         """Whether the program's own code runs in the save, and so must be given the real folder."""
