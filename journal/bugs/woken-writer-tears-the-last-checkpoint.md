@@ -4,7 +4,7 @@ Subject: Connectors. Rank 1. Fixed.
 
 **Found by.** An independent test of the fixes, by a model. It came with b448a87.
 
-**How it showed.** Two workers saved the last step, and the first was paused with a hook's file open. Both ended with no warning, and `load_state` raised `JSONDecodeError`.
+**How it showed.** Two workers saved the last step, and the first was paused with `optimizer.pt` or a hook's file open. Both ended with no warning, and the resume raised on a corrupt file. A founder's and a joiner's `optimizer.pt` differed by 128 bytes.
 
 **Cause.** Two saves of one step were taken to have equal bytes.
 
