@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 2. Fixed.
 
-**Found by.** An independent test of the fixes, by a model. It came with b448a87.
+**Found by.** An independent test of the fixes, by a model. It came with b448a87, and 028297a fails the case too.
 
 **How it showed.** The writer of the best step, 8, was killed. The run named the partial `checkpoint-8` as its best, and deleted `checkpoint-4`, the best before it.
 
@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_an_unfinished_folder_is_not_taken_for_the_best`
+**Test.** `tests/torch/test_integrations_writers.py::test_an_unfinished_folder_is_not_taken_for_the_best`, `tests/torch/test_integrations_in_place.py::test_an_empty_folder_is_not_resumed_from_beside_checkpoints_with_no_stamp`

@@ -219,6 +219,15 @@ def test_an_unfinished_folder_is_refused_by_name(make):
         Loop(make(), **numbering(None)).accelerator.load_state()
 
 
+def test_an_empty_folder_is_not_resumed_from_beside_checkpoints_with_no_stamp(make):
+    (first := Loop(make(), **numbering(None))).run(saves)
+    for each in (stamps := list(Path("out").rglob(folders.STAMP))):
+        each.unlink()
+    (stamps[0].parent.parent / "checkpoint_999").mkdir()
+    (second := Loop(make(), **numbering(None))).accelerator.load_state()
+    assert_same(second.models, first.models)
+
+
 def save(target, step, writer, between=lambda: None):
     def files():
         for name in "xy":
