@@ -16,7 +16,7 @@ name. `/oslo`, which always meant the worker, passes.
 the lab would shut many out for good on a guess.
 
 **A wrong guess.** The first form knew only the standbys that the asked members feed, as an independent test showed. It now also takes the
-names that come back as the revocation spreads. By reading, a standby `a1` that others feed, beside `oslo/a1`, may be revoked with a needless status 1.
+names that come back as the revocation spreads. Those at first [left out the revoked name itself](revoked-standby-is-called-absent.md).
 
 **Limit.** Only the workers that the run knows of are compared. A misspelt name, or that of a lab which is away, looks like a worker that is
 away, and shows only as "Members shut out: none".

@@ -124,6 +124,22 @@ def test_a_bare_name_is_compared_with_the_standbys_that_other_members_feed(run, 
     assert result.exit_code == 1 and "does not shut out oslo/s1" in result.stderr
 
 
+def test_a_revoked_standby_that_another_member_feeds_is_not_called_absent(run, monkeypatch):
+    """The member that is asked learns of both standbys only as the revocation spreads."""
+
+    async def ask(*given):
+        answer = await wire.ask(*given)
+        if isinstance(answer, wire.Shared):
+            fed = ("s1", "127.0.0.1:1"), ("oslo/s1", "127.0.0.1:2")
+            return msgspec.structs.replace(answer, learners=fed)
+        return answer
+
+    monkeypatch.setattr(revoking, "ask", ask)
+    with run.found("a") as a:
+        result = run.revoke_as_operator("s1", a)
+    assert result.exit_code == 0, result.output
+
+
 def test_the_only_member_answers_its_own_revocation_first(run):
     with run.found("a") as a:
         run.revoke("a", a)

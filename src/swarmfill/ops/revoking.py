@@ -28,6 +28,8 @@ class Outcome:
     shut_out: list[str] = field(default_factory=list)
     unconfirmed: dict[str, str] = field(default_factory=dict)
     """The addresses of members, standbys and joiners, by name."""
+    learners: set[str] = field(default_factory=set)
+    """The standbys and joiners that any member knew of, the revoked included."""
 
 
 async def look(addresses: Sequence[str], credentials: Credentials) -> dict[str, Status]:
@@ -46,7 +48,7 @@ def present(seen: Mapping[str, Status]) -> dict[str, Status]:
 
 def lookalikes(name: str, revoked: str, seen: Mapping[str, Status], outcome: Outcome) -> list[str]:
     """The labs, and labs' workers, that a bare `name` may mean, if no worker is `revoked`."""
-    known = {*outcome.confirmed, *outcome.unconfirmed}  # A member knows only some of the standbys.
+    known = {*outcome.confirmed, *outcome.unconfirmed, *outcome.learners}
     for each in seen.values():
         known.update([each.name], each.joining, each.standbys)
         known.update(member.name for member in each.group.members)
@@ -94,6 +96,7 @@ async def _spread_in(
             shared = await ask(messengers[0], credentials, request, Shared, _SPREAD_S)
             outcome.confirmed.update(shared.holders)
             learners, told = dict(shared.learners), True
+            outcome.learners.update(learners)
             status = await ask(messengers[0], credentials, AskStatus(), Status)
         except SwarmfillError:
             del messengers[0]
