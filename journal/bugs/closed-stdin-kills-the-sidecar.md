@@ -9,7 +9,7 @@ Subject: Operators. Rank 3. Fixed.
 **Cause.** The launcher's first socket took the free descriptor 0 or 1. It was passed by number, and `/dev/null` was put over it.
 
 **Fix.** The launcher first opens `/dev/null` on whichever of the three is closed. Passing copies with higher numbers would have let a
-library's stray output go into a socket.
+library's stray output go into a socket. [Event loops had the same fault](closed-stdin-aborts-in-libuv.md).
 
 **Cost.** None.
 

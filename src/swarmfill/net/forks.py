@@ -62,6 +62,16 @@ def socket_pair(kind: socket.SocketKind) -> tuple[socket.socket, socket.socket]:
         return private(one), private(other)
 
 
+def open_standard_streams() -> None:
+    """So that no socket or event loop takes the number of a closed one.
+
+    A child's own streams would replace it, and libuv aborts the process when it closes one.
+    """
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+
+
 def _disown() -> None:
     """Each number stays taken, since the child's copy of its object will close it one day."""
     gate.release()

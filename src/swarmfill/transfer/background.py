@@ -39,6 +39,7 @@ def _unhandled(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None
 class Background:
     def __init__(self, name: str) -> None:
         self.owner = forks.Owner(name.removeprefix("swarmfill-"))
+        forks.open_standard_streams()
         self._loop = _Loop()
         self._loop.set_exception_handler(_unhandled)
         self._closed, self._ending = False, asyncio.Event()

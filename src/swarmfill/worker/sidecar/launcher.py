@@ -59,7 +59,7 @@ class Launcher:
         self._sending, self._steering = threading.Lock(), threading.Lock()
         if leaving := _leaving.pop(addresses.parse(config.listen)[1], None):
             leaving.join()
-        _open_standard_streams()
+        forks.open_standard_streams()
         listening = reserve(config.listen)
         with forks.gate:
             self._port = forks.private(listening.dup())
@@ -279,13 +279,6 @@ def _hang_up(sock: socket.socket) -> None:
     """Unlike `close`, it wakes whoever waits on the socket. What has arrived can still be read."""
     with contextlib.suppress(OSError):
         sock.shutdown(socket.SHUT_RDWR)
-
-
-def _open_standard_streams() -> None:
-    """A socket would take the number of a closed one, and the sidecar's own would replace it."""
-    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
-        os.set_inheritable(descriptor, True)
-    os.close(descriptor)
 
 
 def _spawn(descriptors: list[int]) -> subprocess.Popen[bytes]:

@@ -24,6 +24,7 @@ import uvloop
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.io import dialing
 from swarmfill.group.io.early import EarlyLinks
+from swarmfill.net import forks
 from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials
 from swarmfill.worker.sidecar import lifeline, loading, pipe
@@ -124,5 +125,6 @@ def main() -> None:
     with contextlib.suppress(OSError, ValueError):  # Python reports a refusal as the latter.
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     trainer_pid, line, *descriptors = map(int, sys.argv[1:])
+    forks.open_standard_streams()
     uvloop.run(_live(trainer_pid, line, *(socket.socket(fileno=each) for each in descriptors)))
     os._exit(0)  # A thread may still be reading the pipe, and nothing is left to save.
