@@ -802,6 +802,13 @@ def test_a_long_table_of_rates_is_neither_walked_nor_sent(monkeypatch, kind):
     assert frozen.call_count < 1000 and len(wound.shared) < 4096
 
 
+def test_a_joiner_that_plays_a_long_run_copies_its_table_only_twice(monkeypatch):
+    wound = schedules.Schedules([Table(torch.optim.SGD(nn.Linear(1, 1).parameters()))], 4)
+    monkeypatch.setattr(schedules, "_shallow", shallow := mock.Mock(wraps=schedules._shallow))
+    wound.wind(10_000)
+    assert shallow.call_count == 2
+
+
 def test_the_only_worker_with_gradients_counts_beside_idle_ones(configs, unhurried):
     models = [nn.Linear(64, 1, dtype=torch.bfloat16) for _ in range(3)]
     replicas = [

@@ -69,7 +69,8 @@ class Schedules:
         if step < self._step:
             self._go_to(self._latest_before(step))
         while self._schedulers and self._step < step:
-            if self._step and self._step % self._period == 0:
+            is_kept = step - self._step <= 2 * self._period
+            if is_kept and self._step and self._step % self._period == 0:
                 earlier = [each for each in self._marks if each.step < self._step]
                 self._keep([*earlier[-1:], self._mark()])
             for scheduler in self._schedulers:  # The loop may have stepped it already.
