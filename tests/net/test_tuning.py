@@ -170,7 +170,7 @@ def test_packets_go_where_they_went_and_undo_restores_everything(host):
         assert host.route(address, 7401) == way
     for address, gateways in ("192.0.2.1", "10.1.0.2 10.2.0.2"), ("fd05::9", "fd01::3 fd01::4"):
         way = host.route(address)
-        assert way["initcwnd"] == WIDE
+        assert way.get("initcwnd") == WIDE, (address, way)
         assert way["gateway"] in gateways.split()
     host.tune()
     assert host.routing() == once

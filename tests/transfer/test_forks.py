@@ -12,6 +12,7 @@ import ssl
 import stat
 import subprocess
 import sys
+import threading
 import time
 import traceback
 from pathlib import Path
@@ -221,17 +222,22 @@ def test_children_of_a_joiner_and_its_donor_can_exit_in_the_ordinary_way(tmp_pat
 def test_a_socket_that_is_made_during_another_threads_fork_does_not_reach_the_child(
     make, monkeypatch
 ):
-    def forking_meanwhile(sock, *arguments, **options):
+    """The main thread forks: a child of any other frees what libraries left in its locals."""
+
+    def waiting_for_the_fork(sock, *arguments, **options):
         usual(sock, *arguments, **options)
+        if not made.done():
+            made.set_result(sock)
+            forked.wait(0.3)
 
-        def check():
-            assert not stat.S_ISSOCK(os.fstat(sock.fileno()).st_mode)
+    def check():
+        assert not stat.S_ISSOCK(os.fstat(sock.fileno()).st_mode)
 
-        if not children:
-            children.append(pool.submit(in_child, check))
-            concurrent.futures.wait(children, 0.3)
-
-    usual, children = socket.socket.__init__, []
-    monkeypatch.setattr(socket.socket, "__init__", forking_meanwhile)
-    with concurrent.futures.ThreadPoolExecutor(1) as pool, make():
-        children[0].result()
+    usual, made, forked = socket.socket.__init__, concurrent.futures.Future(), threading.Event()
+    monkeypatch.setattr(socket.socket, "__init__", waiting_for_the_fork)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        making = pool.submit(make)
+        sock = made.result(30)
+        in_child(check)
+        forked.set()
+        making.result().close()

@@ -20,9 +20,11 @@ from swarmfill.net import frames
 from swarmfill.net.link import Service, connect
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import wire
+from swarmfill.transfer.serve import ipc
+from swarmfill.transfer.serve.reader import Reader
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import blank, make_state, same
-from tests.transfer.streams import counters, wait_until
+from tests.transfer.streams import counters
 
 STATE = make_state(5, size=24_000_000)
 KEY = bytes(range(_native.KEY_BYTES))
@@ -146,32 +148,35 @@ def test_a_handshake_that_hangs_is_dialed_again(rig):
     assert same(ours, STATE)
 
 
-def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig):
-    members, ours = rig.start(STATE, STATE), blank(STATE)
-    wait_until(lambda: members[1].pool and members[1].pool.ready == members[1].pool.wanted)
+def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig, monkeypatch):
+    (rotten, sound), slots = rig.start(STATE, STATE), {}
+    copy, send = Reader.copy, Reader._send
 
-    class Done(Exception):
-        pass
+    def noting_slots(reader, places, yields):
+        slots.update(
+            {(reader, read.serial, read.shards[at]): read.slots[at] for read, at in places}
+        )
+        return copy(reader, places, yields)
 
-    def key():
-        return members[0].pool.made.layout, 5
+    def rotting(reader, message):
+        """Every block of every copy changes once it has been hashed."""
+        if isinstance(message, ipc.Copied) and reader._layouts is rotten.server.keeper._layouts:
+            for serial, shard, *_ in message.shards:
+                slot = reader.layout.slot(slots[reader, serial, shard])
+                np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
+        send(reader, message)
 
-    def rot_and_pull(_):
-        """Another joiner keeps the copy, which is then shared."""
-        copies = members[0].pool.copies.get(key(), {})
-        if len(copies) < len(members[0].server.keeper._layouts.latest.whole.shape.sizes):
-            return  # A shard that is copied after the rot would be sound.
-        wait_until(lambda: all(each.hashes for each in copies.values()))
-        for each in copies.values():  # Any shard may lie in any slot.
-            slot = members[0].server.keeper._layouts.latest.slot(each.slot)
-            np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
-        raise Done(rig.pull(ours, members))
-
-    with rig.puller(members[:1], "j1") as holder, pytest.raises(Done) as done:
-        holder.pull(Tree(blank(STATE)), on_progress=rot_and_pull)
-    (pulled,) = done.value.args
+    monkeypatch.setattr(Reader, "copy", noting_slots)
+    monkeypatch.setattr(Reader, "_send", rotting)
+    # The sound donor is slow, so that the other is asked.
+    with (
+        contextlib.closing(Proxy(sound.address, rate=10e6)) as slow,
+        rig.puller([rotten, slow.address], discovery=False) as puller,
+    ):
+        pulled = puller.pull(Tree(ours := blank(STATE)))
     assert same(ours, STATE) and pulled.retries == 0
     assert pulled.bytes_by_source.get("w0", 0) == 0
+    assert pulled.sources["w0"].first_byte_s is not None
 
 
 @pytest.mark.parametrize("kind", ["fp32", "bf16", "zeros", "noise"])
