@@ -95,3 +95,13 @@ def test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked():
 @known("The only juror is not known to have matched since it was copied.")
 def test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since():
     play(910017171)
+
+
+@known("`recover` asks the operator to choose, and cannot say that the smaller camp is right.")
+def test_a_run_whose_juniors_differ_is_recovered_from_its_senior():
+    play(772001896)
+
+
+@known("It rolls twice before it pulls at one step, and spots must then cover its state.")
+def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
+    play(772001772)

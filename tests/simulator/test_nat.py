@@ -22,6 +22,7 @@ from tests.simulator.staging import (
     gaps_s,
     group,
     hosts,
+    listen,
     next_step,
     run_briskly_until,
     take_steps,
@@ -453,3 +454,41 @@ def test_the_first_joiner_from_another_hidden_lab_is_not_taken_for_a_slow_link(l
 
 def test_a_joiner_whose_dispute_never_reaches_the_proposer_is_refused():
     play(910013958)
+
+
+def unheard_standby(**host):
+    """It follows through the one forwarded port, which is not the proposer's."""
+    placed = [replace(each, nat="A", forwarded=each.name == "w1") for each in hosts("aaa")]
+    world = group(placed, hash_s=0.25)
+    world.timeline.run(8)
+    spare = world.join(Host("spare", "b", nat="B", **host), ("w1",), standby=True)
+    world.timeline.run(15)
+    assert view(world).proposer != "w1" and spare.life.pulls == 1
+    return world, spare
+
+
+def test_a_standby_whose_dispute_never_reaches_the_proposer_pulls_again():
+    world, spare = unheard_standby()
+    flip(world, "spare")
+    world.timeline.run(100)
+    assert not spare.corrupt and spare.life.pulls == 2
+    assert spare.step >= view(world).step - 1
+    world.timeline.run(100)
+    assert spare.life.pulls == 2
+
+
+def test_a_flipped_senior_and_its_copy_do_not_start_a_run_unasked():
+    lab = [replace(each, nat="A", compute_s=20) for each in hosts("a" * 9)]
+    world = group([replace(each, forwarded=each.name == "w0") for each in lab])
+    take_steps(world, 3)
+    world.timeline.run(2)
+    flip(world, "w0")
+    copy = world.join(Host("far", "b", nat="B"), ("w0",))
+    world.timeline.run(9)
+    for name in ("w1", "w2", "w3", "w4", "w5"):
+        world.kill(name)
+    world.timeline.run(5)
+    assert copy.corrupt and copy.sidecar.donor.held
+    said = listen(world)
+    world.recover(world.live())
+    assert said("different programs") and not world.checker.recoveries
