@@ -102,6 +102,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A checkpoint or a joiner got a standby's seeded state, which was that of the day it joined](standby-describes-stale-buffers.md) | Fixed |
 | 1 | [A copy of a flipped juror counted as its second witness](copy-seconds-flipped-juror.md) | Fixed |
 | 1 | [A dict at two paths was restored with the last path's values at both](shared-dict-restores-wrong.md) | Fixed |
+| 1 | [A donor passed for a second witness, so one juror's flipped bit could become the run's](donor-passes-for-a-second-witness.md) | Fixed |
 | 1 | [A join that spanned a new overlap returned arrays that were not tied](overlap-made-during-join.md) | Fixed |
 | 1 | [A joiner loaded a dead run's state, and was refused by the live one](leftover-neighbor-blocks-joins.md) | Fixed |
 | 1 | [A juror that voted twice made its flipped bit the run's](reset-makes-a-flip-the-runs.md) | Fixed |
@@ -271,6 +272,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
+| 3 | [With a standard stream closed, `doctor`, `pull` and a repairing worker aborted](closed-stdin-aborts-in-libuv.md) | Fixed |
 | 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
 | 3 | [`pull` ended in `KeyError` if a worker was replaced while it surveyed a stopped group](pull-crashes-on-a-replaced-worker.md) | Fixed |
 | 3 | [`restore` took a file that had just been saved for one that was being overwritten](save-beat-fails-restore.md) | Fixed |
@@ -279,6 +281,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
+| 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
 | 4 | [`revoke` revoked nothing if the authority's folder could not be written](revoke-needs-writable-authority.md) | Fixed |
 
 ## Training
@@ -320,6 +323,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [`add_param_group` in `after_step` ended every worker of several ranks](ranks-add-param-group.md) | Fixed |
 | 2 | [A CUDA graph that held part of the backward pass left those layers untrained in silence](cuda-graph-hides-gradients.md) | Fixed |
 | 2 | [A DDP wrapper that was not handed over left its other ranks without the group's updates](hidden-ddp-ranks-drift.md) | Fixed |
+| 2 | [A `collate_fn` that drops unreadable samples hid an outage, and sound samples were given up](dropping-collate-hides-an-outage.md) | Fixed |
 | 2 | [A batch that was only kept from the last worker stayed out of every later epoch](spared-batch-stays-out-for-good.md) | Fixed |
 | 2 | [A clamp after the last commit makes a second `found` repeat a round](clamp-after-commit-repeats-a-round.md) | Open |
 | 2 | [A death banned spared samples that its batch had left out](death-bans-spared-samples-it-never-saw.md) | Fixed |
@@ -338,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A restore accepts an `extra` object that leaves out a part of its state](restore-is-not-checked-under-pytorch.md) | Open |
 | 2 | [A restore keeps a new random draw, or garbage, in a non-persistent buffer](restore-guesses-buffer-wrongly.md) | Open |
 | 2 | [A restore left sound samples out of some parts, and `skipped` did not count them](spared-after-report-is-lost-uncounted.md) | Fixed |
+| 2 | [A restore set the reference of an optimizer that had stepped before to 0](reset-zeroes-a-used-optimizers-reference.md) | Fixed |
 | 2 | [A restore with a new rate decayed an added group twice](restore-decays-added-group-twice.md) | Fixed |
 | 2 | [A sample that took 2 s longer than the rest was never used, and never counted](slow-sample-is-never-used.md) | Fixed |
 | 2 | [A scheduler that holds another was copied with the whole model, and froze the rate](nested-scheduler-is-deep-copied.md) | Fixed |
@@ -371,9 +376,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Open |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
+| 2 | [Slow weights that the first step makes, and that no trial sees at work, follow no sync](idle-slow-weights-of-the-first-step-stay-behind.md) | Open |
+| 2 | [Slow weights that were idle in a trial pulled the group towards a joiner's random start](idle-slow-weights-pull-to-a-joiners-start.md) | Fixed |
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
-| 2 | [The reference of an optimizer that holds the model's parameters moves with the model](untried-optimizers-reference-moves.md) | Open |
+| 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
+| 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
@@ -402,11 +410,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A model with a TorchScript module ended in a bare `TypeError`](torchscript-module-bare-error.md) | Fixed |
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
-| 3 | [A schedule that is a table crashes a DiLoCo when it is made, or holds its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Open |
+| 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
-| 3 | [An inner optimizer with a reference or a passive average in an attribute is refused](reference-in-an-attribute-is-refused.md) | Open |
+| 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queues behind the trainer's stream](stuck-stream-holds-up-group.md) | Open |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Open |
@@ -423,6 +431,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
+| 4 | [The joiner of a long table of rates copied it every few hundred steps that it played](table-joiner-copies-it-for-every-mark.md) | Fixed |
 | 4 | [Under DiLoCo, `skipped` can count samples that were trained on](skipped-counts-trained-samples.md) | Open |
 | 4 | [Under both DiLoCos, a warning of the program was shown at every step](warnings-repeat-every-step.md) | Fixed |
 | 4 | [With a loader's processes, a DiLoCo worker took more memory than the manual says](loader-grows-the-trainers-memory.md) | Fixed |
@@ -446,12 +455,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [A schedule-free run was exported at its training point](export-of-schedule-free-run.md) | Fixed |
 | 1 | [A second `fit` after a reset of the epochs trained nothing](lightning-fit-after-reset-trains-nothing.md) | Fixed |
 | 1 | [A stage that ended by `break` was joined by the next stage](stage-ended-by-break-is-joined.md) | Fixed |
+| 1 | [A woken writer tore a checkpoint of its own step, and deleted the whole copy](woken-writer-tears-the-last-checkpoint.md) | Fixed |
 | 1 | [A writer that was paused among `save_state`'s renames later spoiled a newer checkpoint](paused-save-state-mixes-two-steps.md) | Fixed |
 | 1 | [An exported LoRA model loaded as random weights](export-of-lora-is-random.md) | Fixed |
 | 1 | [An exported chat model never stopped](export-loses-stop-tokens.md) | Fixed |
 | 1 | [An outage of the storage between two epochs ended every worker](outage-between-epochs-ends-the-run.md) | Fixed |
 | 1 | [At some steps no Accelerate loop saw `group.leads`](accelerate-nobody-leads.md) | Fixed |
 | 1 | [Every worker wrote a checkpoint that a callback asked for after an evaluation](trainer-all-workers-write-checkpoint.md) | Fixed |
+| 1 | [No copy was kept for a `Trainer` writer that was paused before its folder had a mark](writer-paused-in-weights-has-no-mark.md) | Fixed |
 | 1 | [Replacements ended a `Trainer` run early, on every worker](joiners-first-evaluation-stops-the-run.md) | Fixed |
 | 1 | [The checkpoint for a preemption could not be resumed](trainer-preemption-checkpoint.md) | Fixed |
 | 1 | [The export of a module that holds a model posed as that model](export-of-wrapper-with-config.md) | Fixed |
@@ -471,6 +482,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
 | 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
 | 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
+| 2 | [A hook that deletes its own folder deletes the copy, and a kill then leaves no checkpoint](hook-deletes-the-hidden-copy.md) | Open |
 | 2 | [A hook's backup of a large or hidden folder was a link to the live one](renamed-large-folder-is-overwritten.md) | Fixed |
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
@@ -487,6 +499,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
 | 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Open |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
+| 2 | [A save could overlook another writer, and stamp a mix or go on with no copy](unseen-writer-mixes-a-checkpoint.md) | Fixed |
+| 2 | [A save that a subclass skipped put this run's state in an earlier run's checkpoint](skipped-save-restamps-an-earlier-checkpoint.md) | Fixed |
 | 2 | [A scheduler that an Accelerate loop stepped once in an epoch was stepped at every step](accelerate-epoch-schedule-collapses.md) | Fixed |
 | 2 | [A scheduler that the loop stepped late decayed too early](skipped-scheduler-steps-are-taken.md) | Fixed |
 | 2 | [A second `fit` started again at epoch 0](lightning-second-fit-starts-again.md) | Fixed |
@@ -494,6 +508,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A slow writer forgot its best metric, and overwrote its best checkpoint](slow-writer-forgets-its-best.md) | Fixed |
 | 2 | [A tool's checkpoint lacked the average of `ema_decay`](resume-forgets-average.md) | Fixed |
 | 2 | [A writer that was paused replaced a log beside the checkpoints with its last line](paused-writer-replaces-appended-file.md) | Fixed |
+| 2 | [A writer that woke after the run was resumed mixed two steps](former-runs-writer-mixes-a-checkpoint.md) | Fixed |
 | 2 | [Accelerate's `optimizer.zero_grad()` did nothing](accelerate-zero-grad-ignored.md) | Fixed |
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
@@ -501,6 +516,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [After a resume, all but the founder began with fresh callbacks](resumed-joiners-begin-with-fresh-callbacks.md) | Fixed |
 | 2 | [After resuming a finished round, a reset of Lightning's epochs trained nothing](reset-after-finished-resume-trains-nothing.md) | Fixed |
 | 2 | [An Accelerate loop that kept its iterator ended in its second epoch](kept-iterator-ends-second-epoch.md) | Fixed |
+| 2 | [An unfinished folder was taken for the best, and the whole best was deleted](killed-writer-costs-the-best-checkpoint.md) | Fixed |
 | 2 | [Clipping some parameters clipped all of them](accelerate-clips-other-parameters.md) | Fixed |
 | 2 | [Every worker drew the same noise](same-noise-on-every-worker.md) | Fixed |
 | 2 | [Loops that 028297a trained rightly were refused](sound-programs-are-refused.md) | Fixed |
@@ -540,6 +556,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
 | 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
+| 3 | [After a killed writer, each save to one name needed room for three, and waited 10 s](takeover-needs-a-third-copy.md) | Fixed |
 | 3 | [An Accelerate run that had skipped a batch could not be resumed](resume-refused-after-a-skipped-batch.md) | Fixed |
 | 3 | [Another program may read a part or a mix of a checkpoint that the program's own code helps to write](in-place-save-shows-a-mix.md) | Open |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
@@ -547,6 +564,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
 | 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
+| 3 | [The hidden copy lacked the program's other files, and could not be made on a bind mount](hidden-copy-lacks-files.md) | Fixed |
 | 3 | [The package `pytorch_lightning` called the strategy an invalid name](pytorch-lightning-package.md) | Fixed |
 | 3 | [Three Accelerate loops that 028297a trained rightly were refused](sound-accelerate-loops-are-refused.md) | Fixed |
 | 3 | [Under Accelerate, `next(iter(loader))` after the last epoch raises `StopIteration`](look-after-the-last-epoch-raises.md) | Fixed |
