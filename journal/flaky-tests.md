@@ -73,3 +73,13 @@ Two tests came near the limit of 300 s on two busy cores. The stand-in's twelve 
 The sharded demo took 204 s with 200 steps, and its test now has 120.
 
 With `blocks.cores` made to return 32 on a machine with eight, the tests that follow the number of cores all passed.
+
+## The whole suite on two cores
+
+At 01f64e6, `make test` took 69 minutes on two cores of a busy machine, and 3 of its 5,759 tests failed. A fourth failed elsewhere under load.
+
+| seen | cause | now |
+| --- | --- | --- |
+| Both cases of a socket that is made during a fork: the child crashed inside `os.fork`. | The test forked from a second thread, so the child freed the main thread's locals. Forking that way after each test of the adapter gave a child that hung, in PyTorch's cache for DTensors, as it destroyed a gloo group. The crash itself did not repeat. Swarmfill keeps no Python object in a thread's locals. | The main thread forks, and the second makes the socket. Without the gate both cases still fail. |
+| A donor whose copy had rotted was credited with bytes, in 2 runs of about 270. | The test rotted a copy that another joiner held, and nothing made the donor serve from that copy: it passed with no rot too. I first blamed the order of the slots, and it failed again, in 1 run of 59. | Every copy rots as soon as it is hashed, the other donor is slow, and the rotten one must have sent something. It fails with no rot, and passed 48 runs of 48 under load. |
+| After `tune`, one multipath route lacked its window. | Not found. It did not repeat in over 200 runs on two busy cores. | The assertion names the address and what `ip` answered. |

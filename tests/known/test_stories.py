@@ -6,7 +6,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from tests.simulator.staging import flip, group, next_step, run_briskly_until, take_steps, view
 from tests.simulator.test_last_step import slow_down
-from tests.simulator.test_nat import one_open
+from tests.simulator.test_nat import one_open, unheard_standby
 
 
 def known(reason):
@@ -105,3 +105,11 @@ def test_a_run_whose_juniors_differ_is_recovered_from_its_senior():
 @known("It rolls twice before it pulls at one step, and spots must then cover its state.")
 def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
     play(772001772)
+
+
+@known("It waits a minute for an audit that cannot hear it.")
+def test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s():
+    world, spare = unheard_standby()
+    flip(world, "spare")
+    world.timeline.run(30)
+    assert not spare.corrupt
