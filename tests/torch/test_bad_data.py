@@ -421,3 +421,38 @@ def test_a_usual_share_of_reads_that_time_out_is_not_probed_at_length(monkeypatc
         sampler.state["next"] = start
         reader.load(0, 1, 0)
     assert sum(map(sum, probed)) < 2 * len(probed)
+
+
+class Slow(list):
+    """A batch of 32 takes a second by its own clock."""
+
+    clock_s, bad = 0.0, (37,)
+
+    def __getitem__(self, index):
+        self.clock_s += 1 / 32
+        if index in self.bad:
+            raise OSError("it cannot be read")
+        return index
+
+
+def second_batch_in_pairs(monkeypatch, dataset):
+    clock = SimpleNamespace(
+        monotonic=lambda: dataset.clock_s, sleep=lambda _: setattr(dataset, "bad", ())
+    )
+    monkeypatch.setattr(loader, "time", clock)
+    batches = loaded(dataset, 2, Sampler(len(dataset), 32, shuffle=False), collate_fn=in_pairs)
+    next(batches)
+    dataset.clock_s = 0.0
+    return next(batches)
+
+
+def test_slow_data_in_pairs_is_probed_with_one_batch(monkeypatch):
+    dataset = Slow(range(4000))
+    assert 37 in second_batch_in_pairs(monkeypatch, dataset).samples
+    assert dataset.clock_s < 6
+
+
+def test_slow_data_in_pairs_hides_no_outage(monkeypatch):
+    dataset = Slow(range(4000))
+    dataset.bad = {*range(32, 64), *range(2000, 4000)}
+    assert second_batch_in_pairs(monkeypatch, dataset).tolist() == list(range(32, 64))
