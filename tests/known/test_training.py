@@ -14,13 +14,14 @@ from torch.nn.utils import parametrize
 
 import swarmfill
 from swarmfill import Sampler, Update
-from swarmfill.torch import Replica, StreamingDiLoCo
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from tests.torch import programs
 from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.programs import Rotary
 from tests.torch.runs import DATA, Run, plain
 from tests.torch.support import send
-from tests.torch.test_inner import Anchored, Job
+from tests.torch.test_bad_data import Slow, second_batch_in_pairs
+from tests.torch.test_inner import Anchored, Averaging, CallsBack, Job
 
 
 def known(reason, raises=AssertionError):
@@ -228,3 +229,50 @@ def test_idle_slow_weights_that_the_first_step_makes_follow_each_sync(configs): 
     with job.replica.found(configs[0]) as worker:
         job.run(worker, 24)
     assert not torch.equal(job.optimizer.state[job.bare.weight]["slow"], first)
+
+
+class AnchoredAtItsOwnRate(torch.optim.Optimizer):
+    def __init__(self, params, lr):
+        super().__init__(params, {})
+        self.rate = lr
+
+    @torch.no_grad()
+    def step(self):
+        for param in self.param_groups[0]["params"]:
+            first = self.state[param].setdefault("first", param.detach().clone())
+            param.sub_(self.rate * (param.grad + param - first))
+
+
+@known("A trial cannot make its rate tiny, so its reference is taken for a working copy.")
+def test_no_sync_moves_the_reference_of_an_optimizer_whose_rate_is_an_attribute(configs):  # noqa: F811
+    job = Job("diloco", AnchoredAtItsOwnRate)
+    first = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        job.run(worker, 24)
+    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
+
+
+@known("A trial shares the optimizer's functions, and only its own weights are put back.")
+def test_no_trial_of_an_inner_optimizer_calls_the_program():
+    model, calls = torch.nn.Linear(5, 3), []
+    DiLoCo(model, CallsBack(model.parameters(), lambda rate: calls.append(rate)), inner_steps=4)
+    assert not calls
+
+
+class AveragingByConfig(Averaging):
+    def live(self):
+        return super().live() if self.model.averaged else {}
+
+
+@known("A module's stand-in has no plain attributes.", swarmfill.errors.UnsupportedValue)
+def test_an_optimizer_that_keeps_an_average_may_read_the_models_settings():
+    model = torch.nn.Sequential(torch.nn.Linear(8, 8))
+    model.averaged = True
+    DiLoCo(model, AveragingByConfig(model, "layers"), inner_steps=4)
+
+
+@known("Ruling out an outage takes three more loads, and a worker's deadline is three steps.")
+def test_one_bad_sample_in_slow_pairs_does_not_make_a_worker_miss_its_deadline(monkeypatch):
+    dataset = Slow(range(4000))
+    second_batch_in_pairs(monkeypatch, dataset)
+    assert dataset.clock_s < 3

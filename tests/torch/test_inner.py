@@ -306,6 +306,108 @@ def test_an_attribute_that_is_written_to_the_model_is_refused(use):
         Job("diloco", functools.partial(KeepsAside, use=use))
 
 
+class MastersAside(torch.optim.Optimizer):
+    def __init__(self, params):
+        super().__init__(params, {"lr": 0.01})
+        self.masters = [each.detach().clone() for each in self.param_groups[0]["params"]]
+
+    @torch.no_grad()
+    def step(self):
+        group = self.param_groups[0]
+        for param, master in zip(group["params"], self.masters, strict=True):
+            param.copy_(master.sub_(group["lr"] * param.grad))
+
+
+def test_masters_in_an_attribute_are_refused_although_the_largest_parameter_is_zero():
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(5, 2, bias=False), nn.Linear(2, 8, bias=False))
+    nn.init.zeros_(model[1].weight)
+    with pytest.raises(UnsupportedValue, match="'masters'"):
+        DiLoCo(model, MastersAside(model.parameters()), inner_steps=4)
+
+
+class Averaging(torch.optim.SGD):
+    def __init__(self, model, form):
+        super().__init__(model.parameters(), 0.01)
+        self.model, self.form = model, form
+        self.average = {key: each.detach().clone() for key, each in self.live().items()}
+
+    def live(self):
+        if self.form == "state dict":
+            return self.model.state_dict()
+        layers = list(self.model) if self.form == "layers" else self.model.children()
+        return dict(enumerate(each for layer in layers for each in layer.parameters()))
+
+    @torch.no_grad()
+    def step(self):
+        super().step()
+        live = self.live()
+        for key, each in self.average.items():
+            if each.is_floating_point():
+                each.lerp_(live[key], 0.001)
+
+
+@pytest.mark.parametrize("form", ["bfloat16", "state dict", "layers"])
+def test_an_optimizer_may_keep_any_average_of_the_model_in_an_attribute(form):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 2))
+    model.to(torch.bfloat16 if form == "bfloat16" else torch.float32)
+    DiLoCo(model, Averaging(model, form), inner_steps=4)
+
+
+class CallsBack(torch.optim.SGD):
+    def __init__(self, params, after):
+        super().__init__(params, 0.01)
+        self.after = after
+
+    @torch.no_grad()
+    def step(self):
+        super().step()
+        self.after(self.param_groups[0]["lr"])
+
+
+@pytest.mark.parametrize("holds_the_model", [False, True])
+def test_no_trial_of_an_inner_optimizer_changes_the_model(holds_the_model):
+    torch.manual_seed(0)
+    model = nn.Linear(5, 3)
+    first = model.weight.detach().clone()
+    optimizer = CallsBack(model.parameters(), lambda rate: model.weight.mul_(1 - 0.1 * rate))
+    if holds_the_model:
+        optimizer.model = model
+    DiLoCo(model, optimizer, inner_steps=4)
+    assert torch.equal(model.weight, first)
+
+
+class AnchoredAround(torch.optim.Optimizer):
+    """It adds the pull to the gradient, and leaves the step to another optimizer."""
+
+    def __init__(self, params, lr, scheduled):
+        super().__init__(params := list(params), {"lr": lr})
+        self.inner, self.schedule = torch.optim.SGD(params, lr), None
+        if scheduled:
+            self.param_groups = self.inner.param_groups
+            self.schedule = torch.optim.lr_scheduler.LambdaLR(self.inner, lambda step: 1.0)
+        for param in params:
+            self.state[param]["first"] = param.detach().clone()
+
+    @torch.no_grad()
+    def step(self):
+        for param in self.param_groups[0]["params"]:
+            param.grad += param - self.state[param]["first"]
+        self.inner.step()
+        if self.schedule:
+            self.schedule.step()
+
+
+@pytest.mark.parametrize("scheduled", [False, True])
+def test_no_sync_moves_the_reference_of_a_wrapper_with_its_own_rate(configs, scheduled):
+    job = Job("diloco", lambda params, lr: AnchoredAround(params, lr, scheduled))
+    first = job.weights()
+    with job.replica.found(configs[0]) as worker:
+        job.run(worker, 24)
+    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
+
+
 class PullsWhenCalled(torch.optim.SGD):
     def __init__(self, params, lr):
         super().__init__(params, lr)

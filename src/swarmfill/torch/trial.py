@@ -16,7 +16,7 @@ from swarmfill.torch import stepping
 from swarmfill.torch.wrappers import layers
 
 _RATE = 0.0123
-_PATCHED = ("step", "train", "eval")
+PATCHED = ("step", "train", "eval")
 """A scheduler or a worker puts functions there that call the real optimizer."""
 
 
@@ -104,7 +104,7 @@ def copy_with(
         for key, value in vars(layer).items():
             if key in hook_names(layer):
                 vars(trial)[key] = OrderedDict()
-            elif key not in _PATCHED:
+            elif key not in PATCHED:
                 vars(trial)[key] = copy.deepcopy(value, replaced)
     return trial
 

@@ -5,6 +5,7 @@ It would pull the model back to them after every sync, so they move with the mod
 
 from __future__ import annotations
 
+import contextlib
 import copy
 import functools
 import logging
@@ -21,7 +22,7 @@ from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import stepping, trial
 from swarmfill.torch.local.miniature import aside, holds_the_model, miniature_of
 from swarmfill.torch.ranks.sharding import local
-from swarmfill.torch.wrappers import layers
+from swarmfill.torch.wrappers import layers, within
 
 log = logging.getLogger(__name__)
 
@@ -138,6 +139,7 @@ def _is_harmless(optimizer: Optimizer, name: str) -> bool:
             here.shorten_periods()
             if not here.stays(there):
                 return False
+            here.spoil()  # In bfloat16 no usual step may change a slow average.
             return not _same(_joined(here.held(name)), before) or _counts(make, name)
     except Exception:
         log.debug("The inner optimizer's miniature cannot be tried.", exc_info=True)
@@ -207,11 +209,10 @@ class _Trial:
         given: frozenset[Key] | None = None,
     ) -> None:
         self._bits, self._steps, groups = np.random.PCG64(0), 0, trial.groups_of(optimizer)
+        self._rate = rate
         for group, real in zip(groups, optimizer.param_groups, strict=True):
             if not decays and group.get("weight_decay"):
                 group["weight_decay"] = 0.0
-            if rate and group.get("lr") is not None:
-                group["lr"] = group["lr"] * 0 + rate  # It may be a tensor.
             for like in real["params"][:1]:
                 if like.dtype is torch.float16 and isinstance(group.get("eps"), float):
                     group["eps"] = max(group["eps"], _HALF_EPS)
@@ -274,6 +275,13 @@ class _Trial:
         """Whether the weights stay where a sync puts them and the copies in its state."""
         return all(self._steps_after_move(self.keys(), to))
 
+    def spoil(self) -> None:
+        """Steps from weights that are NaN, which shows in whatever follows them."""
+        for param in self._params:
+            param.detach().fill_(math.nan)
+        with contextlib.suppress(Exception):
+            self.end()
+
     def held(self, place: Key | str) -> list[torch.Tensor]:
         """The tensors under a key of its state, or in the attribute of that name."""
         if not isinstance(place, str):
@@ -310,6 +318,10 @@ class _Trial:
 
     def _step(self) -> None:
         self._steps += 1
+        # An optimizer within it may have groups of its own, and a scheduler within it sets them.
+        for group in (each for layer in within(self._optimizer) for each in layer.param_groups):
+            if self._rate and group.get("lr") is not None:
+                group["lr"] = group["lr"] * 0 + self._rate  # It may be a tensor.
         for param in self._params:
             trial.give_gradient(param, self._noise(param))
         stepping.step(self._optimizer, self._steps)
@@ -373,8 +385,9 @@ def _comparable(value: object, param: torch.Tensor) -> tuple[torch.Tensor, torch
 
 def _attributes_like_the_weights(optimizer: Optimizer) -> list[str]:
     params = {id(each): each for each in stepping.params_of(optimizer)}
-    largest = max(params.values(), key=torch.numel, default=None)
-    if largest is None or largest.is_meta or not local(largest).any():
+    by_size = sorted(params.values(), key=torch.numel, reverse=True)  # LoRA's largest may be all 0.
+    largest = next((each for each in by_size if not each.is_meta and local(each).any()), None)
+    if largest is None:
         return []
     names: list[str] = []
     for name, each in aside(optimizer):

@@ -21,6 +21,7 @@ from swarmfill.torch.local.anchors import (
     references_of_untried,
 )
 from swarmfill.torch.local.checksum import Checksum
+from swarmfill.torch.local.miniature import weights_put_back
 from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import within
@@ -60,8 +61,9 @@ class InnerOptimizer:
     def __init__(self, optimizer: Optimizer, scheduled: bool) -> None:
         self._left_out = SCHEDULED if scheduled else ()
         """A scheduler works these out from their last values, so a reset leaves them to it."""
-        self.optimizer, tried = optimizer, keys_of_copies(optimizer)
-        self._references = references_of_untried(optimizer) if tried is None else frozenset()
+        with weights_put_back(optimizer):
+            self.optimizer, tried = optimizer, keys_of_copies(optimizer)
+            self._references = references_of_untried(optimizer) if tried is None else frozenset()
         self._keys = self._seen() if tried is None else tried
         self._untried = tried is None
         """Its first real step has to show which copies it makes."""

@@ -1,0 +1,14 @@
+# The trials of an inner optimizer call the program's functions
+
+Subject: Training. Rank 2. Open.
+
+**Found by** an independent test of the latest fixes, by a model. At 028297a `DiLoCo` made no trial.
+
+**How it shows.** A third party's optimizer calls a function of the program in its step, or names a global. Making either DiLoCo calls it up to thousands of times. What it changes stays changed, and nothing is logged: a counter, a scheduler,
+parameters that are not the optimizer's, or a model that the step names as a global.
+
+**Cause.** Python cannot copy what a function reaches.
+
+**Tried.** [The optimizer's own weights are put back](trial-steps-the-real-model-through-a-closure.md), if it holds the function. A dispatch mode that left out writes covered no more. Without trials, master weights and references cannot be told apart.
+
+**Test.** `tests/known/test_training.py::test_no_trial_of_an_inner_optimizer_calls_the_program`, which is expected to fail.
