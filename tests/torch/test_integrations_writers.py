@@ -201,6 +201,37 @@ def test_a_hook_that_deletes_its_own_folder_leaves_the_checkpoint_before(target)
     assert read(target) == ["a2"] * 2
 
 
+def test_a_resume_does_not_see_a_new_file_of_a_killed_save(target):
+    save(target, 2, "a", "weights-2", "x", "y")
+    os.utime(target / folders.STAMP, (1, 1))  # File times are coarse.
+    save(target, 4, "a", "weights-4", kill)
+    assert [each.name for each in in_place.require_whole(target).glob("weights-*")] == ["weights-2"]
+    assert read(target) == ["a2"] * 2
+
+
+def test_a_hook_that_unlinks_its_folders_files_leaves_the_checkpoint_before(target):
+    def clear():
+        for each in filter(lambda each: each.is_file(), list(target.iterdir())):
+            each.unlink()
+
+    killed = target.with_name("killed")
+    save(target, 2, "a")
+    save(target, 4, "a", clear, "x", lambda: shutil.copytree(target, killed), "y")
+    assert (read(killed), read(target)) == (["a2"] * 2, ["a4"] * 2)
+
+
+@pytest.mark.xfail(reason="The copy is inside the folder.", raises=AssertionError, strict=True)
+def test_a_hook_that_deletes_by_a_recursive_pattern_leaves_the_checkpoint_before(target):
+    def clear():
+        for each in list(target.rglob("*.pt")):
+            each.unlink()
+
+    save(target, 2, "a", "2.pt", "x", "y")
+    save(target, 4, "a", clear, "4.pt", kill)
+    found = in_place.require_whole(target).glob("*.pt")
+    assert ([each.read_text() for each in found], read(target)) == (["a2"], ["a2"] * 2)
+
+
 @pytest.mark.parametrize("marked", [True, False])
 def test_an_unfinished_folder_is_not_taken_for_the_best(group, marked):  # noqa: F811
     class Worker(Trainer):

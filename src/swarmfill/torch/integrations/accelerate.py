@@ -295,7 +295,9 @@ class Accelerator(accelerate.Accelerator):
             stamps = map(folders.stamp_of, self._numbered())
             return any(each.replaces(stamp) and each.step == stamp.step for each in stamps)
 
-        with folders.claim(home.parent, stamp, written) as draft:
+        # A link or a mount may lead to another disk, which no rename reaches.
+        apart = home.is_symlink() or in_place.home_of(home) == home.resolve()
+        with folders.claim(home if apart else home.parent, stamp, written) as draft:
             if draft:
                 home.mkdir(exist_ok=True)
                 if self._save_model_state_pre_hook:

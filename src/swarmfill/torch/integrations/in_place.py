@@ -31,21 +31,28 @@ log = logging.getLogger(__name__)
 
 _OURS = ".swarmfill-"
 _MARK, _COPY, _LIST = f"{_OURS}unfinished-", f"{_OURS}whole-", f"{_OURS}files.json"
+_INNER = "checkpoint"
+"""A copy is one level down, since `Trainer` takes each folder with an adapter for one to load."""
 _TURN = "writes-"
 """With a folder's name, it is a file in the claim of a worker that is writing that folder."""
 
 
 def whole(folder: Path) -> Path | None:
     """Where the folder's checkpoint can be read, or None if no save to it has finished."""
-    if not _marks(folder):
-        return folder
     if not (copy := _copy_in(folder)):
-        return folder if stamp_of(folder).founded_ns else None
+        return folder if not _marks(folder) or stamp_of(folder).founded_ns else None
     same = (
         (folder / name).is_file() and filecmp.cmp(copy / name, folder / name)
         for name in files_in(copy)
     )
-    return folder if all(same) else copy
+    return folder if all(same) and not _has_grown(folder, copy) else copy
+
+
+def _has_grown(folder: Path, copy: Path) -> bool:
+    """By a save that began after the last whole one. The program may add files between saves."""
+    saved_s = folders.touched_s(folder / STAMP) or 0.0
+    begun = any((folders.touched_s(each) or 0.0) > saved_s for each in _marks(folder))
+    return begun and not all(os.path.lexists(copy / name) for name in files_in(folder))
 
 
 def is_finished(folder: Path, sign: str) -> bool:
@@ -248,24 +255,24 @@ def _unmark(target: Path, claim: Draft) -> None:
     _sync(target, [])
     needed = _copy_in(target)
     claim.root.mkdir(exist_ok=True)
-    folders.remove([each for each in copies if each != needed], claim)
+    folders.remove([each for each in copies if each / _INNER != needed], claim)
 
 
 def _keep_copy(
     target: Path, names: Iterable[str], stamp: Stamp, claim: Draft, undisturbed: Callable[[], bool]
 ) -> bool:
     """A hard link would not do, since programs write over their files."""
-    claim.folder.mkdir(parents=True)
+    (new := claim.folder / _INNER).mkdir(parents=True)
     copied = [name for name in names if (target / name).is_file()]
     try:
         for name in copied:
-            (claim.folder / name).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(target / name, claim.folder / name)
-        stamp.write_to(claim.folder)
-        _sync(claim.folder, [*copied, STAMP])
+            (new / name).parent.mkdir(parents=True, exist_ok=True)
+            shutil.copy2(target / name, new / name)
+        stamp.write_to(new)
+        _sync(new, [*copied, STAMP])
         if kept := undisturbed():
             claim.rename(copy := target / f"{_COPY}{time.time_ns()}")
-            _link_the_rest(target, copy)
+            _link_the_rest(target, copy / _INNER)
         return kept
     finally:
         shutil.rmtree(claim.folder, ignore_errors=True)
@@ -286,7 +293,9 @@ def _link_the_rest(folder: Path, copy: Path) -> None:
 def _copy_in(folder: Path) -> Path | None:
     """That of its latest checkpoint, if a writer that has not finished may have spoiled it."""
     own = stamp_of(folder)
-    copies = {each: stamp_of(each) for each in folder.glob(f"{_COPY}*") if _marks(folder)}
+    copies = {each: stamp_of(each) for each in folder.glob(f"{_COPY}*/{_INNER}")}
+    if not _marks(folder):  # A hook that clears the folder's files takes the mark and the stamp.
+        copies = {each: its for each, its in copies.items() if its.founded_ns and own == Stamp()}
     newest = max(
         copies, key=lambda each: (copies[each] == own, copies[each][:2], each), default=None
     )

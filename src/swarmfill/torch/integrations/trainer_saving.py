@@ -6,6 +6,7 @@ import contextlib
 import functools
 import json
 import logging
+import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -131,8 +132,10 @@ class Saving(transformers.Trainer):
         self._placed = False
         with self._claim(trial) as claimed:
             if claimed:
+                before = in_place.files_in(target)
                 self._save_checkpoint(model, trial)
-                if (by_itself := not self._drafted) and target.is_dir():
+                skipped = before and before == in_place.files_in(target)  # It is an earlier run's.
+                if (by_itself := not self._drafted) and target.is_dir() and not skipped:
                     self.group.stamp.write_to(target)
                 if self._placed and not target.is_dir():
                     (moved := target.with_name(_MOVED)).mkdir(exist_ok=True)
@@ -224,8 +227,15 @@ class Saving(transformers.Trainer):
         """Has `Trainer` write the folder, and adds Swarmfill's part. False if it is as it was."""
         self._folder, state = folder, self.state
         named, before = state.best_model_checkpoint, in_place.files_in(folder)
+        save_model = self.save_model  # A subclass's may not call this class's.
+
+        def marking(*args: Any, **kwargs: Any) -> None:
+            save_model(*args, **kwargs)
+            self._mark_folder()
+
         try:
-            save()
+            with mock.patch.object(self, "save_model", marking):
+                save()
         finally:
             self._folder = None
         if state.best_model_checkpoint and not _may_be_best(Path(state.best_model_checkpoint)):
@@ -265,6 +275,9 @@ class Saving(transformers.Trainer):
     def save_model(self, *args: Any, **kwargs: Any) -> None:
         """In a checkpoint, it is what makes the folder."""
         super().save_model(*args, **kwargs)
+        self._mark_folder()
+
+    def _mark_folder(self) -> None:
         if self._draft and self._folder and self._folder != self._draft.folder:
             in_place.mark_written(self._folder, self._draft.stamp)
 
@@ -324,9 +337,22 @@ def _place(draft: folders.Draft, target: Path) -> None:
     if folders.stamp_of(target).replaces(draft.stamp) or draft.rename(target):
         return
     if (target / _STATE).exists():
+        _keep_additions(target, draft.folder)
+        draft.finish()  # It raises if this writer was taken for dead meanwhile.
         draft.displace(target)
     else:
         draft.merge(target, last=_STATE)
+
+
+def _keep_additions(earlier: Path, new: Path) -> None:
+    """The program may have written its part of this checkpoint before it had it saved."""
+    found = in_place.files_in(earlier)
+    _, saved_ns = found.get(_STATE, (0, 0))
+    for name, (_, at_ns) in found.items():
+        if at_ns > saved_ns and name != OBJECTS and not (new / name).exists():
+            (new / name).parent.mkdir(parents=True, exist_ok=True)
+            with contextlib.suppress(FileNotFoundError):  # Another writer has displaced it.
+                shutil.copy2(earlier / name, new / name)
 
 
 def _best_by_last(found: list[Path]) -> Path | None:
