@@ -33,3 +33,14 @@ trainers wait for 100 ms in each step. The processors waited 54 s in all during 
 | ... p99 | 113.8, 112.7, 116.9 | 113.7, 112.5, 112.1 |
 
 Neither shows a cost above the noise. Large states and PyTorch were not compared.
+
+The last comparison ran the same two commands, and the processors waited under 2 s in each run.
+
+| ms, in each of three runs | 028297a | f93e610 |
+| --- | --- | --- |
+| p95 join | 734, 761, 793 | 763, 779, 776 |
+| the group's longest step, in `far.json` | 442, 422, 501 | 466, 440, 453 |
+| median step with nobody joining | 107.6, 107.0, 107.8 | 107.8, 107.2, 107.8 |
+| ... p99 | 114.9, 112.8, 113.0 | 112.4, 113.4, 112.8 |
+
+The p95 join is 15 ms higher at the median, which is within the earlier release's range. A step costs the same.
