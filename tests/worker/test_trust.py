@@ -490,3 +490,13 @@ def test_a_list_that_the_authority_cannot_save_is_enforced_all_the_same(run, mon
         done = run.revoke_as_operator("thief", a)
         assert (done.exit_code, run.revoked_at(a)) == (1, ("thief",))
         assert "Revoked thief" in done.stdout and "cert issue" in done.stderr
+
+
+def test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves(tmp_path, monkeypatch):
+    """The standby's links are closed first, and a slow disk outlasts the patience for it."""
+    authority, fed = Authority.create(tmp_path / "run"), {"s1": "127.0.0.1:1"}
+    authority.issue(tmp_path / "a", "a")
+    monkeypatch.setattr(revocation.Revocations, "try_to_save", lambda _: fed.clear())
+    revoker = trust.Revoker(Credentials.load(tmp_path / "a"), tuple, fed.items)
+    shared = asyncio.run(revoker.answer(wire.Share(b"", (authority.revoke("s1"),))))
+    assert not fed and "s1" in dict(shared.learners)

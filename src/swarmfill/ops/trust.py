@@ -154,7 +154,7 @@ class Revoker:
 
     async def answer(self, request: Share, asker: str = "") -> Shared:
         """`told` counts the workers that are known to hold the asker's list, this one included."""
-        members = self._members()
+        members, fed = self._members(), dict(self._learners())  # The revoked are soon forgotten.
         self._spreading += request.spread
         try:
             await self._take(request.entries)
@@ -166,7 +166,7 @@ class Revoker:
             if same := request.digest == digest:
                 self._holders[1].add(asker)
             news, holders = () if same else entries, {*self._holders[1]}
-            learners = dict(self._learners())
+            learners = fed | dict(self._learners())
             if not request.spread:
                 return Shared(news, int(same), (), (*holders,), (*learners.items(),))
             push = Share(digest, entries)
