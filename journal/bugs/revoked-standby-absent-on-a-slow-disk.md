@@ -1,6 +1,6 @@
-# On a slow disk, `revoke` still called a standby absent that it had shut out
+# On a slow disk, `revoke` can call a standby absent that it has shut out
 
-Subject: Operators. Rank 4. Fixed.
+Subject: Operators. Rank 4. Open.
 
 **Found by** an independent test of the fixes, by a model. It is the rest of [revoked-standby-is-called-absent](revoked-standby-is-called-absent.md).
 
@@ -8,8 +8,9 @@ Subject: Operators. Rank 4. Fixed.
 
 **Cause.** A member listed its standbys only after it had closed the revoked one's links and saved the list. By then it had forgotten that standby.
 
-**Fix.** It lists them beforehand too.
+**Tried.** It now lists them beforehand too, which costs nothing and was kept. The finder then saw 0 of 3, and I took it for fixed, but two reruns each gave 1 of 3.
+By reading, the member that feeds the standby can hear of the revocation from another member before it is asked. Asking every member's status first would mend that, but would make each
+revocation wait for the hidden members, and was not built.
 
-**Cost.** None.
-
-**Test.** `tests/worker/test_trust.py::test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves`
+**Tests.** In `tests/worker/test_trust.py`, `test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves` has the part that is mended, and
+`test_a_standby_that_is_shut_out_before_its_feeder_is_asked_is_not_called_absent` the rest.

@@ -1,5 +1,7 @@
 """Open bugs that the simulator shows. Each test asserts what should happen."""
 
+import dataclasses
+
 import pytest
 
 from swarmfill.lab.simulator.model import Host
@@ -7,6 +9,7 @@ from swarmfill.lab.simulator.story import play
 from tests.simulator.staging import flip, group, next_step, run_briskly_until, take_steps, view
 from tests.simulator.test_last_step import slow_down
 from tests.simulator.test_nat import one_open, unheard_standby
+from tests.simulator.test_one_word import LAB
 
 
 def known(reason):
@@ -113,3 +116,19 @@ def test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s():
     flip(world, "spare")
     world.timeline.run(30)
     assert not spare.corrupt
+
+
+@known("The one juror in reach is none until its next step.")
+@pytest.mark.parametrize("step_s", [12.0, 25.0])
+def test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_slow(step_s):
+    world = group(LAB)
+    world.timeline.run(8)
+    for each in world.live():
+        each._host = dataclasses.replace(each._host, compute_s=step_s)
+    next_step(world)
+    next_step(world)
+    world.timeline.run(0.5)
+    flip(world, "w0")
+    joiner = world.join(Host("out"), ("w0",))
+    world.timeline.run(6 * step_s + 20)
+    assert joiner.training and not joiner.corrupt

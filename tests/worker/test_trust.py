@@ -500,3 +500,36 @@ def test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves(tmp_pat
     revoker = trust.Revoker(Credentials.load(tmp_path / "a"), tuple, fed.items)
     shared = asyncio.run(revoker.answer(wire.Share(b"", (authority.revoke("s1"),))))
     assert not fed and "s1" in dict(shared.learners)
+
+
+@pytest.mark.xfail(reason="Its feeder has heard first, and has forgotten it.", strict=False)
+def test_a_standby_that_is_shut_out_before_its_feeder_is_asked_is_not_called_absent(
+    run, tmp_path, monkeypatch
+):
+    """The operator asks a member that feeds neither standby, whose gossip outruns the command."""
+    look, spread = revoking.look, revoking.spread
+
+    async def looking_elsewhere(*given):
+        seen = await look(*given)
+        return {at: msgspec.structs.replace(each, standbys=()) for at, each in seen.items()}
+
+    async def spreading_late(signed, seen, credentials):
+        async def fed():
+            shared = await wire.ask(a.address, credentials, notice, wire.Shared)
+            return dict(shared.learners)
+
+        notice = wire.Share(b"", tuple(signed.entries))
+        while "b" in await fed():
+            await asyncio.sleep(0.05)
+        return await spread(signed, seen, credentials)
+
+    run.keys["oslo/b"] = tmp_path / "oslo-b"
+    run.authority.issue(run.keys["oslo/b"], "oslo/b")
+    monkeypatch.setattr(revoking, "look", looking_elsewhere)
+    monkeypatch.setattr(revoking, "spread", spreading_late)
+    with run.found("a") as a, contextlib.ExitStack() as stack:
+        for each in "b", "oslo/b":
+            stack.enter_context(swarmfill.standby({}, id, run.config(each, a)))
+            wait_until(lambda each=each: each in run.ask(a, wire.AskStatus(), wire.Status).standbys)
+        result = run.revoke_as_operator("b", a)
+    assert result.exit_code == 0, result.output
