@@ -419,7 +419,7 @@ class PullsWhenCalled(torch.optim.SGD):
 def test_slow_weights_that_only_the_program_pulls_back_to_follow_each_sync(configs, scheme):
     job = Job(scheme, PullsWhenCalled)
     with job.replica.found(configs[0]) as worker:
-        first = job.weights()
+        first = job.optimizer.state[job.bare.weight]["slow"].clone()
         job.run(worker, 24)
     assert not torch.equal(job.optimizer.state[job.bare.weight]["slow"], first)
 
