@@ -162,7 +162,7 @@ def save_in(home, act):
 
 @pytest.mark.parametrize("hard_links", [True, False])
 @pytest.mark.parametrize("seed", range(25))
-def test_the_folder_around_a_save_ends_as_it_would_alone(tmp_path, monkeypatch, seed, hard_links):
+def test_the_folder_around_a_save_ends_as_it_would_alone(group, monkeypatch, seed, hard_links):
     def change(folder):
         dice = random.Random(seed)
         for turn in range(6):
@@ -181,15 +181,17 @@ def test_the_folder_around_a_save_ends_as_it_would_alone(tmp_path, monkeypatch, 
     def unsupported(*_):
         raise PermissionError
 
-    names, ours, plain = ["a", "b", "in/c", "in/d", "e"], tmp_path / "ours", tmp_path / "plain"
+    names, ours, plain = ["a", "b", "in/c", "in/d", "e"], Path("checkpoints"), Path("plain")
     for folder in (ours, plain):
         (folder / "in").mkdir(parents=True)
         for name in names[:-1]:
             (folder / name).write_text(name)
     if not hard_links:
         monkeypatch.setattr(Path, "hardlink_to", unsupported)
-    save_in(ours, lambda _: change(ours))
-    change(plain)
+        monkeypatch.setattr(os, "link", unsupported)
+    saving_with(group(), lambda given: change(given.parent), ["step{}", "last", None][seed % 3])
+    for _ in range(3):
+        change(plain)
     assert content(ours) == content(plain)
 
 

@@ -7,12 +7,14 @@ from pathlib import Path
 
 import pytest
 
+from swarmfill import ConfigError
 from swarmfill.torch.integrations import folders, trainer_saving
 from tests.torch.test_integrations import (
     Trainer,
     alone,  # noqa: F401
     assert_same,
     trainer_of,
+    transformers,
 )
 from tests.torch.test_integrations_alone import (
     Loop,
@@ -130,3 +132,17 @@ def test_a_writer_that_is_paused_while_it_keeps_such_files_displaces_nothing(tmp
     save("a")
     found = [(target / name).read_text() for name in ("trainer_state.json", "head", "tail")]
     assert found == ["b", "own", "own"]
+
+
+@pytest.mark.xfail(reason="Swarmfill's files come later.", raises=ConfigError, strict=True)
+def test_a_copy_that_a_lower_class_makes_of_its_checkpoint_can_be_resumed(group):  # noqa: F811
+    class Own(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            shutil.copytree("out/checkpoint-1", "kept")
+
+    first = trainer_of(group(), max_steps=1)
+    first.__class__ = type("Worker", (Trainer, Own), {})
+    first.train()
+    (second := trainer_of(group(), max_steps=1)).train("kept")
+    assert_same(second.model, first.model)
