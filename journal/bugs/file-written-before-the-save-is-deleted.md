@@ -8,10 +8,10 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** The draft took the place of the earlier folder, of which nothing stayed.
 
-**Fix.** Files that are newer than the earlier `trainer_state.json`, and that the draft lacks, are copied into the draft first. Older ones, such as stale shards, still go.
+**Fix.** Files that [this run has written](checkpoint-inherits-an-earlier-runs-files.md) since the earlier `trainer_state.json`, and that the draft lacks, are copied into the draft first. Older ones, such as stale shards, still go.
 
 **A wrong first fix.** A second reader found that a writer which was paused among those copies, and taken for dead, made its draft again with those files alone. It then put that in the place of its successor's whole checkpoint. The writer now checks its claim after the copies.
 
-**Cost.** One copy of each such file. The rule rests on file times, so a folder that was copied without them may keep a stale file, as it would with `Trainer` alone.
+**Cost.** One copy of each such file. The rule rests on file times.
 
 **Test.** `tests/torch/test_integrations_folders.py::test_a_file_written_just_before_a_save_over_an_earlier_checkpoint_stays`, `tests/torch/test_integrations_folders.py::test_a_writer_that_is_paused_while_it_keeps_such_files_displaces_nothing`

@@ -3,6 +3,7 @@
 import os
 import shutil
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -97,6 +98,7 @@ def test_a_killed_save_is_passed_over_although_save_model_is_replaced(group):  #
 def test_a_file_written_just_before_a_save_over_an_earlier_checkpoint_stays(group):  # noqa: F811
     class Own(Trainer):
         def _save_checkpoint(self, model, trial):
+            time.sleep(0.05)  # File times are coarse.
             Path("out/checkpoint-1").mkdir(parents=True, exist_ok=True)
             Path("out/checkpoint-1/head.pt").write_text(text)
             super()._save_checkpoint(model, trial)
@@ -126,7 +128,7 @@ def test_a_writer_that_is_paused_while_it_keeps_such_files_displaces_nothing(tmp
     (target := tmp_path / "checkpoint-1").mkdir()
     for name in ("trainer_state.json", "head", "tail"):
         (target / name).write_text("own")
-    os.utime(target / "trainer_state.json", (1, 1))
+        time.sleep(0.05)  # File times are coarse.
     usual = shutil.copy2
     monkeypatch.setattr(shutil, "copy2", pause)
     save("a")
@@ -146,3 +148,45 @@ def test_a_copy_that_a_lower_class_makes_of_its_checkpoint_can_be_resumed(group)
     first.train()
     (second := trainer_of(group(), max_steps=1)).train("kept")
     assert_same(second.model, first.model)
+
+
+def train(own, kind=Trainer):
+    trainer = trainer_of(own, max_steps=1)
+    trainer.__class__ = kind
+    trainer.train()
+
+
+def test_files_that_are_copied_in_before_a_save_over_an_earlier_checkpoint_stay(group):  # noqa: F811
+    class Own(Trainer):
+        def _save_checkpoint(self, model, trial):
+            time.sleep(0.05)  # File times are coarse.
+            shutil.copytree("code", "out/checkpoint-1/code")
+            super()._save_checkpoint(model, trial)
+
+    os.mkdir("code")
+    Path("code/model.py").touch()
+    os.utime("code/model.py", (1, 1))
+    train(group())
+    train(group(), Own)
+    assert Path("out/checkpoint-1/code/model.py").exists()
+
+
+def test_a_checkpoint_takes_over_no_weights_of_the_one_that_it_replaces(group):  # noqa: F811
+    train(group())
+    os.utime("out/checkpoint-1/trainer_state.json", (1, 1))  # As after a download.
+    Path("out/checkpoint-1/model.safetensors").rename("out/checkpoint-1/pytorch_model.bin")
+    train(group())
+    assert not Path("out/checkpoint-1/pytorch_model.bin").exists()
+
+
+def test_saving_code_may_use_what_its_save_model_returns(group):  # noqa: F811
+    class Own(Trainer):
+        def save_model(self, output_dir=None, _internal_call=False):
+            super().save_model(output_dir, _internal_call)
+            return Path(output_dir)
+
+        def _save_rng_state(self, output_dir):
+            (self.save_model(f"{output_dir}/average", True) / "note").touch()
+
+    train(group(), Own)
+    assert Path("out/checkpoint-1/average/note").exists()

@@ -227,11 +227,12 @@ class Saving(transformers.Trainer):
         """Has `Trainer` write the folder, and adds Swarmfill's part. False if it is as it was."""
         self._folder, state = folder, self.state
         named, before = state.best_model_checkpoint, in_place.files_in(folder)
-        save_model = self.save_model  # A subclass's may not call this class's.
+        save_model: Callable[..., Any] = self.save_model  # A subclass's may not call this class's.
 
-        def marking(*args: Any, **kwargs: Any) -> None:
-            save_model(*args, **kwargs)
+        def marking(*args: Any, **kwargs: Any) -> Any:
+            result = save_model(*args, **kwargs)
             self._mark_folder()
+            return result
 
         try:
             with mock.patch.object(self, "save_model", marking):
@@ -337,22 +338,26 @@ def _place(draft: folders.Draft, target: Path) -> None:
     if folders.stamp_of(target).replaces(draft.stamp) or draft.rename(target):
         return
     if (target / _STATE).exists():
-        _keep_additions(target, draft.folder)
+        _keep_additions(target, draft)
         draft.finish()  # It raises if this writer was taken for dead meanwhile.
         draft.displace(target)
     else:
         draft.merge(target, last=_STATE)
 
 
-def _keep_additions(earlier: Path, new: Path) -> None:
-    """The program may have written its part of this checkpoint before it had it saved."""
-    found = in_place.files_in(earlier)
-    _, saved_ns = found.get(_STATE, (0, 0))
-    for name, (_, at_ns) in found.items():
-        if at_ns > saved_ns and name != OBJECTS and not (new / name).exists():
-            (new / name).parent.mkdir(parents=True, exist_ok=True)
-            with contextlib.suppress(FileNotFoundError):  # Another writer has displaced it.
-                shutil.copy2(earlier / name, new / name)
+def _keep_additions(earlier: Path, draft: folders.Draft) -> None:
+    """The program may have written its part of this checkpoint before it had it saved.
+
+    It goes by the time of a file's last change of status, which a copy does not take along.
+    """
+    with contextlib.suppress(FileNotFoundError):  # Another writer has displaced it.
+        since_ns = max(draft.stamp.founded_ns, (earlier / _STATE).stat().st_ctime_ns)
+        for name in in_place.files_in(earlier).keys() - {OBJECTS}:
+            new = draft.folder / name
+            with contextlib.suppress(FileNotFoundError):
+                if (earlier / name).lstat().st_ctime_ns > since_ns and not new.exists():
+                    new.parent.mkdir(parents=True, exist_ok=True)
+                    shutil.copy2(earlier / name, new)
 
 
 def _best_by_last(found: list[Path]) -> Path | None:

@@ -1,0 +1,14 @@
+# A file of a killed save counts as a part of the next checkpoint in that folder
+
+Subject: Connectors. Rank 2. Open.
+
+**Found by.** An independent test of the connectors, by a model. 028297a had it too. 15b6992 mended only the resume that follows the kill.
+
+**How it showed.** A hook of a save to one name calls its file by the step, and loads the highest. The worker is killed in the save of step 8. The resumed run saves at step 6, and ends.
+The next resume has the weights of step 8 and the optimizer of step 6, with nothing logged.
+
+**Cause.** None of the program's files is deleted. Once a later save is whole, nothing tells the killed save's file from one that the program has added between saves.
+
+**Tried.** Nothing.
+
+**Test.** `tests/known/test_saving.py::test_a_file_of_a_killed_save_is_no_part_of_the_next_checkpoint` is expected to fail.
