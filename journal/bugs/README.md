@@ -172,6 +172,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
 | 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
+| 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Open |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
 | 4 | [The simulator blames the product for its own operator's choice](simulated-operator-picks-the-wrong-state.md) | Open |
@@ -283,6 +284,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [A joiner of an older release's run loaded the state five times, and then blamed silence](mixed-releases-are-not-named.md) | Fixed |
 | 4 | [A neighbor's ended certificate stopped a sound worker's unit for good](neighbors-expiry-stops-unit.md) | Fixed |
 | 4 | [A pull's draft with a user's number in its name stayed for ever](per-user-draft-is-never-tidied.md) | Fixed |
+| 4 | [On a slow disk, `revoke` can call a standby absent that it has shut out](revoked-standby-absent-on-a-slow-disk.md) | Open |
 | 4 | [Through a name for several hosts, `recover` refused its own operator](recover-through-service-name.md) | Fixed |
 | 4 | [`pull` gave wrong statuses and tracebacks for odd arguments](odd-arguments-give-wrong-status.md) | Fixed |
 | 4 | [`revoke s1` shut out the standby `s1`, and said that no worker had that name](revoked-standby-is-called-absent.md) | Fixed |
@@ -370,7 +372,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [An inner optimizer that takes its reference when it is made decays towards a joiner's random start](joiner-decays-towards-its-random-start.md) | Open |
 | 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
 | 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
+| 2 | [Each sync moved the reference of a wrapper whose rate the trial did not reach](reference-moves-if-the-trial-misses-the-rate.md) | Fixed |
+| 2 | [Each sync moves the reference of an optimizer whose rate is not the `lr` of a group](reference-moves-if-the-rate-is-an-attribute.md) | Open |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
+| 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
 | 2 | [One machine that crashed on any batch had sound samples banned](one-broken-machine-bans-samples.md) | Fixed |
@@ -386,9 +391,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The guard against wild offers holds back a rare sample in a dense model](rare-sample-in-a-dense-model-is-held-back.md) | Fixed |
 | 2 | [The reference of an optimizer that holds the model's parameters moved with the model](untried-optimizers-reference-moves.md) | Fixed |
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Open |
+| 2 | [The trials of an inner optimizer call the program's functions](trial-calls-the-programs-functions.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Open |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
+| 2 | [Under LoRA, master weights in an attribute were accepted, and undid every sync](lora-hides-master-weights-in-an-attribute.md) | Fixed |
 | 2 | [Under `Replica`, the last member's note used a step that no scheduler or hook saw](last-word-skips-a-step.md) | Fixed |
 | 2 | [Under both DiLoCos, an `optimizer.step()` in the loop stepped twice](own-step-under-diloco.md) | Fixed |
 | 2 | [Under plain `DiLoCo` with a 16-bit model, an idle majority held back the only trainer](idle-majority-silences-plain-diloco.md) | Fixed |
@@ -418,7 +425,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound worker with another kind of optimizer was refused for its rate](other-optimizer-refused-by-its-name.md) | Fixed |
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
+| 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
+| 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Open |
 | 3 | [On a GPU, the thread that syncs queues behind the trainer's stream](stuck-stream-holds-up-group.md) | Open |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
 | 3 | [PEFT's LoRA on a mixture's experts ends every worker with a false `NotReproducible`](lora-on-experts-not-reproducible.md) | Open |
@@ -433,6 +442,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [After a reload, a streaming worker's step could go back](reload-takes-step-back.md) | Fixed |
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
+| 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Open |
+| 4 | [One bad sample got workers dropped, if loads were slow and `collate_fn` refused a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
 | 4 | [The joiner of a long table of rates copied it every few hundred steps that it played](table-joiner-copies-it-for-every-mark.md) | Fixed |
@@ -480,13 +491,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled](stand-in-folder-breaks-subclass.md) | Fixed |
 | 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
 | 2 | [A `WeightAveraging` subclass's hook was shown a false step of its last update](average-hook-sees-a-false-step.md) | Fixed |
+| 2 | [A `save_state` before the run is passed over for the hidden copy](save-before-the-run-loses-to-the-copy.md) | Open |
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback cannot call off a checkpoint that is made up between evaluations](made-up-checkpoint-cannot-be-called-off.md) | Open |
+| 2 | [A file of a killed save counts as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Open |
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
+| 2 | [A file that the program had just put in a checkpoint's folder was deleted](file-written-before-the-save-is-deleted.md) | Fixed |
+| 2 | [A file with an old time, a link to a folder or an empty folder is lost when `Trainer` saves over an earlier checkpoint](older-file-is-lost-with-the-earlier-checkpoint.md) | Open |
 | 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
 | 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
+| 2 | [A hook that deletes by a recursive pattern also deletes in the hidden copy](hook-deletes-inside-the-hidden-copy.md) | Open |
 | 2 | [A hook that deletes its own folder deletes the copy, and a kill then leaves no checkpoint](hook-deletes-the-hidden-copy.md) | Open |
+| 2 | [A hook that unlinked its folder's files hid the whole copy](hook-unlinks-the-mark.md) | Fixed |
+| 2 | [A hook that unlinks its folder's files takes a paused writer's mark, and that writer then spoils the checkpoint](hook-unlinks-a-paused-writers-mark.md) | Open |
 | 2 | [A hook's backup of a large or hidden folder was a link to the live one](renamed-large-folder-is-overwritten.md) | Fixed |
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
@@ -494,6 +512,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
 | 2 | [A kill during a save destroyed a folder that a hook had only renamed](killed-writer-loses-renamed-folder.md) | Fixed |
+| 2 | [A kill in a subclass's own part of `_save_checkpoint` leaves a part or a mix that is resumed from](subclass-saves-outside-the-mark.md) | Open |
 | 2 | [A loader that reorders its batches, or changes in a later epoch, passed its trial](loaders-own-order-ignored-again.md) | Fixed |
 | 2 | [A loader that tells its collator the epoch passed its trial](loader-sets-its-collator-unseen.md) | Fixed |
 | 2 | [A loader's `__iter__` that changes its collator from outside goes unseen](loader-changes-outer-state-unseen.md) | Fixed |
@@ -502,8 +521,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A parameter that is not reached through its module is validated without its average](listed-parameter-misses-its-average.md) | Open |
 | 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
 | 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Open |
+| 2 | [A resume loaded a new file of a killed save](new-file-of-a-killed-save-is-loaded.md) | Fixed |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
 | 2 | [A save could overlook another writer, and stamp a mix or go on with no copy](unseen-writer-mixes-a-checkpoint.md) | Fixed |
+| 2 | [A save that a subclass skipped made an earlier run's checkpoint this run's](skipped-save-above-restamps.md) | Fixed |
 | 2 | [A save that a subclass skipped put this run's state in an earlier run's checkpoint](skipped-save-restamps-an-earlier-checkpoint.md) | Fixed |
 | 2 | [A scheduler that an Accelerate loop stepped once in an epoch was stepped at every step](accelerate-epoch-schedule-collapses.md) | Fixed |
 | 2 | [A scheduler that the loop stepped late decayed too early](skipped-scheduler-steps-are-taken.md) | Fixed |
@@ -514,6 +535,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A writer that was paused replaced a log beside the checkpoints with its last line](paused-writer-replaces-appended-file.md) | Fixed |
 | 2 | [A writer that woke after the run was resumed mixed two steps](former-runs-writer-mixes-a-checkpoint.md) | Fixed |
 | 2 | [Accelerate's `optimizer.zero_grad()` did nothing](accelerate-zero-grad-ignored.md) | Fixed |
+| 2 | [Accelerate's numbered checkpoints could not be saved on another disk](numbered-checkpoints-on-another-disk.md) | Fixed |
 | 2 | [Accelerate's order of the data ignored `set_seed`](accelerate-order-ignores-seed.md) | Fixed |
 | 2 | [After a join or a resume, the data set was read under the wrong epoch](trainer-joiner-loads-wrong-epoch.md) | Fixed |
 | 2 | [After a pause, a worker's callback had counted an epoch twice](paused-worker-ends-an-epoch-twice.md) | Fixed |
@@ -544,6 +566,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [With a noisy evaluation, early stopping ended only some workers](early-stopping-splits-the-group.md) | Fixed |
 | 2 | [`GradientAccumulationScheduler` was ignored](lightning-accumulation-schedule-ignored.md) | Fixed |
 | 2 | [`Trainer` ignored a callback's `should_epoch_stop`](trainer-ignores-epoch-stop.md) | Fixed |
+| 2 | [`Trainer`'s checkpoint takes over files of the one that it replaces, and a resume loads them](checkpoint-inherits-an-earlier-runs-files.md) | Fixed |
 | 2 | [`export --force` deleted a program's own `config.json`](export-deletes-own-config.md) | Fixed |
 | 2 | [`export --force` of a LoRA run kept an older model's `config.json`](export-leaves-an-older-models-config.md) | Fixed |
 | 2 | [`export --force` of an adapter or a wrapper deleted a program's own `config.json`](export-deletes-own-config-beside-adapter.md) | Fixed |
@@ -551,6 +574,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`train_loss` was too low on a worker that had missed steps](trainer-train-loss-too-low.md) | Fixed |
 | 3 | [A Lightning joiner died if its first epoch had no batch left for it](joiner-has-no-metric-to-stop-by.md) | Fixed |
 | 3 | [A Lightning replacement did not validate its first epoch, and died for lack of a metric](replacement-skips-an-epochs-validation.md) | Fixed |
+| 3 | [A PEFT run could not be resumed from a checkpoint that had a hidden copy](peft-takes-the-hidden-copy-for-an-adapter.md) | Fixed |
+| 3 | [A `save_model` that did not call its parent's left an unfinished folder with no mark](own-save-model-leaves-no-mark.md) | Fixed |
+| 3 | [A checkpoint that is copied without its file times can be read without the files that were added after its save](copied-checkpoint-is-read-without-added-files.md) | Open |
+| 3 | [A copy of a checkpoint that a lower class makes during the save cannot be resumed](copy-made-inside-a-save-cannot-be-resumed.md) | Open |
 | 3 | [A hook of Accelerate cannot delete a large or hidden folder beside the checkpoint](hook-cannot-delete-a-large-folder.md) | Fixed |
 | 3 | [A last checkpoint that a `Trainer` subclass renames is written again](renamed-checkpoint-is-written-twice.md) | Fixed |
 | 3 | [A loader whose `__iter__` only passes its batches on is refused](passing-loader-is-refused.md) | Fixed |
@@ -565,6 +592,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Another program may read a part or a mix of a checkpoint that the program's own code helps to write](in-place-save-shows-a-mix.md) | Open |
 | 3 | [DTensors on a slice of a mesh could not heal](torchft-sliced-mesh-cannot-heal.md) | Fixed |
 | 3 | [Giving -1 from `on_train_batch_start` spun for ever](lightning-skipped-epoch-spins.md) | Fixed |
+| 3 | [In a checkpoint, a subclass's `save_model` returns `None`](save-model-returns-nothing-in-a-checkpoint.md) | Fixed |
 | 3 | [Lightning's validation by the clock crashed every worker](lightning-validation-by-clock-crashes.md) | Fixed |
 | 3 | [No tool's version was declared or checked](tools-versions-unchecked.md) | Fixed |
 | 3 | [One batch that was None hung two workers](lightning-none-batch-hangs-workers.md) | Fixed |
