@@ -106,3 +106,11 @@ def test_a_link_to_a_folder_that_is_made_before_a_save_over_an_earlier_one_stays
     train(group())
     train(group(), Own)
     assert Path("out/checkpoint-1/data").is_dir()
+
+
+@known("A checkpoint that is written again keeps only this run's files.")
+def test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one(group):  # noqa: F811
+    train(group(), max_steps=2, save_steps=1)
+    Path("out/checkpoint-2/export.gguf").touch()
+    trainer_of(group(), max_steps=2, save_steps=1).train("out/checkpoint-1")
+    assert Path("out/checkpoint-2/export.gguf").exists()

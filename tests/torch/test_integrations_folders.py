@@ -190,3 +190,10 @@ def test_saving_code_may_use_what_its_save_model_returns(group):  # noqa: F811
 
     train(group(), Own)
     assert Path("out/checkpoint-1/average/note").exists()
+
+
+def test_a_finished_run_that_is_started_again_keeps_the_files_in_its_checkpoint(group):  # noqa: F811
+    trainer_of(group(), max_steps=1).train()
+    Path("out/checkpoint-1/export.gguf").touch()
+    trainer_of(group(), max_steps=1).train(True)
+    assert Path("out/checkpoint-1/export.gguf").exists()

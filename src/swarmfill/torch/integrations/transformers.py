@@ -289,7 +289,9 @@ class _Flow(transformers.TrainerCallback):
         self._broken_off = not (self.ran_out or replica.finished())
         is_last = args.max_steps <= 0 and replica.sampler.epoch + 1 >= args.num_train_epochs
         control.should_training_stop = ended or stops or (self._broken_off and is_last)
-        control.should_save |= ended and self.idle and args.save_strategy == "steps"
+        # A founder that has taken no step was resumed from this step's checkpoint.
+        saved = self._trainer.group.founds and self._step == self._trainer._initial_global_step
+        control.should_save |= ended and not saved and self.idle and args.save_strategy == "steps"
 
     def on_train_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         self._trainer.group.end()
