@@ -87,6 +87,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
 | 4 | [A handshake that was given up logged "Fatal error on SSL protocol"](abandoned-handshake-logs-an-error.md) | Fixed |
+| 4 | [A hidden member gets its roles back although later joiners cannot dial it](hidden-mark-lapses-beside-later-joiners.md) | Open |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable pulls three times, and is ranked late](inseparable-apply-pulls-three-times.md) | Open |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
@@ -130,6 +131,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
+| 2 | [A new proposer left one step unchecked, however small the state](new-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
 | 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
@@ -371,11 +373,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [An error in `after_step` ends every worker, and none can save](error-in-apply-loses-state.md) | Open |
 | 2 | [An inner optimizer that takes its reference when it is made decays towards a joiner's random start](joiner-decays-towards-its-random-start.md) | Open |
 | 2 | [An optimizer that kept `param.grad` found the next gradient in it](kept-gradient-is-overwritten.md) | Fixed |
+| 2 | [An outage cost sound samples, if `collate_fn` dropped unreadable ones and needed pairs](one-probe-hides-an-outage-in-pairs.md) | Fixed |
+| 2 | [An outage costs sound samples, if `collate_fn` drops unreadable ones and needs at least two](dropping-collate-that-needs-two-hides-an-outage.md) | Open |
 | 2 | [Both DiLoCos moved the weights that an inner optimizer decays towards](diloco-moves-reference-weights.md) | Fixed |
 | 2 | [Each sync moved the reference of a wrapper whose rate the trial did not reach](reference-moves-if-the-trial-misses-the-rate.md) | Fixed |
 | 2 | [Each sync moves the reference of an optimizer whose rate is not the `lr` of a group](reference-moves-if-the-rate-is-an-attribute.md) | Open |
 | 2 | [FTRL undid every sync, and TRAC learned nothing under streaming](trac-and-ftrl-undo-syncs.md) | Fixed |
 | 2 | [Making a DiLoCo changed the model, if the inner optimizer called a function that wrote to it](trial-steps-the-real-model-through-a-closure.md) | Fixed |
+| 2 | [Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group](put-back-misses-a-function.md) | Open |
 | 2 | [Master weights still undid every sync in an optimizer that could not be tried](untried-optimizer-undoes-syncs.md) | Fixed |
 | 2 | [One NaN sample spoiled the running statistics of a module in `extra` for good](nan-stays-in-teacher-statistics.md) | Fixed |
 | 2 | [One machine that crashed on any batch had sound samples banned](one-broken-machine-bans-samples.md) | Fixed |
@@ -385,6 +390,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [Quantizing moved an embedding's row for padding off zero](zero-gradient-rows-move.md) | Fixed |
 | 2 | [Ranks with unequal shares of a batch count their samples unequally](ranks-weigh-samples-unequally.md) | Open |
 | 2 | [Reads that timed out made a cached outage look like bad samples](timeouts-hide-a-cached-outage.md) | Fixed |
+| 2 | [Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them](slow-weights-pulled-by-an-optimizer-are-accepted.md) | Open |
 | 2 | [Slow weights that the first step makes, and that no trial sees at work, follow no sync](idle-slow-weights-of-the-first-step-stay-behind.md) | Open |
 | 2 | [Slow weights that were idle in a trial pulled the group towards a joiner's random start](idle-slow-weights-pull-to-a-joiners-start.md) | Fixed |
 | 2 | [Streaming did not report a repair that ended inside `save`](streaming-hides-a-reload.md) | Fixed |
@@ -443,7 +449,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [After a restore of 160 workers' leases, each step of the group took over a second](restored-large-run-crawls.md) | Fixed |
 | 4 | [An inner optimizer with strong L2 decay was refused as one that undoes syncs](longer-trial-refuses-l2-decay.md) | Fixed |
 | 4 | [One bad sample costs a worker its step, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-cost-a-worker-its-step.md) | Open |
-| 4 | [One bad sample got workers dropped, if loads were slow and `collate_fn` refused a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Fixed |
+| 4 | [One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample](slow-pairs-are-probed-until-the-worker-is-dropped.md) | Open |
 | 4 | [One death slowed every worker's `apply` for eight rounds](one-death-slows-eight-rounds.md) | Fixed |
 | 4 | [One idle worker of three switched the guard against wild offers off](idle-worker-unguards-wild-one.md) | Fixed |
 | 4 | [The joiner of a long table of rates copied it every few hundred steps that it played](table-joiner-copies-it-for-every-mark.md) | Fixed |
@@ -488,6 +494,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A Lightning hook's look at the training loader shifted `current_epoch`, or ended the run](lightning-look-shifts-the-epoch.md) | Fixed |
 | 2 | [A Lightning joiner may count one validation twice in a program's own callback](lightning-joiner-counts-a-validation-twice.md) | Fixed |
 | 2 | [A Lightning scheduler's `frequency` was counted in steps](lightning-frequency-counts-batches.md) | Fixed |
+| 2 | [A `Trainer` checkpoint that a later run writes again loses the files that were added to it](rewritten-checkpoint-loses-added-files.md) | Open |
 | 2 | [A `Trainer` subclass that kept a copy of its last checkpoint died, and its link dangled](stand-in-folder-breaks-subclass.md) | Fixed |
 | 2 | [A `Trainer` subclass's backup became a link to the new file, and its deletions were undone](stand-in-rename-loses-backup.md) | Fixed |
 | 2 | [A `WeightAveraging` subclass's hook was shown a false step of its last update](average-hook-sees-a-false-step.md) | Fixed |
@@ -499,6 +506,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
 | 2 | [A file that the program had just put in a checkpoint's folder was deleted](file-written-before-the-save-is-deleted.md) | Fixed |
 | 2 | [A file with an old time, a link to a folder or an empty folder is lost when `Trainer` saves over an earlier checkpoint](older-file-is-lost-with-the-earlier-checkpoint.md) | Open |
+| 2 | [A finished `Trainer` run that was started again deleted the files that were added to its last checkpoint](restart-deletes-files-in-the-last-checkpoint.md) | Fixed |
 | 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
 | 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
 | 2 | [A hook that deletes by a recursive pattern also deletes in the hidden copy](hook-deletes-inside-the-hidden-copy.md) | Open |

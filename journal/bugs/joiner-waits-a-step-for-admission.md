@@ -9,6 +9,9 @@ Subject: Group. Rank 4. Open.
 for which the donors then have no room left. At 6.91 s w7 gives up with "no live donor holds all of step 3". It pulls that step again, from
 7.1 to 8.7 s, and is admitted within 0.1 s of that. So it pays for two transfers, and the simulated limit allows for one.
 
+Seed 930025473 is like it, with steps of 0.4 s. One of three joiners is 80 ms from its donors, and begins again twice before its first byte: "no member can describe step 2", and then
+"no live donor holds all of step 5". It takes 3.65 s.
+
 **Tried.** Nothing. The retry is right, and it is 0.04 s over the limit.
 
 **Test.** `tests/known/test_stories.py::test_a_join_among_several_is_quick_although_steps_are_slow`

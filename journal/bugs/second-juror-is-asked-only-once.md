@@ -17,4 +17,7 @@ gradients count only once an audit has compared it.
 
 Neither was kept. No bounded wait can hear every juror that returns, and an unbounded one would strand the last copy.
 
+Seed 930003331 ends the same way by another road. The donor has no link to the right juror, which has dialled the joiner. The joiner still sends every question through the donor.
+That seed passes if the later questions go to another member that the joiner hears. 910006798 does not.
+
 **Test.** `tests/known/test_stories.py::test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked`

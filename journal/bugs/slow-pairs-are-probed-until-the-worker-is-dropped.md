@@ -1,6 +1,6 @@
-# One bad sample got workers dropped, if loads were slow and `collate_fn` refused a single sample
+# One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample
 
-Subject: Training. Rank 4. Fixed.
+Subject: Training. Rank 4. Open.
 
 **Found by** an independent test of the latest fixes, by a model. 028297a did not do it.
 
@@ -8,9 +8,9 @@ Subject: Training. Rank 4. Fixed.
 
 **Cause.** Such a program's [probes](pairing-collate-makes-one-bad-sample-an-outage.md) are whole batches with one new sample each, and six in a row must load. So the failure cost 10.4 loads, and a worker is dropped after six steps' time.
 
-**Fix.** Six samples drawn at random go into one batch. If it loads, and slowly, that is the same evidence as six probes. Otherwise the probes go on as before. Probing with pairs was not built: a `collate_fn` that needs, say, two labels would refuse
+**Tried.** In 3f14296 six samples drawn at random went into one batch. If it loaded, and slowly, that stood for six probes. Probing with pairs was not built: a `collate_fn` that needs, say, two labels would refuse
 many, and that would look like an outage.
 
-**Cost.** One more load in an outage, or where loads are quick. The failure now costs 5.4 loads. No worker was dropped in 5 runs with loads of 1 or 2 s, though [some time is still lost](slow-pairs-cost-a-worker-its-step.md).
+The failure then cost 5.4 loads, and no worker was dropped in 5 runs with loads of 1 or 2 s. But that one probe [hid an outage](one-probe-hides-an-outage-in-pairs.md) and lost sound samples, which is worse, so it was undone.
 
-**Test.** `tests/torch/test_bad_data.py::test_slow_data_in_pairs_is_probed_with_one_batch` and `test_slow_data_in_pairs_hides_no_outage`
+**Test.** `tests/torch/test_bad_data.py::test_slow_data_in_pairs_is_probed_within_six_loads`, which is expected to fail.

@@ -4,9 +4,9 @@ Subject: Training. Rank 4. Open.
 
 **Found by** a rerun of the case of [an earlier bug](slow-pairs-are-probed-until-the-worker-is-dropped.md), by a model.
 
-**How it shows.** The worker misses its deadline, and the batch is tried five times for three. With loads of 1 s the run took 48 s, and 31 s at 028297a. With the bad sample last in its batch, it took 53 s for 46 s. Nothing is lost.
+**How it shows.** Even with the single probe of 3f14296, which was later undone, the worker misses its deadline, and the batch is tried five times for three. With loads of 1 s the run took 48 s, and 31 s at 028297a. With the bad sample last in its batch, it took 53 s for 46 s. Nothing is lost.
 
-**Cause.** Ruling out an outage takes three loads more than at 028297a: two to see that `collate_fn` refuses single samples, and one probe.
+**Cause.** Ruling out an outage takes at least three loads more than at 028297a: two to see that `collate_fn` refuses single samples, and the probes.
 
 **Tried.** One probe for six took the failure from 10.4 loads to 5.4. Asking only one sample whether it loads alone would save another, but [hid an outage](dropping-collate-hides-an-outage.md).
 

@@ -6,7 +6,14 @@ import pytest
 
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
-from tests.simulator.staging import flip, group, next_step, run_briskly_until, take_steps, view
+from tests.simulator.staging import (
+    flip,
+    group,
+    next_step,
+    run_briskly_until,
+    take_steps,
+    view,
+)
 from tests.simulator.test_last_step import slow_down
 from tests.simulator.test_nat import one_open, unheard_standby
 from tests.simulator.test_one_word import LAB
@@ -132,3 +139,8 @@ def test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_sl
     joiner = world.join(Host("out"), ("w0",))
     world.timeline.run(6 * step_s + 20)
     assert joiner.training and not joiner.corrupt
+
+
+@known("Members try only the voters, so nobody renews the mark of a hidden one that has no vote.")
+def test_a_member_stays_hidden_while_later_joiners_cannot_dial_it():
+    play(930017357)

@@ -271,7 +271,7 @@ def test_an_optimizer_that_keeps_an_average_may_read_the_models_settings():
     DiLoCo(model, AveragingByConfig(model, "layers"), inner_steps=4)
 
 
-@known("Ruling out an outage takes three more loads, and a worker's deadline is three steps.")
+@known("Ruling out an outage takes eight more loads, and a worker's deadline is three steps.")
 def test_one_bad_sample_in_slow_pairs_does_not_make_a_worker_miss_its_deadline(monkeypatch):
     dataset = Slow(range(4000))
     second_batch_in_pairs(monkeypatch, dataset)

@@ -11,6 +11,7 @@ from swarmfill.worker import spots
 from swarmfill.worker.credence import Credence
 from tests.simulator.staging import (
     contributors,
+    flip,
     group,
     listen,
     next_step,
@@ -186,3 +187,17 @@ def test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again(sta
     world.timeline.run(60)
     assert "spare" in said("none has a majority" if stable else "differs at step")
     world.settle()
+
+
+def test_the_step_after_a_new_proposers_first_is_audited():
+    world = group("aaaa")  # A hash takes a quarter of a percent of a step.
+    take_steps(world, 8)
+    next_step(world)
+    world.timeline.run(0.05)
+    world.kill(view(world).proposer, silent=True)
+    next_step(world)
+    step = view(world).step
+    world.timeline.run(0.05)
+    flip(world, "w3")
+    take_steps(world, 3)
+    assert "w3" not in contributors(world, step + 1)

@@ -148,13 +148,7 @@ class Loader:
         draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
         fails: list[bool] = []
         spent_s, company = {False: 0.0, True: 0.0}, self._company()
-        draws = [each for each in draws if each not in batch]
-        if len(company) + 1 >= _SOUND_RUN and len(draws) >= _SOUND_RUN:
-            # Each probe would be a whole batch, so one that is slow stands for a run of them.
-            began, filled = time.monotonic(), [*draws[:_SOUND_RUN], *company[_SOUND_RUN - 1 :]]
-            if not self._fails(batch.like(filled)) and time.monotonic() - began > _PROBING_S:
-                return [False] * _SOUND_RUN
-        for index in draws:
+        for index in (each for each in draws if each not in batch):
             began = time.monotonic()
             fails.append(self._fails(batch.like([index, *company])))
             spent_s[fails[-1]] += time.monotonic() - began

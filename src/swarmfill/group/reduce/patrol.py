@@ -38,7 +38,9 @@ class Plan(NamedTuple):
 class Patrol:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._checked_at = self._stepped_at = context.clock.now
+        self._stepped_at = context.clock.now
+        # A new proposer may find its first step's gradients waiting, and decide it at once.
+        self._checked_at = self._stepped_at - context.last_step_s
         self._goals: dict[Member, int] = {}
         """How far the spots must get before they have covered each waiting newcomer's state."""
 
