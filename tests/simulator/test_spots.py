@@ -11,7 +11,6 @@ from swarmfill.worker import spots
 from swarmfill.worker.credence import Credence
 from tests.simulator.staging import (
     contributors,
-    flip,
     group,
     listen,
     next_step,
@@ -198,6 +197,6 @@ def test_the_step_after_a_new_proposers_first_is_audited():
     next_step(world)
     step = view(world).step
     world.timeline.run(0.05)
-    flip(world, "w3")
+    flip(world, "w3", 0)
     take_steps(world, 3)
     assert "w3" not in contributors(world, step + 1)
