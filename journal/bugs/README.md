@@ -506,7 +506,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
 | 2 | [A file that the program had just put in a checkpoint's folder was deleted](file-written-before-the-save-is-deleted.md) | Fixed |
 | 2 | [A file with an old time, a link to a folder or an empty folder is lost when `Trainer` saves over an earlier checkpoint](older-file-is-lost-with-the-earlier-checkpoint.md) | Open |
-| 2 | [A finished `Trainer` run that was started again deleted the files that were added to its last checkpoint](restart-deletes-files-in-the-last-checkpoint.md) | Fixed |
+| 2 | [A finished `Trainer` run that is started again deletes the files that were added to its last checkpoint](restart-deletes-files-in-the-last-checkpoint.md) | Open |
 | 2 | [A folder that was deleted during a save came back empty](deleted-folders-come-back-empty.md) | Fixed |
 | 2 | [A hook of Accelerate replaced a file that it appended to in a folder beside the checkpoint](hook-sees-no-folders-beside-checkpoint.md) | Fixed |
 | 2 | [A hook that deletes by a recursive pattern also deletes in the hidden copy](hook-deletes-inside-the-hidden-copy.md) | Open |

@@ -1,6 +1,6 @@
-# A finished `Trainer` run that was started again deleted the files that were added to its last checkpoint
+# A finished `Trainer` run that is started again deletes the files that were added to its last checkpoint
 
-Subject: Connectors. Rank 2. Fixed.
+Subject: Connectors. Rank 2. Open.
 
 **Found by** an independent test of the connectors, by a model. 028297a kept them.
 
@@ -9,8 +9,11 @@ It takes no step, and the export is gone, with nothing logged.
 
 **Cause.** `on_epoch_end` asked for a checkpoint at the run's end although the worker had taken no step, and [a checkpoint that is written again loses such files](rewritten-checkpoint-loses-added-files.md).
 
-**Fix.** A founder that has taken no step asks for none. A worker that joins at the last step still does, since the writer may have died.
+**Tried.** A founder that has taken no step asks for none, which was kept. I took that for the whole fix, but it mends only one worker that saves by steps. Another independent test lost the files with
+two or three workers (6 of 6), since each joiner asks, and with `save_strategy="epoch"` (4 of 4), where `Trainer` asks. It proposed that the founder note the resumed checkpoint's stamp for the group, and that nobody write over a
+whole folder with that stamp. That has not been through the suite, and was not kept.
 
 **Cost.** A finished run that is resumed into another `output_dir` writes no checkpoint there.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_finished_run_that_is_started_again_keeps_the_files_in_its_checkpoint`
+**Tests.** `tests/torch/test_integrations_folders.py::test_a_finished_run_that_is_started_again_keeps_the_files_in_its_checkpoint` has the part that is mended, and
+`tests/known/test_saving.py::test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again` is expected to fail.

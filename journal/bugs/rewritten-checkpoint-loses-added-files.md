@@ -5,11 +5,11 @@ Subject: Connectors. Rank 2. Open.
 **Found by** an independent test of the connectors, by a model. 028297a kept them.
 
 **How it showed.** The user exports a model into `checkpoint-8`, and then resumes from `checkpoint-4`. When step 8 is saved again the export is gone, with nothing logged. So is a file that a subclass writes
-before each save only if it is not there yet. By reading, a worker that joins a finished run that was started again does the same to the last checkpoint.
+before each save only if it is not there yet.
 
 **Cause.** The draft displaces the earlier folder, and `_keep_additions` keeps only the files that this run has written.
 
 **Tried.** 15b6992 kept the earlier run's later files too, which [brought back its weights](checkpoint-inherits-an-earlier-runs-files.md) in place of this run's adapter. That was undone.
-[The commonest case](restart-deletes-files-in-the-last-checkpoint.md), a restart with no step left, is mended.
+[A restart with no step left](restart-deletes-files-in-the-last-checkpoint.md) is mended only in part.
 
 **Test.** `tests/known/test_saving.py::test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one`

@@ -114,3 +114,11 @@ def test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one(group)
     Path("out/checkpoint-2/export.gguf").touch()
     trainer_of(group(), max_steps=2, save_steps=1).train("out/checkpoint-1")
     assert Path("out/checkpoint-2/export.gguf").exists()
+
+
+@known("The last checkpoint is asked for again at the epoch's end, and keeps this run's files.")
+def test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again(group):  # noqa: F811
+    train(group(), save_strategy="epoch")
+    Path("out/checkpoint-1/export.gguf").touch()
+    trainer_of(group(), max_steps=1, save_strategy="epoch").train(True)
+    assert Path("out/checkpoint-1/export.gguf").exists()
