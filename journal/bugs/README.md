@@ -132,8 +132,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
 | 2 | [A new proposer left one step unchecked, however small the state](new-proposer-skips-an-audit.md) | Fixed |
+| 2 | [A new proposer that has just caught up leaves one step unchecked](caught-up-proposer-skips-an-audit.md) | Open |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
+| 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Open |
 | 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
 | 2 | [A standby that cannot reach the proposer keeps a flipped bit for a minute](unheard-standby-is-repaired-late.md) | Open |
 | 2 | [A standby that could not reach the proposer kept a flipped bit for ever](unheard-standby-keeps-a-flip.md) | Fixed |
