@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import numbers
 import os
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
@@ -202,3 +203,9 @@ def _blaming(setting: str) -> Iterator[None]:
         wrong = _WrongSettingError(f"The setting {setting} is wrong: {error}")
         wrong.setting = setting
         raise wrong from None
+
+
+def require_whole(name: str, value: int, least: int, most: int = 1 << 31) -> int:
+    if not isinstance(value, numbers.Integral) or not least <= int(value) <= most:
+        raise ConfigError(f"{name} must be a whole number from {least} to {most}, not {value!r}")
+    return int(value)

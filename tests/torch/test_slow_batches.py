@@ -7,10 +7,10 @@ import pytest
 import torch
 
 from swarmfill import Sampler, Update
+from swarmfill.outer import dealer
+from swarmfill.outer.header import Header
+from swarmfill.outer.outcome import Outcome
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
-from swarmfill.torch.streaming import dealer
-from swarmfill.torch.streaming.header import Header
-from swarmfill.torch.streaming.synced import Outcome
 from swarmfill.worker import blame
 from tests.torch.support import together
 

@@ -22,10 +22,10 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
+from swarmfill.outer.header import Header
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, last_word
 from swarmfill.torch.local import delegate
 from swarmfill.torch.streaming import diloco, syncer
-from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.pace import Pace
 from swarmfill.torch.streaming.rule import Rule, shift
 from tests.torch.support import Net, bits, loss_of, replicated, sum_of_rows, together

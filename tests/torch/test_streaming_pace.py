@@ -5,9 +5,9 @@ import torch
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.streaming.live import Live
 from swarmfill.torch.streaming.pace import GRACE_S, NEAR_S, Pace
-from swarmfill.torch.streaming.schedule import Schedule
 
 
 @settings(derandomize=True, database=None, deadline=None)

@@ -16,7 +16,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from swarmfill.config import Config
+from swarmfill.config import Config, require_whole
 from swarmfill.torch import optim, stepping
 from swarmfill.torch.caller import Caller, Offer, Round
 from swarmfill.torch.components import Stateful
@@ -28,7 +28,6 @@ from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.memory import zeros
-from swarmfill.torch.numbers import require_whole
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
 from swarmfill.torch.vector import Vector

@@ -15,9 +15,12 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
-from swarmfill.config import Config
+from swarmfill.config import Config, require_whole
 from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.net import forks
+from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.header import Header
+from swarmfill.outer.schedule import Schedule
 from swarmfill.torch import padding
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
@@ -25,14 +28,10 @@ from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.names import accept_plain_names
-from swarmfill.torch.numbers import require_whole
 from swarmfill.torch.ranks.spread import SpreadLive
 from swarmfill.torch.ranks.team import open_model
-from swarmfill.torch.streaming.dealer import Dealer
-from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.live import Live
 from swarmfill.torch.streaming.rule import Rule
-from swarmfill.torch.streaming.schedule import Schedule
 from swarmfill.torch.streaming.synced import Synced
 from swarmfill.torch.streaming.syncer import News, Syncer, Work
 from swarmfill.worker import api

@@ -3,41 +3,23 @@
 from __future__ import annotations
 
 import logging
-import math
 import threading
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 
+from swarmfill.outer.header import Header
+from swarmfill.outer.outcome import Outcome
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.momentum import for_group
 from swarmfill.torch.quantizer import blocks_in
-from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.rule import Rule
 from swarmfill.worker.results import Update
 
 log = logging.getLogger(__name__)
-
-
-class Outcome(NamedTuple):
-    """Of one step of the group."""
-
-    sync: int | None
-    """None if no trainer had reached the coming sync, so that nothing changed."""
-    headers: Mapping[str, Header]
-
-    @property
-    def contributors(self) -> tuple[str, ...]:
-        return tuple(name for name, header in self.headers.items() if header.weight)
-
-    @property
-    def loss(self) -> float:
-        known = [each for each in self.headers.values() if each.weight and math.isfinite(each.loss)]
-        weight = sum(each.weight for each in known)
-        return sum(each.weight * each.loss for each in known) / weight if known else math.nan
 
 
 class Synced:

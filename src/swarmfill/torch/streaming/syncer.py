@@ -15,14 +15,15 @@ from typing import NamedTuple
 import msgspec
 import torch
 
+from swarmfill.outer.dealer import Hand
+from swarmfill.outer.header import Header
+from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.streaming import rule
-from swarmfill.torch.streaming.dealer import Hand
-from swarmfill.torch.streaming.header import Header
 from swarmfill.torch.streaming.pace import Pace
-from swarmfill.torch.streaming.schedule import Schedule
-from swarmfill.torch.streaming.synced import Outcome, Synced
+from swarmfill.torch.streaming.synced import Synced
 from swarmfill.worker import api, blame
 from swarmfill.worker.leases import Lease
 

@@ -5,8 +5,8 @@ from __future__ import annotations
 import math
 from dataclasses import dataclass
 
+from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
-from swarmfill.torch.numbers import require_whole
 
 
 @dataclass(frozen=True)

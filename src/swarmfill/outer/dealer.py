@@ -5,8 +5,8 @@ from __future__ import annotations
 from time import monotonic
 from typing import NamedTuple
 
-from swarmfill.torch.streaming.schedule import Schedule
-from swarmfill.torch.streaming.synced import Outcome
+from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.schedule import Schedule
 from swarmfill.worker.carrying import Ledger
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.lending import Lender
