@@ -54,6 +54,7 @@ _TIME, _SCALE = click.FloatRange(0, 1e6), click.FloatRange(1e-6, 1000)
     help="Multiplies only the rates between a joiner and its neighbors.",
 )
 @click.option("--joiner-gbps", type=_SCALE, default=_DEFAULT.joiner_gbps, help="A joiner's NIC.")
+@click.option("--workload", type=click.Choice(["streaming"]), help="Each step rewrites one part.")
 @click.option("--dense", is_flag=True, help="Change every word of the state at each step.")
 @click.option(
     "-o",

@@ -31,6 +31,7 @@ TIME = click.FloatRange(0, 1e10)
 @click.option("--state-bytes", default=300e6, type=BYTES)
 @click.option("--tensors", default=600, type=click.IntRange(1, 1_000_000))
 @click.option("--update-bytes", default=262144, type=BYTES)
+@click.option("--workload", type=click.Choice(["streaming"]), help="Each step rewrites one part.")
 @click.option("--dense", is_flag=True, help="Each step changes every word.")
 @click.option("--parts/--no-parts", default=True, help="Declare each tensor as a part.")
 @click.option("--reduction", default="mean", type=click.Choice(["mean", "gather"]))
@@ -56,12 +57,16 @@ def worker(history: BinaryIO, **given: Any) -> None:
     """
     from swarmfill.lab import report, solo
     from swarmfill.lab.trainer import Job
-    from swarmfill.lab.workload import Workload
+    from swarmfill.lab.workload import STREAMING_PARTS, Workload
 
     if (given["role"] == "found") == bool(given["neighbors"]):
         raise ConfigError("A founder has no --neighbor, and every other role needs one.")
+    if given["workload"]:
+        if given["dense"]:
+            raise ConfigError("--dense changes every part at each step, so it has no --workload.")
+        given |= {"tensors": STREAMING_PARTS, "parts": True}
     if not given["state_bytes"] >= 4 * given["tensors"] or math.isnan(given["update_bytes"]):
-        raise ConfigError(f"--state-bytes is too small for {given['tensors']} fp32 tensors.")
+        raise ConfigError(f"--state-bytes is too small for {given['tensors']} tensors.")
     config = Config(
         **_pick(given, "credentials listen advertise neighbors region discovery shards"),
         wanted_size=given["wanted_size"],
@@ -74,6 +79,7 @@ def worker(history: BinaryIO, **given: Any) -> None:
         compute_ms=given["step_ms"] / 2 if given["compute_ms"] is None else given["compute_ms"],
         workload=Workload(
             **_pick(given, "seed tensors dense parts reduction"),
+            streaming=given["workload"] == "streaming",
             state_bytes=int(given["state_bytes"]),
             update_bytes=int(given["update_bytes"]),
         ),

@@ -78,10 +78,11 @@ class Cast:
         self._workload = Workload(
             seed=scenario.seed,
             state_bytes=scenario.state_bytes,
-            tensors=scenario.tensors,
+            tensors=scenario.tensor_count,
             update_bytes=scenario.update_bytes,
+            streaming=scenario.workload == "streaming",
             dense=scenario.dense,
-            parts=scenario.parts,
+            parts=scenario.has_parts,
             reduction=scenario.reduction,
             state_file=str(options.state_file.resolve()) if options.state_file else None,
         )

@@ -21,6 +21,8 @@ DONORS = {
 """Each donor's region, its share of the joiner's bandwidth, and its round trip in ms."""
 FEWEST_DONORS = 3
 STATE_BYTES = 300_000_000
+STATE_PER_UPDATE = 730
+"""As in a 7B model under streaming DiLoCo: 27 GB of state, and 37 MB in each sync."""
 TRANSFER_S = 1.2
 """The links are set so that the transfer takes about this long: enough to watch."""
 GBPS_PER_CORE = 0.25
@@ -42,7 +44,7 @@ def is_over(run: Run) -> bool:
 def plan(cores: int, free_bytes: int, file_size: tuple[int, int] | None = None) -> Demo:
     """`file_size` is the bytes and tensors of a real model, which cannot be made smaller."""
     most_gbps = GBPS_PER_CORE * cores
-    full_bytes, tensors = file_size or (STATE_BYTES, 600)
+    full_bytes, tensors = file_size or (STATE_BYTES, None)
     state_bytes, count = full_bytes, min(len(DONORS), max(4, cores))
     if not file_size:
         room_bytes = (0.8 * free_bytes / (count + 1) - WORKER_BYTES) / 3
@@ -63,8 +65,9 @@ def plan(cores: int, free_bytes: int, file_size: tuple[int, int] | None = None) 
         name="demo",
         seed=1,
         state_bytes=state_bytes,
+        workload=None if file_size else "streaming",
         tensors=tensors,
-        update_bytes=16384,
+        update_bytes=16384 if file_size else state_bytes // STATE_PER_UPDATE,
         step_ms=400,
         duration_ms=30_000 + 3 * 8e-6 * state_bytes / gbps,
         hosts=(

@@ -4,6 +4,7 @@ import itertools
 import math
 import random
 from dataclasses import dataclass
+from typing import Literal
 
 from swarmfill.errors import ConfigError
 from swarmfill.lab import scenario as model
@@ -32,6 +33,7 @@ class Recipe:
     churn: float = 0.0  # the chance, for each join, that a member leaves meanwhile
     faults: float = 0.0  # the chance, for each join or burst, that a fault hits one of its donors
     rate_scale: float = 1.0  # multiplies every rate, to go with a smaller state
+    workload: Literal["streaming"] | None = None
     dense: bool = False
     parts: bool = True
     apply_ms: float = 0.0
@@ -85,6 +87,7 @@ class _Draw:
             update_bytes=recipe.update_bytes,
             step_ms=recipe.step_ms,
             duration_ms=now_ms + _SETTLE_MS,
+            workload=recipe.workload,
             dense=recipe.dense,
             parts=recipe.parts,
             apply_ms=recipe.apply_ms,

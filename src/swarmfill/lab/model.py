@@ -115,6 +115,9 @@ class Model:
     def probe_digest(self) -> str:
         return self._visit_probes(None)
 
+    def begin_rest_digest(self, threads: int) -> Callable[[], str]:
+        return lambda: self.rest_digest(threads)
+
     def rest_digest(self, threads: int) -> str:
         """Sparse steps may go on meanwhile, since they change nothing that this reads."""
 

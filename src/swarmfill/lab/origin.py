@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill.errors import ConfigError
-from swarmfill.lab.workload import Workload
+from swarmfill.lab.workload import STREAMING_PARTS, Workload
 
 CHUNK_BYTES = 4 << 20
 """With less, threads spend their time handing over the interpreter lock."""
@@ -62,6 +62,29 @@ class Drawn:
         values *= np.repeat(self._spreads[first : last + 1], lengths)
 
 
+class DrawnParts:
+    """Equal parts, each a row of bfloat16 weights and a row of their momentum."""
+
+    def __init__(self, workload: Workload) -> None:
+        self._workload = workload
+        self._row = row = workload.state_bytes // (4 * STREAMING_PARTS)
+        self.places = [
+            Place(
+                f"p{part:03}", NUMPY_TYPES["BF16"], (2, row), 4 * row * part, 4 * row * (part + 1)
+            )
+            for part in range(STREAMING_PARTS)
+        ]
+
+    def fill(self, chunk: NDArray[np.uint8], start: int) -> None:
+        """The chunk lies within one part."""
+        generator = self._workload.generator("state", start)
+        values = generator.standard_normal(len(chunk) // 2, np.float32)
+        weights = max(0, self._row - start // 2 % (2 * self._row))
+        values[:weights] *= SPREADS[0]
+        values[weights:] *= SPREADS[1]
+        chunk.view("<u2")[:] = values.view("<u2")[1::2]
+
+
 class _Entry(msgspec.Struct):
     dtype: str
     shape: tuple[int, ...]
@@ -105,5 +128,7 @@ def _place(name: str, entry: _Entry) -> Place:
     return Place(name, NUMPY_TYPES.get(entry.dtype, "uint8"), shape, start, end)
 
 
-def origin_of(workload: Workload) -> Drawn | Stored:
+def origin_of(workload: Workload) -> Drawn | DrawnParts | Stored:
+    if workload.streaming:
+        return DrawnParts(workload)
     return Stored(workload.state_file) if workload.state_file else Drawn(workload)

@@ -12,6 +12,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from swarmfill.errors import ConfigError
+from swarmfill.lab.workload import STREAMING_PARTS
 
 MAX_FILE_BYTES = 16 << 20
 MAX_HOSTS = 1000
@@ -132,7 +133,8 @@ class Scenario(_Strict, frozen=True, kw_only=True):
     name: Annotated[str, Meta(max_length=200)] = "scenario"
     seed: int = 0
     state_bytes: Size
-    tensors: Annotated[int, Meta(ge=1, le=1_000_000)]
+    workload: Literal["streaming"] | None = None
+    tensors: Annotated[int, Meta(ge=1, le=1_000_000)] | None = None
     update_bytes: Size
     step_ms: Milliseconds
     duration_ms: Annotated[float, Meta(gt=0, le=1e9)]
@@ -145,6 +147,14 @@ class Scenario(_Strict, frozen=True, kw_only=True):
     regions: tuple[Link, ...] = ()
     links: tuple[Link, ...] = ()
     events: tuple[Event, ...] = ()
+
+    @property
+    def tensor_count(self) -> int:
+        return self.tensors if self.tensors and not self.workload else STREAMING_PARTS
+
+    @property
+    def has_parts(self) -> bool:
+        return self.parts or self.workload == "streaming"
 
     def host(self, name: str) -> Host:
         return next(host for host in self.hosts if host.name == name)
@@ -238,8 +248,12 @@ def _check(scenario: Scenario) -> None:
         raise ConfigError("no host is a `member`, so there is no group to join")
     if not next(host for host in scenario.hosts if host.member).dialable:
         raise ConfigError("the first `member` founds the run, so it must be `dialable`")
-    if scenario.state_bytes < 4 * scenario.tensors:
-        raise ConfigError(f"`state_bytes` is too small for {scenario.tensors} fp32 tensors")
+    if not (scenario.tensors or scenario.workload):
+        raise ConfigError("it needs `tensors` or a `workload`")
+    if scenario.workload and scenario.dense:
+        raise ConfigError("`dense` changes every part at each step, so it cannot have a `workload`")
+    if scenario.state_bytes < 4 * scenario.tensor_count:
+        raise ConfigError(f"`state_bytes` is too small for {scenario.tensor_count} tensors")
     known = set(names)
     for section, entries in ("regions", scenario.regions), ("links", scenario.links):
         for a, b in _repeated((min(x.a, x.b), max(x.a, x.b)) for x in entries):

@@ -18,8 +18,9 @@ class Schedule(NamedTuple):
     """So many steps come before the next that leaves the arrays alone, as after an overflow."""
 
     def change(self, update_digest: str) -> Change:
-        if not self.until_skip:
-            return Change()
+        return self.unskipped(update_digest) if self.until_skip else Change()
+
+    def unskipped(self, update_digest: str) -> Change:
         return Change.of(digest_of([f"{update_digest} {self.rate}".encode()]))
 
     def next(self) -> Schedule:

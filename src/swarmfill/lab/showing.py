@@ -27,10 +27,10 @@ def show(state_file: Path | None) -> Report:
     scenario, scaled_down = demo.plan(
         cores(), free_bytes, (places[-1].end, len(places)) if places else None
     )
-    source = f" from {state_file.name}" if state_file else ""
+    shape = f"tensors from {state_file.name}" if state_file else "parts, and sync one at each step"
     console.print(
         f"{len(scenario.links)} workers train on {scenario.state_bytes / 1e6:,.0f} MB in "
-        f"{scenario.tensors} tensors{source}.\nA new one joins from all of them at once.",
+        f"{scenario.tensor_count} {shape}.\nA new one joins from all of them at once.",
         style="bold",
     )
     if scaled_down:

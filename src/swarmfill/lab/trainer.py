@@ -21,6 +21,7 @@ from swarmfill.lab.change import Change
 from swarmfill.lab.division import Scope
 from swarmfill.lab.history import Account, Hashed, Occasion, Record, Role, now_s
 from swarmfill.lab.model import Model
+from swarmfill.lab.streaming import StreamingModel
 from swarmfill.lab.workload import Defect, Flaw, Gradients, Workload, digest_of
 
 MEASURE_EVERY_S = 0.5
@@ -49,7 +50,12 @@ class Trainer:
 
     def __init__(self, job: Job, record: Callable[[Record], None]) -> None:
         self._job, self._record = job, record
-        self._model = Model(job.workload, blank=job.role in ("join", "standby"))
+        blank = job.role in ("join", "standby")
+        self._model: Model | StreamingModel = (
+            StreamingModel(job.workload, blank)
+            if job.workload.streaming
+            else Model(job.workload, blank)
+        )
         self._gradients = Gradients(job.workload)
         self._gradients.of(job.host, 0)
         self._changing = threading.Condition()
@@ -250,7 +256,8 @@ class Trainer:
         """Starts on the probes, which the next step waits for. Returns the longer part."""
         began_s, step, model = now_s(), self._model.step, self._model
         probing = self._probing = self._prober.submit(model.probe_digest)
-        return lambda: Hashed(step, occasion, began_s, probing.result(), model.rest_digest(threads))
+        rest = model.begin_rest_digest(threads)
+        return lambda: Hashed(step, occasion, began_s, probing.result(), rest())
 
     def _collect_hash(self) -> None:
         if self._hashing and self._hashing.done():

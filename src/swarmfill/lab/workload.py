@@ -16,6 +16,8 @@ PERIOD_WORDS = 65_521
 LARGEST_VALUE = 1024
 """Sums of up to 16,384 such whole numbers are exact in float32, in any order."""
 
+STREAMING_PARTS = 100
+
 Flaw = Literal["nan", "length"]
 Defect = Literal["apply", "length", "inseparable"]
 """What is wrong with a worker's program: its step, the length of all its gradients, or only its
@@ -27,6 +29,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     state_bytes: int
     tensors: int
     update_bytes: int
+    streaming: bool = False
+    """Each step rewrites the next part. `tensors`, `dense` and `parts` then say nothing."""
     dense: bool = False
     parts: bool = True
     reduction: Literal["mean", "gather"] = "mean"

@@ -136,7 +136,7 @@ class Conditions:
 
     def _bytes_of_one_step(self, join: Join) -> int:
         """The most that the donors must hold at once: the largest part, if the join can roll."""
-        if not self._scenario.parts or join.shards is not None or join.defect:
+        if not self._scenario.has_parts or join.shards is not None or join.defect:
             return self._scenario.state_bytes
         edges = Division(origin_of(self._run.histories[0].workload).places).edges
         return int(np.diff(edges).max())

@@ -101,7 +101,7 @@ def _used_by_spell(run: Run, history: History) -> Iterator[list[Offered]]:
 
 def _window_steps(stage: Stage) -> int:
     scenario = stage.scenario
-    hash_s = scenario.state_bytes / HASH_BYTES_PER_S + scenario.tensors * HASH_TENSOR_S
+    hash_s = scenario.state_bytes / HASH_BYTES_PER_S + scenario.tensor_count * HASH_TENSOR_S
     hash_s *= STARVED_FACTOR if stage.machine_limited else 1
     steps = 1000 * hash_s / AUDIT_SHARE / max(scenario.step_ms, 1)
     return 0 if steps <= 1 else math.ceil(steps) + 1

@@ -7,6 +7,7 @@ import math
 import statistics
 from collections.abc import Callable, Iterator
 
+from swarmfill.lab import streaming
 from swarmfill.lab.checker.findings import Finding, Promise, Unjudged, Violation
 from swarmfill.lab.checker.reference import recompute
 from swarmfill.lab.history import (
@@ -138,14 +139,16 @@ def _expected(run: Run, updates: list[str]) -> tuple[dict[int, str], dict[int, s
     """The probes' and the rest's digests by step. Past a step that no history holds, nothing
     can be recomputed, and what most trainers found stands in."""
     hashed = [record for history in run.histories for record in history.all(Hashed)]
-    probes, rests = recompute(run.histories[0].workload, updates, {each.step for each in hashed})
+    workload = run.histories[0].workload
+    digests = streaming.recompute if workload.streaming else recompute
+    probes, rests = digests(workload, updates, {each.step for each in hashed})
     for step, appliers in run.applied.items():
         if step not in probes:
             probes[step] = statistics.mode([x.probes for _, x in appliers if x.probes] or [""])
-    dense = run.histories[0].workload.dense
+    rest_changes = workload.dense or workload.streaming
     for record in hashed:
         probes.setdefault(record.step, record.probes)
         if record.step not in rests:
-            peers = (each.rest for each in hashed if each.step == record.step or not dense)
+            peers = (each.rest for each in hashed if each.step == record.step or not rest_changes)
             rests[record.step] = statistics.mode(peers)
     return probes, rests
