@@ -1,7 +1,20 @@
+import tempfile
+
 import pytest
 
 from swarmfill.transfer.fetch import steps
 from tests.cli.site import Site
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_temporary_folder():
+    """Workers that tests kill leave their rescue files. The path is short, for Unix sockets."""
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setenv("TMPDIR", folder)
+        yield
 
 
 @pytest.fixture

@@ -1,13 +1,13 @@
 # A notice goes unheard while `batches` waits for the data's storage
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test under load, by a model, 3 times of 3.
 
-**How it shows.** The data set fails at every read, and SIGTERM comes. `batches` goes on trying for up to 300 s, so that worker saves nothing
-unless the storage is back in time.
+**How it showed.** The data set failed at every read, and SIGTERM came. `batches` went on trying for up to 300 s, so that worker saved nothing
+unless the storage was back in time.
 
-**Cause.** The loader's wait knows nothing of the notice.
+**Cause.** The program saves only once `batches` gives it control, and the loader's wait knew nothing of the notice.
 
 **Tried, and undone.** a9585ae ended the wait, and `batches` with it, once the notice was overdue. An independent test of that change, by a model, found three new bugs:
 
@@ -17,8 +17,7 @@ unless the storage is back in time.
 | A fresh notice came during an outage, in a connector. | It passed for the epoch's end. Lightning wrote an end-of-epoch checkpoint, and the resumed run trained 120 of 150 batches. Accelerate raised, and saved nothing. |
 | Only rank 1 had the notice. | A sound batch was marked as faulty twice. |
 
-Two of these are silent wrong answers, which is worse than a missed save. A fix has to tell the program, each connector and every rank that the
-loop has ended for a notice and not for the data.
+**Fix.** The wait goes on, and the worker writes a [rescue file](../rescue-file.md) once the notice is overdue.
 
-**Tests.** `tests/torch/test_notice.py::test_a_notice_ends_the_wait_for_the_storage` is expected to fail.
-`test_an_outage_after_a_notice_does_not_pass_for_the_end_of_the_data` beside it guards against the first row.
+**Tests.** `tests/torch/test_notice.py::test_a_notice_during_the_wait_for_the_storage_leaves_a_rescue_file`, and
+`test_an_outage_after_a_notice_does_not_pass_for_the_end_of_the_data` beside it.

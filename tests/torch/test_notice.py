@@ -17,6 +17,7 @@ from swarmfill.group import events
 from swarmfill.torch import loader
 from swarmfill.worker import notice, saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
+from tests.worker.test_rescue import rescue_files
 
 
 def listen():
@@ -233,24 +234,39 @@ class Fleeting:
         return index
 
 
-def in_an_outage(config, scheme, layout, path):
-    loader.OUTAGE_S = 3.0
-    job, noticed, notice.WAIT_S = Job(scheme, layout, length=4000), listen(), 0.1
+def in_an_outage(config, scheme, layout, folder):
+    """The storage stays away, and the machine is taken once there is a file, or after a minute."""
+    os.environ["TMPDIR"], loader.OUTAGE_S = str(folder), 300.0
+    job, _, notice.WAIT_S = Job(scheme, layout, length=4000), listen(), 0.1
+
+    def preempt():
+        time.sleep(0.5)
+        os.kill(os.getpid(), signal.SIGTERM)
+        deadline = time.monotonic() + 60
+        while not rescue_files(folder) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        die()
+
     with job.replica.found(config) as worker:
         for count, batch in enumerate(worker.batches(data := Fleeting())):
             job.step(worker, batch)
             if count == 8:
                 data.away = True
-                threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGTERM)).start()
-        assert noticed.is_set() and not job.sampler.skipped
-        return worker.save(path)
+                threading.Thread(target=preempt, daemon=True).start()
 
 
-@pytest.mark.xfail(reason="The wait for the storage does not look at the notice.", strict=True)
+def restored_progress(scheme, path):
+    job = Job(scheme, "plain", length=4000)
+    step = swarmfill.restore(job.replica.state, path)
+    return step > 0, job.sampler.first_open() > 0, job.sampler.skipped
+
+
 @pytest.mark.parametrize(("scheme", "ranks"), [*((each, 1) for each in SCHEMES), ("streaming", 2)])
-def test_a_notice_ends_the_wait_for_the_storage(lab, scheme, ranks):
-    layout, path = "ddp" if ranks > 1 else "plain", lab.folder / "saved"
-    assert lab.run(ranks, in_an_outage, lab.config("a"), scheme, layout, path) == [path] * ranks
+def test_a_notice_during_the_wait_for_the_storage_leaves_a_rescue_file(lab, scheme, ranks):
+    layout = "ddp" if ranks > 1 else "plain"
+    lab.ends(lab.start(ranks, in_an_outage, lab.config("a"), scheme, layout, lab.folder))
+    [path] = rescue_files(lab.folder)
+    assert lab.run(1, restored_progress, scheme, path) == [(True, True, 0)]
 
 
 def through_an_outage(config):

@@ -193,6 +193,9 @@ class Training(ABC):
     def save(self, core: api.Worker, path: Path | str) -> Path:
         return core.save(path)
 
+    def review_rescue(self, core: api.Worker) -> None:
+        core._engine.rescue.review()
+
     @abstractmethod
     def update_bytes(self) -> int: ...
 
@@ -214,6 +217,7 @@ class Worker:
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
         handled.note_beginning()
+        core._reviews_rescue = False
         self._closed = False
         self._commits = 0
         self._seen = Seen()
@@ -266,7 +270,11 @@ class Worker:
         loader = Loader(sampler, dataset, options, seen=self._seen)
         return self._batches(sampler, loader.load)
 
-    def _batches(self, sampler: Sampler, load: Callable[[int, int, int], Any]) -> Iterator[Any]:
+    def _batches(self, sampler: Sampler, read: Callable[[int, int, int], Any]) -> Iterator[Any]:
+        def load(*place: int) -> Any:
+            with self.core._engine.rescue.waiting():
+                return read(*place)
+
         while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
             self._deals, self._between_batches = True, False
@@ -307,6 +315,8 @@ class Worker:
             self.close()
             raise
         self.core._trains_on()
+        if self.core._engine.rescue.is_due and not self._training.finished():
+            self._training.review_rescue(self.core)
         self._commits += 1
         self._dealt_for = self._in_hand = None
         self._between_batches = self._deals
@@ -348,13 +358,15 @@ class Worker:
         error, batch, self._in_hand = handled.own(sys.exception()), self._in_hand, None
         if not isinstance(error, Exception) or isinstance(error, SwarmfillError):
             batch = None
+        self.core._engine.note_ending()
         if batch:
             log.error("%s ends this worker on the samples %s.", type(error).__name__, list(batch))
         # Among ranks, the error may be only that another has been killed.
         alone = not (torch.distributed.is_available() and torch.distributed.is_initialized())
         if batch and alone:
             self.core.bid_farewell(batch.seed)
-        elif self._between_batches:  # Any way out of a batch, even a quiet one, may be its fault.
+        elif self._between_batches or not self._training.sampler:
+            # Any way out of a sampler's batch, even a quiet one, may be that batch's fault.
             self.core.bid_farewell(None)
         closed, self._closed = self._closed, True
         with contextlib.ExitStack() as stack:

@@ -92,6 +92,8 @@ class Worker(_Peer):
 
     _polled: Sequence[tuple[Sampler, int]] = ()
     """The state's samplers, each with its `reads` when a `poll` last moved this worker on."""
+    _reviews_rescue = True
+    """False under an adapter, which does that on its trainer's thread."""
 
     @property
     def ranked(self) -> bool:
@@ -144,6 +146,7 @@ class Worker(_Peer):
             raise ValueError(f"The group cannot use this gradient: {result.reason}.")
         if result.used:
             self._engine.note_used(began_s)
+        self._review_rescue()
         return result
 
     def poll(self) -> Commit | None:
@@ -157,6 +160,7 @@ class Worker(_Peer):
             owners = restoring.owners_in(self._state)
             samplers = (each for each in owners if isinstance(each, Sampler))
             self._polled = [(each, each.reads) for each in samplers if each.reads]
+            self._review_rescue()
         return result
 
     def _poll(self) -> Commit | None:
@@ -181,6 +185,10 @@ class Worker(_Peer):
         with contextlib.suppress(Paused):
             self._engine.resume(wait)
         return Commit(life.step, False, (), life.pulls > pulls)
+
+    def _review_rescue(self) -> None:
+        if self._reviews_rescue:
+            self._engine.rescue.review()
 
     def _tell_overdue(self, names: Iterable[str]) -> None:
         """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
@@ -227,6 +235,7 @@ class Standby(_Peer):
             self.promote()
         else:
             self._engine.finish_join()
+            self._engine.rescue.review()
         finally:
             self._signal.release()
         return Worker(self._engine, self._state)

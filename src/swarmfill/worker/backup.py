@@ -13,9 +13,10 @@ import mmap
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from io import BufferedRandom
 from pathlib import Path
+from typing import TypeVar
 
 import xxhash
 
@@ -27,6 +28,8 @@ from swarmfill.transfer.store import store_of
 from swarmfill.worker import headroom
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 CHUNK_BYTES = 256 << 20
 """Free memory is looked at this often, since other workers on the host may be copying too."""
@@ -172,8 +175,25 @@ def _allocate(size: int, spare_bytes: int) -> mmap.mmap | None:
     return memory
 
 
+def new_folder(size: int, prefix: str) -> Path:
+    """Makes a private one where a repair's copy of that size would go."""
+    return _on_first_disk(size, lambda disk: Path(tempfile.mkdtemp("", prefix, disk.resolve())))
+
+
 def _open_file(size: int) -> BufferedRandom:
-    """In the first folder that is on a disk, and has room."""
+    def open_in(folder: Path) -> BufferedRandom:
+        with contextlib.ExitStack() as stack:
+            file = stack.enter_context(tempfile.TemporaryFile(dir=folder))
+            os.posix_fallocate(file.fileno(), 0, size)
+            stack.pop_all()
+        log.info("Memory is short, so %s bytes of the old state go to %s.", f"{size:,}", folder)
+        return file
+
+    return _on_first_disk(size, open_in, "neither in memory nor on a disk")
+
+
+def _on_first_disk(size: int, use: Callable[[Path], T], where: str = "on no disk") -> T:
+    """Tries `use` on each folder that is on a disk and has room, until it succeeds."""
     refusals = []
     for folder in map(Path, filter(None, (os.environ.get("TMPDIR"), *_FOLDERS))):
         try:
@@ -181,13 +201,7 @@ def _open_file(size: int) -> BufferedRandom:
                 raise OSError(errno.ENOMEM, "It is in memory")
             if shutil.disk_usage(folder).free < size + SPARE_BYTES:
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-            with contextlib.ExitStack() as stack:
-                file = stack.enter_context(tempfile.TemporaryFile(dir=folder))
-                os.posix_fallocate(file.fileno(), 0, size)
-                stack.pop_all()
+            return use(folder)
         except OSError as error:
             refusals.append(f"{folder}: {error.strerror}")
-        else:
-            log.info("Memory is short, so %s bytes of the old state go to %s.", f"{size:,}", folder)
-            return file
-    raise OSError(f"{size:,} bytes fit neither in memory nor on a disk ({'; '.join(refusals)})")
+    raise OSError(f"{size:,} bytes fit {where} ({'; '.join(refusals)})")

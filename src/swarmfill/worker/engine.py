@@ -30,7 +30,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
-from swarmfill.worker import effects, handled, notice, preparation
+from swarmfill.worker import effects, handled, notice, preparation, rescue
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.backup import Backup
 from swarmfill.worker.cadence import Cadence
@@ -127,6 +127,8 @@ class Engine:
             self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
+            self.rescue = rescue.Rescue(self._saver, self.notice, lambda: self.life.standing)
+            stack.callback(self.rescue.close)
             self._exit = stack.pop_all()
 
     def run(self, flow: Flow[T], pauses: bool = False) -> T:
@@ -190,6 +192,7 @@ class Engine:
     def close(self) -> None:
         if not self.closed and self._owner.is_here:  # A fork shares the parent's sockets.
             self.closed, self.paused = True, None
+            self.note_ending()
             self._release_puller()
             self._backup.discard()
             self._exit.close()
@@ -214,7 +217,21 @@ class Engine:
         notices = self.notice.count
         saved = self._saver.save(path, bool(self.life.stalled))
         self.notice.answered = notices
+        self.rescue.note_saved()
         return saved
+
+    def write_rescue_file(self, reason: str) -> Path | None:
+        """Saves the published state where it stays, and logs `reason` with the path.
+
+        It never raises. If the state is not whole or no disk has room, it logs that instead.
+        """
+        return rescue.write(self._saver, reason)
+
+    def note_ending(self) -> None:
+        """An exception on this thread, or an exit with a bad status, keeps the rescue file."""
+        error = handled.own(sys.exception())
+        failed = isinstance(error, SystemExit) and bool(error.code)
+        self.rescue.note_ending(well=_is_orderly(error) and not failed)
 
     def note_used(self, given_at_s: float) -> None:
         """The run was alive when that gradient was given, which an update alone does not show."""
@@ -372,6 +389,7 @@ class Engine:
     def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> None:
         names = self._parts.names if self._parts else ()
         partial = scope is not None and len(scope) < len(names)
+        self.rescue.note_step(stepped)
         self._hasher.drop()
         self._saver.withdraw()
         with self._keeper.changing(self.notice.presses), self._reseeder.applying(self._state):

@@ -38,6 +38,8 @@ class Notice:
         self.holds = self.held = self._knows = False
         self.tell_others: Callable[[], object] = bool
         """Runs when it can be held no longer, so that every other rank `hears` of it."""
+        self.on_signal: Callable[[], object] = bool
+        """Runs in the signal's handler, once the notice has been counted."""
         self._timer: threading.Timer | None = None
         self.listen()
 
@@ -116,6 +118,7 @@ class _Handler:
             if each.count == each.survived:
                 each.came_at = time.monotonic()
             each.count, each._knows = each.count + 1, True
+            each.on_signal()
         in_front = signal.getsignal(number) is self
         if not any(in_front and each.holds and each._hold() for each in notices):
             self.own(number, frame)

@@ -63,6 +63,10 @@ class Saver:
     def ready(self) -> bool:
         return self._whole is not None
 
+    def state_bytes(self) -> int:
+        with self._changed:
+            return self._await_whole()[1].describe().nbytes
+
     def save(self, path: Path, stalled: bool = False) -> Path:
         """A run that has `stalled` may have been replaced while it still took steps."""
         with contextlib.closing(Draft(path, resume=False, own=True)) as draft:

@@ -140,6 +140,10 @@ class LocalTraining(Training, Generic[D]):
         with self._delegate.resting() if self._delegate else contextlib.nullcontext():
             return core.save(path)
 
+    def review_rescue(self, core: api.Worker) -> None:
+        with self._delegate.resting() if self._delegate else contextlib.nullcontext():
+            super().review_rescue(core)
+
     def step_of(self, core: api.Worker) -> int:
         return self._step
 

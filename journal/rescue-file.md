@@ -1,0 +1,25 @@
+# The last holder of the state writes a rescue file
+
+**Problem.** A lone survivor has to risk either the run's last copy or some samples. If it tries a batch that may have killed
+the others, it can lose everything since the last checkpoint. If it does not, it may give up sound data. No rule tells the two apart, since
+a wave of preemptions gives the survivor the same updates as two fatal samples. A second loss had the same shape: a worker that
+waited for its storage could not act on a notice of preemption.
+
+| option | result |
+| --- | --- |
+| Spare the last worker every batch that has cost any worker. | It still lost 1 to 10 runs of 10, and plain preemptions cost up to 392 of 2,400 samples. |
+| End the wait for the storage, and `batches` with it, on a notice. | The loop's end passed for the end of the data. That gave two silent wrong answers, and was undone. |
+| **Write the state to disk, and go on as before.** | A wrong guess costs one write. A later crash loses only what was trained alone. |
+
+**Choices.**
+
+- The trainer's thread writes, at the end of `commit`. If the sync thread did, the trainer could reach the fatal batch before the file was whole,
+  and the last worker to finish a run would write a file only to delete it.
+- A worker writes only if it has seen a member go without a farewell, or a recovery. So a lone founder, and the last of a group that ends in order, write nothing.
+  A worker does not know of standbys, and writes although one may exist. That costs only the write.
+- The file is written once for each time that the worker is left alone. Writing it again and again would be a checkpoint schedule, which is the program's or `pull`'s job.
+- The disk must have room for two copies, so that the file cannot make the program's own checkpoint fail.
+- After a notice a thread watches the wait, and not the loader's loop, since one read can block for minutes. It watches only the wait for
+  data. During a long step the write would hold up the sync thread, and with it a healthy group.
+
+**Limit.** A batch that the worker had begun while it still had company can end it before any file exists. So can a failure that takes all workers at once.

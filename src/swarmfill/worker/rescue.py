@@ -1,0 +1,151 @@
+"""Writes the state to a rescue file when this worker may be about to lose the run's last copy.
+
+The file is an ordinary checkpoint, in a private folder of its own. See journal/rescue-file.md.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import math
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from swarmfill.errors import SwarmfillError
+from swarmfill.group import events
+from swarmfill.worker import backup, notice
+from swarmfill.worker.saver import Saver
+
+log = logging.getLogger(__name__)
+
+FOLDER_PREFIX, FILE_NAME = "swarmfill-rescue-", "state.safetensors"
+_RETRY_S = 60.0
+_ALONE = "This worker is the only member left"
+_NOTICED = "A notice of preemption has come while this worker waits for its data"
+
+
+def write(saver: Saver, reason: str) -> Path | None:
+    """Logs `reason` with the path. It never raises: with no room it logs that, and gives None."""
+    folder = None
+    try:
+        # The file must leave room for the checkpoint that the program may save beside it.
+        folder = backup.new_folder(2 * saver.state_bytes(), FOLDER_PREFIX)
+        path = saver.save(folder / FILE_NAME)
+    except (OSError, MemoryError, RuntimeError, SwarmfillError) as error:
+        if folder:
+            shutil.rmtree(folder, ignore_errors=True)
+        text = "%s, and no rescue file could be written: %s. Point TMPDIR at a disk with room."
+        log.warning(text, reason, str(error).rstrip("."))
+        return None
+    log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
+    return path
+
+
+class Rescue:
+    """Decides when a worker needs a rescue file, and deletes it when the danger has passed."""
+
+    def __init__(
+        self, saver: Saver, heard: notice.Notice, standing: Callable[[], events.Standing | None]
+    ) -> None:
+        self._saver, self._notice, self._standing = saver, heard, standing
+        self._lock = threading.Lock()
+        self._files: dict[str, Path] = {}
+        """By the reason for which each was written."""
+        self._run: bytes | None = None
+        self._has_seen_death = self._closed = False
+        self._retry_at = -math.inf
+        self._ended_well: bool | None = None
+        self._waiting_since: float | None = None
+        self._watching = False
+        heard.on_signal = self._begin_watch
+
+    def note_step(self, stepped: events.Stepped) -> None:
+        if any(stepped.farewells.get(name) != events.IN_ORDER for name in stepped.departed):
+            self._has_seen_death = True
+
+    @property
+    def is_due(self) -> bool:
+        """Whether `review` has a file to write or to delete."""
+        if not (standing := self._standing()):
+            return False
+        # A run is recovered because members were lost, though no step records that.
+        self._has_seen_death |= self._run not in (None, standing.run)
+        self._run = standing.run
+        if _ALONE in self._files:
+            return standing.members > 1
+        alone = standing.member and standing.members == 1
+        return alone and self._has_seen_death and time.monotonic() >= self._retry_at
+
+    def review(self) -> None:
+        """Comes before the program gets its next batch, which may be the one that ends it."""
+        with self._lock:
+            if self._closed or not self.is_due:
+                return
+            if _ALONE in self._files:
+                self._delete(_ALONE)
+            elif not self._write(_ALONE):
+                self._retry_at = time.monotonic() + _RETRY_S
+
+    @contextlib.contextmanager
+    def waiting(self) -> Iterator[None]:
+        """Spans a wait that no notice can end, in which the program therefore cannot save."""
+        self._notice.listen()
+        self._waiting_since = time.monotonic()
+        try:
+            yield
+        finally:
+            self._waiting_since = None
+
+    def note_saved(self) -> None:
+        """The program has answered its notice with a checkpoint of its own."""
+        with self._lock:
+            self._delete(_NOTICED)
+
+    def note_ending(self, well: bool) -> None:
+        """The first call counts, since a sync thread does not see its trainer's exception."""
+        if self._ended_well is None:
+            self._ended_well = well
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed = True
+            for reason, path in list(self._files.items()):
+                if self._ended_well:
+                    self._delete(reason)
+                else:
+                    log.warning("This worker's rescue file stays: %s.", path)
+
+    def _write(self, reason: str) -> bool:
+        if path := write(self._saver, reason):
+            self._delete(reason)
+            self._files[reason] = path
+        return path is not None
+
+    def _delete(self, reason: str) -> None:
+        if path := self._files.pop(reason, None):
+            shutil.rmtree(path.parent, ignore_errors=True)
+            log.info("Deleted the rescue file %s, which is no longer needed.", path)
+
+    def _begin_watch(self) -> None:
+        """Runs in the signal's handler. A thread watches, since a read may block for minutes."""
+        if not self._watching:
+            self._watching = True
+            try:
+                threading.Thread(target=self._watch, name="swarmfill-rescue", daemon=True).start()
+            except RuntimeError:
+                self._watching = False
+
+    def _watch(self) -> None:
+        heard = self._notice
+        while not self._closed and heard.count > heard.answered:
+            since = self._waiting_since
+            if since is not None and heard.presses(since) and self._saver.ready:
+                with self._lock:
+                    if not self._closed:
+                        self._write(_NOTICED)
+                break
+            time.sleep(notice.LOOK_EVERY_S)
+        self._watching = False

@@ -1,0 +1,106 @@
+"""The last holder of the state writes it to disk before the batch that may end it."""
+
+import contextlib
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill.net.authority import throwaway_run
+from swarmfill.worker import backup, headroom, rescue
+
+
+def rescue_files(folder):
+    return list(folder.glob(f"{rescue.FOLDER_PREFIX}*/{rescue.FILE_NAME}"))
+
+
+class Run:
+    """A founder, and visitors that each give one gradient and go."""
+
+    def __init__(self, folder):
+        self.folder, self.keys = folder, throwaway_run(folder / "keys", "abc")
+        self.state = {"weights": np.zeros(4, np.float32)}
+        self.worker = swarmfill.found(self.state, self.apply_to(self.state), self.config("a"))
+
+    def config(self, name, *neighbors):
+        return swarmfill.Config(
+            credentials=self.keys[name], listen="127.0.0.1:0", neighbors=neighbors
+        )
+
+    @staticmethod
+    def apply_to(state):
+        return lambda update: np.add(state["weights"], 1, out=state["weights"])
+
+    def host(self, name, in_order=False):
+        """Gives the rescue files that there were while the visitor was a member."""
+
+        def visit():
+            state = {"weights": np.zeros(4, np.float32)}
+            config = self.config(name, self.worker.address)
+            with swarmfill.join(state, self.apply_to(state), config) as visitor:
+                while not visitor.commit([1.0]).used:
+                    pass
+                visitor.commit([1.0])
+                if in_order:
+                    visitor.bid_farewell(None)
+                return rescue_files(self.folder)
+
+        with ThreadPoolExecutor() as pool:
+            visited = pool.submit(visit)
+            while not visited.done() or self.worker.size > 1:
+                self.worker.commit([1.0])
+        return visited.result()
+
+
+@pytest.fixture
+def run(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    monkeypatch.setattr(backup, "_FOLDERS", ())
+    monkeypatch.setattr(headroom, "is_in_memory", lambda folder: False)
+    with (run := Run(tmp_path)).worker:
+        yield run
+
+
+def test_the_survivors_file_is_logged_and_restores_the_step_at_which_it_was_left_alone(run, caplog):
+    run.host("b")
+    [path] = rescue_files(run.folder)
+    with pytest.raises(ZeroDivisionError), run.worker:
+        raise ZeroDivisionError
+    state = {"weights": np.zeros(4, np.float32)}
+    step = swarmfill.restore(state, path)
+    assert 0 < step <= run.worker.step and state["weights"].tolist() == [step] * 4
+    assert str(path) in caplog.text
+
+
+def test_it_is_written_once_and_deleted_while_there_is_company(run):
+    run.host("b")
+    first = rescue_files(run.folder)
+    run.worker.commit([1.0])
+    assert rescue_files(run.folder) == first != []
+    assert run.host("c") == []
+    assert len(second := rescue_files(run.folder)) == 1 and second != first
+
+
+@pytest.mark.parametrize(("status", "stays"), [(None, False), (0, False), (3, True)])
+def test_it_is_deleted_when_the_worker_ends_well(run, status, stays):
+    run.host("b")
+    with contextlib.suppress(SystemExit), run.worker:
+        if status is not None:
+            sys.exit(status)
+    assert len(list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*"))) == stays
+
+
+def test_a_founder_that_has_seen_no_death_writes_none(run):
+    run.worker.commit([1.0])
+    run.host("b", in_order=True)
+    assert not rescue_files(run.folder)
+
+
+def test_a_full_disk_costs_one_warning_and_no_step(run, monkeypatch, caplog):
+    monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 62)
+    run.host("b")
+    assert all(run.worker.commit([1.0]).used for _ in range(3))
+    assert caplog.text.count("no rescue file could be written") == 1
+    assert not list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*"))
