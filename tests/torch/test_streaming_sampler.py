@@ -1,9 +1,11 @@
 """Streaming DiLoCo passes over a data set, on real groups."""
 
+import itertools
 import math
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 import torch
@@ -12,6 +14,7 @@ from torch.distributed.fsdp import fully_shard
 import swarmfill
 from swarmfill import Sampler, checkpoint
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from swarmfill.torch.local import checksum
 from tests.torch.support import replicated, together
 from tests.torch.test_bad_data import LENGTH, Samples
 from tests.torch.test_streaming import PATIENCE_S, wait_for
@@ -321,11 +324,61 @@ def test_a_trainer_whose_lease_was_taken_back_founds_again_without_its_unsent_st
         torch.testing.assert_close(trainers[0].weights(), before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The weights are not its own.")
 def test_a_clamp_after_the_last_commit_repeats_no_sample_after_a_second_found(configs):
     trainer = Trainer(240, inner_steps=20, parts=4)
     founded_again(configs, [trainer], lambda _: trainer.model[0].data[0, 0].add_(0.01))
     assert trainer.weights().round().unique().tolist() == [-1]
+
+
+def lone_worker(scheme):
+    model, sampler = torch.nn.ParameterList([torch.zeros(4, 60)]), Sampler(60, inner_steps=12)
+    terms = {"outer": lambda each: torch.optim.SGD(each, lr=1)}
+    terms = terms if scheme is DiLoCo else {"parts": 4, "outer_momentum": 0}
+    optimizer = torch.optim.SGD(model.parameters(), lr=1.0)
+    return model[0], scheme(model, optimizer, inner_steps=12, sampler=sampler, **terms)
+
+
+def train_on(weights, worker, steps=None):
+    for batch in itertools.islice(worker.batches(range(60)), steps):
+        weights[:, batch].sum().backward()
+        worker.commit()
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+def test_no_commit_takes_a_checksum_of_the_model(configs, monkeypatch, scheme):
+    weights, replica = lone_worker(scheme)
+    with replica.found(configs[0]) as worker:
+        monkeypatch.setattr(checksum, "_sum_of_bits", spy := mock.Mock(wraps=checksum._sum_of_bits))
+        train_on(weights, worker, 30)
+        assert not spy.called
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+def test_a_second_found_refuses_other_weights_while_batches_are_unsent(configs, tmp_path, scheme):
+    weights, replica = lone_worker(scheme)
+    with replica.found(configs[0]) as worker:
+        train_on(weights, worker, 20)
+        path = worker.save(tmp_path / "saved")
+    weights.data[0, 0] += 0.01
+    before = weights.detach().clone()
+    with pytest.raises(swarmfill.ConfigError, match=r"swarmfill\.restore"):
+        replica.found(configs[0], step=worker.core.step)
+    assert torch.equal(weights, before)
+    step = swarmfill.restore(replica.state, path)
+    weights.data[0, 0] += 0.01
+    with replica.found(configs[0], step=step) as worker:
+        train_on(weights, worker)
+    ends = weights if scheme is DiLoCo else replica.synced()["0"]
+    assert ends.round().unique().tolist() == [-1]
+
+
+def test_synced_weights_that_are_loaded_and_changed_before_leaving_are_not_the_workers_own(configs):
+    weights, replica = lone_worker(StreamingDiLoCo)
+    with replica.found(configs[0]) as worker:
+        train_on(weights, worker, 20)
+        weights.data.copy_(replica.synced()["0"] + 0.01)
+    with pytest.raises(swarmfill.ConfigError, match="Cannot found again"):
+        replica.found(configs[0], step=worker.core.step)
 
 
 @pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])

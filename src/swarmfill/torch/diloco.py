@@ -131,6 +131,10 @@ class DiLoCo(LocalTraining[Caller]):
         if self._began_at != self._tally.steps:
             self._restart()
 
+    def _may_hold_unsent_steps(self) -> bool:
+        pairs = zip(self._vector.params, self._params.values(), strict=True)
+        return self._weight > 0 and not all(torch.equal(m.to(p), p) for m, p in pairs)
+
     def _take_live(self) -> bool:
         changed = False
         for master, param in zip(self._vector.params, self._params.values(), strict=True):

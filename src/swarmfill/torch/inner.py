@@ -110,6 +110,9 @@ class Inner:
             optimizer.zero_grad()
 
     def wind_schedulers(self, step: int) -> None:
+        """Every commit ends with this, so what was marked before it is out of date."""
+        self._marked.clear()
+        self._given.clear()
         self._schedules.wind(step)
 
     def shared_schedules(self) -> bytes:
@@ -150,20 +153,25 @@ class Inner:
             each.take_weights()
         self._schedules.load(step, schedules)
 
-    def mark_weights(self) -> None:
-        """The model has the worker's own weights, as at the end of each commit."""
-        self._marked = [Checksum(self.params.values())]
-        self._given.clear()
-
     def mark_given(self, weights: Iterable[torch.Tensor]) -> None:
-        """The program has been given these weights of the group's, in the parameters' order."""
+        """The program has been given these weights of the group's, in the parameters' order.
+
+        It may load them next, so the worker's own are marked now.
+        """
+        self._mark_weights()
         self._given.append(Checksum(weights))
 
+    def _mark_weights(self) -> None:
+        """Records the worker's own weights, for a second `found`. This reads all of them."""
+        if not self._marked:
+            self._marked = [Checksum(self.params.values())]
+
     def has_marked(self) -> bool:
+        """Whether the model still has the weights with which the worker stopped training."""
         return self._has(self._marked)
 
     def has_given(self) -> bool:
-        """Only those count that it was given since the mark. It may choose to go further back."""
+        """Whether the model has weights that `synced()` has given since the last commit."""
         return self._has(self._given)
 
     def _has(self, known: Iterable[Checksum]) -> bool:
@@ -186,7 +194,7 @@ class Inner:
 
     @contextlib.contextmanager
     def guarded(self) -> Iterator[None]:
-        """Meanwhile only `step` may step the optimizers."""
+        """Spans a worker's life, in which only `step` may step the optimizers."""
 
         def check(*_: object) -> None:
             if not self._stepping:
@@ -197,7 +205,13 @@ class Inner:
                 # Some wrappers are `Optimizer`s that never ran its `__init__`.
                 if hasattr(optimizer, "_optimizer_step_pre_hooks"):
                     hooks.enter_context(optimizer.register_step_pre_hook(check))
-            yield
+            try:
+                yield
+            finally:
+                with contextlib.suppress(
+                    RuntimeError
+                ):  # A failed device must not stop the leaving.
+                    self._mark_weights()
 
     def _step_optimizers(self) -> None:
         self._stepping = self._stepped = True

@@ -15,6 +15,7 @@ import torch
 from torch.utils import _pytree as pytree
 
 from swarmfill.config import Config
+from swarmfill.errors import ConfigError
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
@@ -83,18 +84,29 @@ class LocalTraining(Training, Generic[D]):
         """How far the model's weights were into their lease when the worker left."""
 
     def _take_model(self) -> None:
-        """A founder's weights become the group's.
+        """A founder's weights become the group's. After an earlier worker in this process:
 
-        If they are still those of this process's last commit, they first get what the group has
-        done since, and the batches that they hold are not dealt again.
+        - Weights that `synced()` gave stand for the group's, which may have moved on since.
+        - The weights that the worker left with first get what the group has done since, and the
+          batches that they hold are not dealt again. A write before leaving is part of training.
+        - Any others are taken as they are, unless they may hold batches that would be dealt again.
         """
-        left_at = self._left_at
-        own = left_at is not None and self._inner.has_marked()
-        if left_at and self.state.in_step:
-            if own:
-                self._catch_up()
-            elif self._inner.has_given():
+        left_at, own = self._left_at, False
+        if left_at and self._inner.has_given():
+            if self.state.in_step:
                 self._restart()
+        elif left_at and self._inner.has_marked():
+            own = True
+            if self.state.in_step:
+                self._catch_up()
+        elif left_at and self.sampler and self.state.in_step and self._may_hold_unsent_steps():
+            raise ConfigError(
+                "Cannot found again: the model has been changed since its worker left, and that "
+                "worker had trained on batches that the group has not received. Nothing says "
+                "whether these weights hold them. Nothing has changed. Save a checkpoint before "
+                "leaving, call swarmfill.restore(), which deals those batches again, and then "
+                "change the model."
+            )
         if self._take_live() and own and left_at and self._lender:
             self._lender.adopt(*left_at)
         self.state.in_step = False
@@ -199,8 +211,6 @@ class LocalTraining(Training, Generic[D]):
     def _wind(self, step: int) -> None:
         self._inner.wind_schedulers(step)
         self.state.schedules = self._inner.shared_schedules()
-        if self._delegate:
-            self._inner.mark_weights()
 
     def _spread(self, weights: Weights, inner: Callable[[Weights], Inner]) -> Inner:
         """With several ranks, each has an inner optimizer for its own rows."""
@@ -238,6 +248,10 @@ class LocalTraining(Training, Generic[D]):
     @abstractmethod
     def _catch_up(self) -> None:
         """Does to the model what a further commit would have, had the worker not left."""
+
+    @abstractmethod
+    def _may_hold_unsent_steps(self) -> bool:
+        """Whether the last worker left with unsent steps, and the model is not the group's."""
 
     @abstractmethod
     def _take_live(self) -> bool:

@@ -17,7 +17,7 @@ from swarmfill.torch.streaming.live import Copies, Live
 _ON_EVERY_RANK = (
     *("step", "zero_grad", "wind_schedulers", "keep_scale", "undo_backoffs"),
     *("reset_if_spoiled", "reset", "load", "begin_write", "end_write"),
-    *("mark_weights", "has_marked", "has_given"),
+    *("has_marked", "has_given"),
 )
 
 

@@ -361,6 +361,12 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._wind(self._step)
         syncer.resume(self._step)
 
+    def _may_hold_unsent_steps(self) -> bool:
+        if not any(work.steps for work in self._work):
+            return False
+        copies = (self._synced.weights(part).clone() for part in range(self._schedule.parts))
+        return any(self._live.read_changed(*each) for each in enumerate(copies))
+
     def _take_live(self) -> bool:
         parts = range(self._schedule.parts)
         return sum(self._live.read_changed(part, self._synced.weights(part)) for part in parts) > 0
