@@ -11,6 +11,7 @@ import signal
 import time
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -125,6 +126,7 @@ def test_a_batch_that_a_poll_has_made_anothers_is_not_committed():
         __enter__ = __exit__ = poll = bid_farewell = _trains_on = lambda *_: None
 
     core = Core(step=0, ranked=True, rank=2, size=3, statistics=lambda: SimpleNamespace(reloads=0))
+    core._engine = mock.MagicMock(**{"rescue.is_due": False})
     with Worker(training, core) as worker:
         model[0][next(worker.batches(range(LENGTH)))].sum().backward()
         core.rank, core.size = 0, 1
