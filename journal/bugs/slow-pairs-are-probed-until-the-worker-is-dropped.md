@@ -1,6 +1,6 @@
 # One bad sample gets workers dropped, if loads are slow and `collate_fn` refuses a single sample
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 4. Fixed.
 
 **Found by** an independent test of the latest fixes, by a model. 028297a did not do it.
 
@@ -13,4 +13,6 @@ many, and that would look like an outage.
 
 The failure then cost 5.4 loads, and no worker was dropped in 5 runs with loads of 1 or 2 s. But that one probe [hid an outage](one-probe-hides-an-outage-in-pairs.md) and lost sound samples, which is worse, so it was undone.
 
-**Test.** `tests/torch/test_bad_data.py::test_slow_data_in_pairs_is_probed_within_six_loads`, which is expected to fail.
+**Fix.** A probe reads one sample, and fails if the data set raises or gives `None`. It runs `collate_fn` only if that takes a single sound sample, since some programs open their files there. No probe is filled with other samples.
+
+**Test.** `tests/torch/test_bad_data.py::test_slow_data_in_pairs_is_probed_within_six_loads`

@@ -20,7 +20,6 @@ from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # no
 from tests.torch.programs import Rotary
 from tests.torch.runs import DATA, Run, plain
 from tests.torch.support import send
-from tests.torch.test_bad_data import Slow, second_batch_in_pairs
 from tests.torch.test_inner import Anchored, Averaging, CallsBack, Job
 
 
@@ -269,10 +268,3 @@ def test_an_optimizer_that_keeps_an_average_may_read_the_models_settings():
     model = torch.nn.Sequential(torch.nn.Linear(8, 8))
     model.averaged = True
     DiLoCo(model, AveragingByConfig(model, "layers"), inner_steps=4)
-
-
-@known("Ruling out an outage takes eight more loads, and a worker's deadline is three steps.")
-def test_one_bad_sample_in_slow_pairs_does_not_make_a_worker_miss_its_deadline(monkeypatch):
-    dataset = Slow(range(4000))
-    second_batch_in_pairs(monkeypatch, dataset)
-    assert dataset.clock_s < 3

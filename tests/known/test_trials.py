@@ -1,4 +1,4 @@
-"""Open bugs of an inner optimizer's trials and the loader's probes.
+"""Open bugs of an inner optimizer's trials.
 
 Each test asserts what should happen.
 """
@@ -13,50 +13,11 @@ import torch
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import DiLoCo
-from tests.torch import test_bad_data
-from tests.torch.test_bad_data import Slow, in_pairs, second_batch_in_pairs
 from tests.torch.test_inner import CallsBack
 
 
 def known(reason, raises=AssertionError):
     return pytest.mark.xfail(reason=reason, strict=True, raises=raises)
-
-
-class Forgiving(Slow):
-    def __getitem__(self, index):
-        try:
-            return super().__getitem__(index)
-        except OSError:
-            return None
-
-
-def second_batch_in_an_outage(monkeypatch, collate):
-    """None if it is blamed. A cache has the first, and the outage ends when the loader waits."""
-    monkeypatch.setattr(test_bad_data, "in_pairs", collate)
-    dataset = Forgiving(range(4000))
-    dataset.bad = range(32, 4000)
-    loaded = second_batch_in_pairs(monkeypatch, dataset)
-    return loaded.tolist() if torch.is_tensor(loaded) else None
-
-
-def readable_in_pairs(samples):
-    return in_pairs([each for each in samples if each is not None] or None)
-
-
-def test_a_collate_fn_that_drops_samples_and_needs_pairs_hides_no_outage(monkeypatch):
-    assert second_batch_in_an_outage(monkeypatch, readable_in_pairs) == list(range(32, 64))
-
-
-def at_least_two(samples):
-    samples = [each for each in samples if each is not None]
-    if len(samples) < 2:
-        raise ValueError("a contrastive loss needs two samples")
-    return torch.tensor(samples)
-
-
-@known("A probe's unreadable sample is dropped, and the cached ones beside it load.")
-def test_a_collate_fn_that_drops_samples_and_needs_two_hides_no_outage(monkeypatch):
-    assert second_batch_in_an_outage(monkeypatch, at_least_two) == list(range(32, 64))
 
 
 class PullsByAnother(torch.optim.Optimizer):

@@ -5,7 +5,6 @@ import math
 import os
 import signal
 import time
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -108,29 +107,6 @@ def test_a_sync_of_a_7b_model_keeps_pace_on_the_one_thread_that_torchrun_gives()
     outer.apply(synced, momentum, outer.offer(synced, base), 1.0, 0)
     rule.shift(synced, base)
     assert 100 * (time.thread_time() - began) < 1.6
-
-
-@known("many unreadable samples at once look like an outage that a cache hides in part")
-def test_a_corrupt_file_in_a_data_set_that_is_read_in_order_is_not_waited_for(monkeypatch):
-    loader = pytest.importorskip("swarmfill.torch.loader")
-
-    class Files:
-        def __len__(self):
-            return 2400
-
-        def __getitem__(self, index):
-            if 1200 <= index < 1800:
-                raise OSError("the file is truncated")
-            return index
-
-    def sleep(_):
-        raise AssertionError("it waits")
-
-    reader = loader.Loader(sampler := swarmfill.Sampler(2400, 8, shuffle=False), Files(), {})
-    monkeypatch.setattr(loader, "time", SimpleNamespace(monotonic=time.monotonic, sleep=sleep))
-    while sampler.state["next"] <= 1200:
-        reader.load(0, 1, 0)
-        sampler.state["next"] += 8
 
 
 @known("the donors stay at the step when their budgets cannot hold it", strict=False)

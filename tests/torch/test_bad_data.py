@@ -437,18 +437,17 @@ class Slow(list):
         return index
 
 
-def second_batch_in_pairs(monkeypatch, dataset):
+def second_batch_in_pairs(monkeypatch, dataset, collate=in_pairs):
     clock = SimpleNamespace(
         monotonic=lambda: dataset.clock_s, sleep=lambda _: setattr(dataset, "bad", ())
     )
     monkeypatch.setattr(loader, "time", clock)
-    batches = loaded(dataset, 2, Sampler(len(dataset), 32, shuffle=False), collate_fn=in_pairs)
+    batches = loaded(dataset, 2, Sampler(len(dataset), 32, shuffle=False), collate_fn=collate)
     next(batches)
     dataset.clock_s = 0.0
     return next(batches)
 
 
-@pytest.mark.xfail(reason="Each probe is a whole batch.", strict=True, raises=AssertionError)
 def test_slow_data_in_pairs_is_probed_within_six_loads(monkeypatch):
     dataset = Slow(range(4000))
     assert 37 in second_batch_in_pairs(monkeypatch, dataset).samples
@@ -459,3 +458,71 @@ def test_slow_data_in_pairs_hides_no_outage(monkeypatch):
     dataset = Slow(range(4000))
     dataset.bad = {*range(32, 64), *range(2000, 4000)}
     assert second_batch_in_pairs(monkeypatch, dataset).tolist() == list(range(32, 64))
+
+
+def test_one_bad_sample_in_slow_pairs_does_not_make_a_worker_miss_its_deadline(monkeypatch):
+    dataset = Slow(range(4000))
+    second_batch_in_pairs(monkeypatch, dataset)
+    assert dataset.clock_s < 3
+
+
+class Forgiving(Slow):
+    def __getitem__(self, index):
+        try:
+            return super().__getitem__(index)
+        except OSError:
+            return None
+
+
+def second_batch_in_an_outage(monkeypatch, collate):
+    """None if it is blamed. A cache has the first, and the outage ends when the loader waits."""
+    dataset = Forgiving(range(4000))
+    dataset.bad = range(32, 4000)
+    loaded = second_batch_in_pairs(monkeypatch, dataset, collate)
+    return loaded.tolist() if torch.is_tensor(loaded) else None
+
+
+def readable_in_pairs(samples):
+    return in_pairs([each for each in samples if each is not None] or None)
+
+
+def test_a_collate_fn_that_drops_samples_and_needs_pairs_hides_no_outage(monkeypatch):
+    assert second_batch_in_an_outage(monkeypatch, readable_in_pairs) == list(range(32, 64))
+
+
+def at_least_two(samples):
+    samples = [each for each in samples if each is not None]
+    if len(samples) < 2:
+        raise ValueError("a contrastive loss needs two samples")
+    return torch.tensor(samples)
+
+
+def test_a_collate_fn_that_drops_samples_and_needs_two_hides_no_outage(monkeypatch):
+    assert second_batch_in_an_outage(monkeypatch, at_least_two) == list(range(32, 64))
+
+
+def test_an_outage_is_seen_where_collate_fn_opens_the_files(monkeypatch):
+    def read(indices):
+        return torch.tensor([files[index] for index in indices])
+
+    files = Slow(range(4000))
+    files.bad = range(32, 4000)
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=lambda _: setattr(files, "bad", ()))
+    monkeypatch.setattr(loader, "time", clock)
+    _, second = loaded(range(4000), 2, Sampler(4000, 32, shuffle=False), collate_fn=read)
+    assert second.tolist() == list(range(32, 64))
+
+
+def test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample(monkeypatch):
+    """Until the wait has ended, it gives the same failures as a server that is away."""
+    dataset, sampler, waits, given_up = Slow(range(2400)), Sampler(2400, 8, shuffle=False), [], []
+    dataset.bad = range(1200, 1800)
+    clock = SimpleNamespace(monotonic=lambda: sum(waits), sleep=waits.append)
+    monkeypatch.setattr(loader, "time", clock)
+    reader = Loader(sampler, dataset, {})
+    for start in range(0, 2400, 8):
+        sampler.state["next"] = start
+        if isinstance(batch := reader.load(0, 1, 0), Unreadable):
+            given_up += batch.samples
+    assert given_up == list(dataset.bad)
+    assert loader.OUTAGE_S <= sum(waits) < 1.1 * loader.OUTAGE_S

@@ -16,7 +16,7 @@ import torch
 from torch.utils.data import DataLoader, default_collate
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.reading import Reader, collated
+from swarmfill.torch.reading import Probe, Reader, collated
 from swarmfill.worker.sampler import Batch, Sampler
 
 log = logging.getLogger(__name__)
@@ -96,7 +96,7 @@ class Loader:
         """The collated batch of `Sampler.batch`, which must not be empty, or `Unreadable`."""
         place = rank, size, inner_step
         batch, ahead = self._own(self._sampler.batch(*place)), self._order.peek()
-        foreseen = ahead is not None and (ahead, ahead.seed) == (batch, batch.seed)
+        foreseen = isinstance(ahead, Batch) and (ahead, ahead.seed) == (batch, batch.seed)
         loaded = self._next(None if foreseen else map(self._own, self._sampler.forecast(*place)))
         if isinstance(loaded, _Failure):
             log.warning("Loading failed, and is tried again: %s", _said(loaded.error))
@@ -147,10 +147,13 @@ class Loader:
         """Whether other samples fail, drawn at random. A cache keeps some through an outage."""
         draws = self._dice.sample(range(self._sampler.length), min(_PROBES, self._sampler.length))
         fails: list[bool] = []
-        spent_s, company = {False: 0.0, True: 0.0}, self._company()
+        spent_s = {False: 0.0, True: 0.0}
+        # A `collate_fn` may refuse a single sample, which says nothing about the storage.
+        last = self._seen.last_read
+        collates = last is not None and not self._fails(last.like(last[:1]))
         for index in (each for each in draws if each not in batch):
             began = time.monotonic()
-            fails.append(self._fails(batch.like([index, *company])))
+            fails.append(self._fails(Probe(batch.like([index]), collates)))
             spent_s[fails[-1]] += time.monotonic() - began
             # Unusually many reads that time out are no reason to believe the cached ones sooner.
             counted_s = spent_s[False] + (spent_s[True] if self._excess(fails) <= 0 else 0.0)
@@ -158,24 +161,16 @@ class Loader:
                 break
         return fails
 
-    def _company(self) -> list[int]:
-        """Sound samples to fill a probe's batch with, if `collate_fn` refuses a single one."""
-        last = self._seen.last_read
-        if not last or not self._fails(last.like(last[:1])) or self._fails(last):
-            return []
-        # One that drops unreadable samples takes a single one, if a cache has it.
-        return last[1:] if all(self._fails(last.like([each])) for each in last[1:]) else []
-
     def _excess(self, fails: list[bool]) -> float:
         return sum(fails) - _USUAL_TIMES * self._bad_share * len(fails)
 
-    def _fails(self, batch: Batch) -> bool:
+    def _fails(self, batch: Batch | Probe) -> bool:
         return isinstance(self._alone(batch), _Failure)
 
-    def _alone(self, batch: Batch) -> Any:
+    def _alone(self, batch: Batch | Probe) -> Any:
         return self._next(iter([batch]))
 
-    def _next(self, forecast: Iterator[Batch] | None) -> Any:
+    def _next(self, forecast: Iterator[Batch | Probe] | None) -> Any:
         """Starts again from `forecast`, if there is one."""
         try:
             if forecast is not None:
@@ -248,19 +243,19 @@ class _Order:
     def __init__(self) -> None:
         self.restart(iter(()))
 
-    def restart(self, forecast: Iterator[Batch]) -> None:
+    def restart(self, forecast: Iterator[Batch | Probe]) -> None:
         self._forecast = forecast
-        self._pending: deque[Batch] = deque()
+        self._pending: deque[Batch | Probe] = deque()
         self._asked = 0
 
-    def peek(self) -> Batch | None:
+    def peek(self) -> Batch | Probe | None:
         return self._pending[0] if self._have(1) else None
 
     def pop(self) -> None:
         self._pending.popleft()
         self._asked -= 1
 
-    def __iter__(self) -> Iterator[Batch]:
+    def __iter__(self) -> Iterator[Any]:
         while self._have(self._asked + 1):
             self._asked += 1
             yield self._pending[self._asked - 1]

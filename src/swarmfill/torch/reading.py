@@ -5,13 +5,21 @@ from __future__ import annotations
 import contextlib
 import random
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch.utils.data import ConcatDataset, Dataset, Subset, get_worker_info
 
 from swarmfill.worker.sampler import Batch
+
+
+class Probe(NamedTuple):
+    """Asks whether the storage answers. It fails if the data set raises or gives None."""
+
+    batch: Batch
+    collates: bool
+    """Whether `collate_fn` runs too, since that may be what opens the files."""
 
 
 class Reader(Dataset[Any]):
@@ -35,16 +43,22 @@ class Reader(Dataset[Any]):
         if self._start:
             self._start(worker_id)
 
-    def __getitems__(self, batch: Batch) -> Any:
+    def __getitems__(self, request: Batch | Probe) -> Any:
         """Collates too, since that may draw random numbers."""
-        dataset = self._dataset
+        dataset, batch = self._dataset, request.batch if isinstance(request, Probe) else request
         if batch.epoch != self._epoch:
             _set_epoch(dataset, batch.epoch)
             self._epoch = batch.epoch
         with seeded(batch.seed):
             if read_many := getattr(dataset, "__getitems__", None):
-                return self._collate(read_many(list(batch)))
-            return self._collate([dataset[index] for index in batch])
+                samples = read_many(list(batch))
+            else:
+                samples = [dataset[index] for index in batch]
+            if not isinstance(request, Probe):
+                return self._collate(samples)
+            if isinstance(samples, list) and any(each is None for each in samples):
+                raise LookupError(f"the data set gave None for sample {batch[0]}")
+            return self._collate(samples) if request.collates else None
 
 
 def collated(batch: Any) -> Any:
