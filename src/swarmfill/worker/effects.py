@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from swarmfill.group.events import EVERYTHING, NOTHING, Command, Spot, Stepped
+from swarmfill.roots import Table
 
 
 @dataclass(frozen=True)
@@ -93,10 +94,15 @@ class Fetch:
 class Scope:
     """The parts to which the next update must now be applied, or None if it has to wait."""
 
+    stepped: Stepped
+
 
 @dataclass(frozen=True)
 class Check:
     """Compares the state with the jurors' if every part is at one step. `Checked`, or None."""
+
+    table: Table = field(default_factory=Table)
+    """The newest logged roots. A state that matches them at their step needs no juror."""
 
 
 @dataclass(frozen=True)
@@ -106,6 +112,8 @@ class Checked:
     witnesses: tuple[str, ...] = ()
     alone: bool = False
     """No second juror could be asked. Otherwise one witness has checked another's bytes."""
+    logged: bool = False
+    """Every part has the root that the log holds for this step."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,6 @@
+"""Which bytes are right: a worker's check of itself, the logged roots, and the rule on them."""
+
+from swarmfill.roots.seals import Seals
+from swarmfill.roots.table import Logged, Table
+
+__all__ = ["Logged", "Seals", "Table"]

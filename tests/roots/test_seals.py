@@ -1,0 +1,90 @@
+"""A worker's check of its own parts, and the table of logged roots."""
+
+import pytest
+
+from swarmfill.roots import Seals, Table
+
+
+class Memory:
+    """Its bytes are their own hashes. The last bundle holds two tensors."""
+
+    def __init__(self):
+        self.held, self.scanned, self.kept, self.pulled = [b"v", b"a", b"b", b"cd"], [], {}, {}
+
+    def bundles(self):
+        return len(self.held)
+
+    def home(self, tensor):
+        return {"a": (1, True), "b": (2, True)}.get(tensor, (3, False))
+
+    def scan(self, bundles):
+        self.scanned += bundles
+        return {each: self.held[each] for each in bundles}
+
+    def root(self, hashes):
+        return b"root of " + hashes
+
+    def known(self, bundle):
+        return self.pulled.get(bundle)
+
+    def keep(self, bundle, hashes):
+        self.kept[bundle] = hashes
+
+
+@pytest.fixture
+def sealed():
+    seals, memory = Seals(), Memory()
+    seals.bind(memory)
+    seals.seal()
+    memory.scanned.clear()
+    return seals, memory
+
+
+def test_a_step_hashes_only_what_it_touched_and_has_not_hashed_itself(sealed):
+    seals, memory = sealed
+    memory.held[1:3] = b"A", b"B"
+    seals.wrote("a", b"A")
+    seals.seal([1, 2])
+    assert memory.scanned == [0, 2] and seals.roots[1] == b"root of A" and seals.verify()
+
+
+def test_a_part_stays_broken_through_an_apply_and_is_not_kept_for_donors(sealed):
+    seals, memory = sealed
+    assert seals.check("a", b"a") and not seals.check("a", b"flipped")
+    memory.held[1] = b"flipped and stepped"
+    seals.seal([1])
+    assert seals.broken == {1} and not seals.check("a") and memory.kept[1] == b"a"
+    assert seals.check("b")
+
+
+def test_hashes_of_a_tensor_that_shares_its_bundle_are_not_taken(sealed):
+    seals, memory = sealed
+    assert not seals.takes("c") and seals.check("c", b"c")
+    memory.held[3] = b"cD"
+    assert not seals.check("c", b"c")
+
+
+def test_a_bit_that_flips_after_a_pull_has_verified_it_is_not_sealed(sealed):
+    seals, memory = sealed
+    seals.clear()
+    assert seals.check("a", b"anything")
+    memory.pulled[1], memory.held[1] = b"a", b"flipped"
+    seals.seal()
+    assert not seals.verify() and seals.broken == {1}
+
+
+def test_checks_in_turn_reach_every_part(sealed):
+    seals, memory = sealed
+    for _ in memory.held:
+        seals.verify([seals.stalest])
+    assert sorted(memory.scanned) == [0, 1, 2, 3]
+
+
+def test_the_table_knows_from_which_step_each_part_has_had_its_root():
+    table = Table().after(3, b"r3", ("w0",), {0: b"v3", 1: b"a", 2: b"b"})
+    table = table.after(5, b"r5", ("w0", "w1"), {0: b"v5", 1: b"A", 2: b"b"})
+    assert [table.root_at(1, step) for step in (4, 5, 6)] == [None, b"A", None]
+    assert table.root_at(2, 4) == b"b" and table.parts[2].by == ("w0",)
+    assert table.differing(5, {0: b"v5", 1: b"a", 2: b"b"}) == {1}
+    assert table.differing(4, {0: b"v5", 1: b"A", 2: b"b"}) is None
+    assert table.differing(5, {0: b"v5"}) is None
