@@ -35,7 +35,7 @@ lint: .venv/.torch
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-sanitize: .venv/.installed
+sanitize: .venv/.torch
 	PYTHON=$(BIN)/python native/sanitize
 
 bench: .venv/.installed

@@ -12,6 +12,8 @@ PINNED_OPENSSL = "3.6.4"
 """What a wheel carries. Raise it with each of OpenSSL's security releases."""
 FETCHED = Path(f"build/openssl-{PINNED_OPENSSL}").absolute()
 FETCH_TIMEOUT_S = 180
+FLAGS = ["-O3", "-std=gnu11", "-Wall", "-pthread", "-fvisibility=hidden", "-ffp-contract=off"]
+"""Without the last, a processor that can fuse a product with a sum would round otherwise."""
 
 
 def extension(name: str, folder: str, libraries: list[str]) -> Extension:
@@ -20,7 +22,7 @@ def extension(name: str, folder: str, libraries: list[str]) -> Extension:
         sources=sorted(map(str, Path(folder).glob("*.c"))),
         depends=sorted(map(str, Path(folder).glob("*.h"))),
         libraries=libraries,
-        extra_compile_args=["-O3", "-std=gnu11", "-Wall", "-pthread", "-fvisibility=hidden"],
+        extra_compile_args=FLAGS,
     )
 
 
@@ -76,7 +78,7 @@ class Build(build_ext):
     def build_extension(self, ext: Extension) -> None:
         self.force = self.compiler.force = True  # No file's date shows a change of OpenSSL.
         if ext is native and (prefix := static_openssl()):
-            ext.libraries = ["dl"]
+            ext.libraries = ["dl", "m"]
             ext.extra_objects = archives(prefix)
             ext.include_dirs = [str(prefix / "include")]
             ext.define_macros = [("STATIC_OPENSSL", "1")]
@@ -85,6 +87,6 @@ class Build(build_ext):
         super().build_extension(ext)
 
 
-native = extension("swarmfill._native", "native/core", ["ssl", "crypto", "dl"])
+native = extension("swarmfill._native", "native/core", ["ssl", "crypto", "dl", "m"])
 forwarder = extension("swarmfill.lab._forwarder", "native/forwarder", ["m"])
 setup(ext_modules=[native, forwarder], cmdclass={"build_ext": Build})

@@ -10,7 +10,8 @@ import torch
 
 from benchmarks.curves.replicas import Replicas
 from benchmarks.curves.run import Run
-from swarmfill.torch.quantizer import BLOCK_VALUES, Quantizer
+from swarmfill.outer.passes import BLOCK_VALUES
+from swarmfill.torch.quantizer import Quantizer
 from swarmfill.torch.streaming.rule import Rule, shift
 
 _REGIONS = 4

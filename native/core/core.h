@@ -214,6 +214,12 @@ PyObject *memory_add_to(Memory *memory, PyObject *args);
 void span_add(const Span *span, size_t block, const uint8_t *data, float weight);
 void sum_free(struct Sum *sum);
 
+/* sync.c: the passes of a sync under streaming DiLoCo. */
+PyObject *sync_variants(PyObject *module, PyObject *unused);
+PyObject *sync_offer(PyObject *module, PyObject *args);
+PyObject *sync_step(PyObject *module, PyObject *args);
+PyObject *sync_add(PyObject *module, PyObject *args);
+
 PyObject *add_up(PyObject *module, PyObject *args);
 PyObject *copy_floats(PyObject *module, PyObject *args);
 PyObject *accept_stream(PyObject *module, PyObject *fd);

@@ -1,9 +1,10 @@
 /* Weighted sums of gradients: of float32 values, or of rows that hold them at 4 or 2 bits. */
 #include "core.h"
+#include "sync.h"
 
 #include <math.h>
 
-enum { ROW_VALUES = 64, SCALE_BYTES = 2, RUN_VALUES = 4096, LOCKS = 61 };
+enum { RUN_VALUES = 4096, LOCKS = 61 };
 
 #if defined(__x86_64__) && defined(__GLIBC__)
 #define WIDE __attribute__((target_clones("avx2", "default")))
@@ -138,7 +139,7 @@ static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t s
     }
 }
 
-static size_t unit_bytes(int bits) { return bits == 32 ? sizeof(float) : SCALE_BYTES + ROW_VALUES * (size_t)bits / 8; }
+static size_t unit_bytes(int bits) { return bits == 32 ? sizeof(float) : row_bytes(bits); }
 
 WIDE static void add_rows(uint8_t *out, size_t size, const Term *terms, size_t count, int bits) {
     for (size_t start = 0; start < size; start += unit_bytes(bits)) {

@@ -26,6 +26,45 @@ def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, /)
 def copy_floats(to: memoryview, source: memoryview, /) -> float:
     """Returns the largest magnitude among them, or NaN if one is."""
 
+def sync_variants() -> tuple[str, ...]:
+    """The builds of the next three that this processor can run, the fastest first."""
+
+def sync_offer(
+    variant: str,
+    threads: int,
+    part: memoryview,
+    width: int,
+    live: memoryview,
+    rows: memoryview,
+    bits: int,
+    /,
+) -> tuple[bytes, float]:
+    """Writes `rows`. Returns the hashes of the blocks that hold the part's weights, and the offer's
+    norm, which is infinite if it must not be sent. A value has `width` bytes: 2 for bfloat16."""
+
+def sync_step(
+    variant: str,
+    threads: int,
+    part: memoryview,
+    width: int,
+    total: ReadableBuffer,
+    bits: int,
+    share: float,
+    momentum: float,
+    rate: float,
+    turn: int,
+    still: array[int],
+    own: memoryview = ...,
+    own_still: array[int] = ...,
+    shift: memoryview = ...,
+    /,
+) -> tuple[bytes, bytes]:
+    """Steps the part in place, and returns its blocks' hashes before and after. Each `still` holds
+    starts and stops as int64. With this worker's `own` offer, it also writes the `shift`."""
+
+def sync_add(variant: str, threads: int, live: memoryview, shift: memoryview, /) -> None:
+    """Adds float32 values to bfloat16 ones."""
+
 def accept_stream(fd: int, /) -> None:
     """Takes over a socket, which joins the inlet or outlet whose key it proves, or is closed."""
 

@@ -10,7 +10,8 @@ import numpy as np
 import torch
 
 from swarmfill.group.events import Reduction
-from swarmfill.torch.quantizer import BLOCK_VALUES, Quantizer, pieces, scales
+from swarmfill.outer.passes import BLOCK_VALUES
+from swarmfill.torch.quantizer import Quantizer, pieces, scales
 from swarmfill.torch.vector import Vector
 from swarmfill.worker.results import Update
 

@@ -14,10 +14,11 @@ import mmap
 import operator
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.state.placement import c_strides
@@ -151,6 +152,11 @@ class HostViews:
         vars(memory)["storages"] = storages
         whole = memoryview(memory).cast("B")
         self.buffers = [whole[a - low : b - low] for a, b in zip(self.starts, ends, strict=True)]
+
+
+def array_of(tensor: torch.Tensor) -> NDArray[Any]:
+    """A CPU tensor's own memory. NumPy has no bfloat16, so those come as `uint16`."""
+    return (tensor.view(torch.uint16) if tensor.dtype is torch.bfloat16 else tensor).numpy()
 
 
 def tensor_over(content: bytes | memoryview, dtype: torch.dtype = torch.uint8) -> torch.Tensor:

@@ -13,9 +13,9 @@ import torch
 
 from swarmfill.errors import ConfigError, ProtocolError
 from swarmfill.group.events import Reduction
+from swarmfill.outer.passes import BLOCK_VALUES, SCALE_BYTES, row_bytes
+from swarmfill.outer.passes import blocks_in as blocks_in
 
-BLOCK_VALUES = 64
-_SCALE_BYTES = 2
 _CPU_PIECE_BLOCKS, _GPU_PIECE_BLOCKS = 1 << 13, 1 << 18
 
 
@@ -29,7 +29,7 @@ class Quantizer:
         self.reduction: Reduction = "quantized4" if bits == 4 else "quantized2"
         self._top = (1 << self.bits) - 1
         self._shifts = range(0, 8, self.bits)
-        self.row_bytes = _SCALE_BYTES + BLOCK_VALUES // len(self._shifts)
+        self.row_bytes = row_bytes(self.bits)
 
     def encode(self, values: torch.Tensor) -> torch.Tensor:
         """Rows of bytes for flat float32 values. A scale is as finite as its whole block."""
@@ -43,12 +43,12 @@ class Quantizer:
         packed, *others = codes.chunk(len(self._shifts), 1)
         for lane, shift in zip(others, self._shifts[1:], strict=True):
             packed = packed.add(lane, alpha=1 << shift)
-        rows[:, _SCALE_BYTES:] = packed
+        rows[:, SCALE_BYTES:] = packed
         return rows
 
     def decode(self, rows: torch.Tensor, share: float = 1.0) -> torch.Tensor:
         """Flat float32 values times `share`, in whole blocks."""
-        packed = rows[:, _SCALE_BYTES:].contiguous()
+        packed = rows[:, SCALE_BYTES:].contiguous()
         codes = torch.cat([(packed >> shift) & self._top for shift in self._shifts], 1)
         return codes.float().sub_(self._top / 2).mul_(scales(rows).float().mul_(share)).view(-1)
 
@@ -63,11 +63,7 @@ class Quantizer:
 
 def scales(rows: torch.Tensor) -> torch.Tensor:
     """A column that shares the rows' memory."""
-    return rows[:, :_SCALE_BYTES].view(torch.bfloat16)
-
-
-def blocks_in(count: int) -> int:
-    return -(-count // BLOCK_VALUES)
+    return rows[:, :SCALE_BYTES].view(torch.bfloat16)
 
 
 def pieces(device: torch.device, runs: Sequence[range]) -> list[slice]:

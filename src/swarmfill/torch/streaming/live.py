@@ -9,6 +9,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import torch
 
+from swarmfill.outer.passes import Passes
+from swarmfill.torch.memory import array_of
 from swarmfill.torch.ranks.sharding import first_value, local, speaks_for
 
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
@@ -53,6 +55,9 @@ class Live:
         self._edges = [self._starts[-1] * part // parts for part in range(parts + 1)]
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
+        narrow = all(param.dtype is torch.bfloat16 for param in self._params)
+        self.dtype = torch.bfloat16 if narrow else torch.float32
+        """Of a copy that an offer is made from."""
 
     def read(self, part: int, out: torch.Tensor) -> None:
         for _, param, own, flat in self._pieces(part) if self._reads else ():
@@ -81,7 +86,7 @@ class Live:
         for param, rows, own, flat in self._pieces(part):
             for each in (rows, *self._copies(param)):
                 with _flat(each) as weights:
-                    weights[own].add_(values[flat].to(weights.device))
+                    _add(weights[own], values[flat].to(weights.device))
 
     def spans(self, mask: int) -> list[tuple[int, int]]:
         """The ranges of values that the parts in a mask cover, with neighbors joined."""
@@ -99,6 +104,15 @@ class Live:
             if low < high:
                 own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
                 yield self._params[at], rows, own, flat
+
+
+def _add(weights: torch.Tensor, shift: torch.Tensor) -> None:
+    """PyTorch's sum of these two types has the same bits, but is very slow on a CPU."""
+    if weights.is_cpu and (weights.dtype, shift.dtype) == (torch.bfloat16, torch.float32):
+        Passes().add(array_of(weights), array_of(shift))
+        torch.autograd.graph.increment_version(weights)
+    else:
+        weights.add_(shift)
 
 
 @contextlib.contextmanager

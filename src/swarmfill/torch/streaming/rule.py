@@ -19,8 +19,9 @@ from collections.abc import Iterator
 import torch
 
 from swarmfill.errors import ConfigError
+from swarmfill.outer.passes import BLOCK_VALUES, blocks_in
 from swarmfill.torch import padding
-from swarmfill.torch.quantizer import BLOCK_VALUES, Quantizer, blocks_in, pieces, scales
+from swarmfill.torch.quantizer import Quantizer, pieces, scales
 
 _LOW = (1 << 16) - 1
 """The bits that float32 has and bfloat16 lacks. The strides spread evenly over their range."""

@@ -1,0 +1,47 @@
+/* The arithmetic of a sync under streaming DiLoCo. sync_rows.h has it, and sync.c runs it. */
+#pragma once
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+/* A row of an offer is a bfloat16 scale and then the codes of so many values. */
+enum { ROW_VALUES = 64, SCALE_BYTES = 2 };
+
+static inline size_t row_bytes(int bits) { return SCALE_BYTES + ROW_VALUES * (size_t)bits / 8; }
+
+/* Values are bfloat16 or float32, so their width is 2 or 4 bytes. */
+typedef struct {
+    const uint8_t *synced, *live;
+    uint8_t *rows;
+    int synced_width, live_width, bits;
+} Offer;
+
+typedef struct {
+    double squares;         /* The sum of the squares of the values that the rows stand for. */
+    uint32_t largest_scale; /* As the bits of a bfloat16, among which a NaN's come last. */
+} Size;
+
+typedef struct {
+    uint8_t *synced, *momentum;
+    const uint8_t *total, *own; /* The rows of the group's sum, and of this worker's offer. */
+    uint8_t *shift;             /* In float32. Like `own`, it is NULL if this worker made no offer. */
+    int width, bits;
+    float share, beta, rate;
+    uint32_t dither; /* Of the first value. */
+} Step;
+
+/* For each value of one row, all ones if it counts, or zero if it is held still. */
+typedef struct { uint32_t total[ROW_VALUES], own[ROW_VALUES]; } Masks;
+
+enum { PLACE_STRIDE = 27145, TURN_STRIDE = 40503 };
+
+/* One build of the arithmetic. Each function takes a number of whole rows. */
+typedef struct {
+    const char *name;
+    void (*offer)(Offer offer, size_t rows, Size *size);
+    void (*step)(Step step, size_t rows);
+    void (*masked_step)(Step step, const Masks *masks); /* Of one row. */
+    void (*add)(uint8_t *live, const uint8_t *shift, size_t rows); /* float32 onto bfloat16. */
+} Variant;
+
+extern const Variant sync_avx512, sync_avx2, sync_portable;
