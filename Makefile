@@ -1,10 +1,12 @@
 PYTHON ?= python3
 BIN := .venv/bin
 NATIVE := $(wildcard native/*/*.c native/*/*.h)
-# Most tests wait on a group of processes, so each gets about four cores.
-TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 16 ? n / 4 : 4)))
+# A test uses under one core on average, but many start several processes at once.
+TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? n / 2 : 4)))
+SLOW_TESTS := tests/faults tests/known tests/torch/test_stand_in.py \
+	$(wildcard tests/torch/test_integrations*.py tests/torch/test_ranks*.py)
 
-.PHONY: demo demo-torch demo-sharded test gpu lint sanitize bench bench-torch wheel clean
+.PHONY: demo demo-torch demo-sharded test test-fast gpu lint sanitize bench bench-torch wheel clean
 
 demo: .venv/.installed
 	$(BIN)/swarmfill demo
@@ -18,6 +20,10 @@ demo-sharded: .venv/.torch
 
 test: .venv/.torch .venv/triton
 	$(BIN)/pytest -q -n $(TEST_JOBS) --dist worksteal
+
+# It leaves out the lab's faults, the open bugs, and the tests that start ranks or a training tool.
+test-fast: .venv/.torch
+	$(BIN)/pytest -q -n $(TEST_JOBS) --dist worksteal $(addprefix --ignore=,$(SLOW_TESTS))
 
 # Every test and measurement that needs a GPU, in about three minutes. It uses $(PYTHON), which must
 # have this package, pytest, pytest-xdist, pytest-timeout, hypothesis, psutil and a PyTorch for CUDA.
