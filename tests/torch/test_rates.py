@@ -1,4 +1,4 @@
-"""Under either DiLoCo, no sound worker is cut or refused for its rate. Nor is a wild one yet."""
+"""Under either DiLoCo, a wild worker is held back and named, and no sound one or sample is lost."""
 
 import math
 import threading
@@ -7,21 +7,35 @@ import pytest
 import torch
 from torch import nn
 
+import swarmfill
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
-from tests.torch.support import together
+from tests.torch.support import replicated, together
 from tests.torch.test_inner import SCHEMES
 
 OPTIONS = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32, "overlap": 0}
 MAKERS = {
-    "diloco": lambda *built: DiLoCo(*built, **SCHEMES["diloco"][1]),
-    "1 part": lambda *built: StreamingDiLoCo(*built, parts=1, **OPTIONS),
-    "4 parts": lambda *built: StreamingDiLoCo(*built, parts=4, **OPTIONS),
+    "diloco": lambda *built, **more: DiLoCo(*built, **SCHEMES["diloco"][1], **more),
+    "1 part": lambda *built, **more: StreamingDiLoCo(*built, parts=1, **OPTIONS, **more),
+    "4 parts": lambda *built, **more: StreamingDiLoCo(*built, parts=4, **OPTIONS, **more),
 }
 each_scheme = pytest.mark.parametrize("scheme", MAKERS)
 
 
 def sgd(rate):
     return lambda params: torch.optim.SGD(params, rate)
+
+
+def groups_weight(replica):
+    """A wild worker's own live weights say nothing of the group's."""
+    if isinstance(replica, StreamingDiLoCo):
+        return replica.synced()["weight"]
+    with replica._lock:
+        return replica._vector.params[0].clone()
+
+
+def held_back(caplog):
+    said = (each.args[1] for each in caplog.records if "held back" in each.msg)
+    return {name for names in said for name in names.split(", ")}
 
 
 def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None, most_steps=math.inf):
@@ -55,20 +69,126 @@ def moves_of_the_first(configs, scheme, makers, factor=1.0, rate=None, most_step
     return max(counted)
 
 
-@pytest.mark.parametrize("scheme", ["diloco", "4 parts"])
+@each_scheme
 @pytest.mark.parametrize(
-    ("rates", "factor", "bound"),
-    [([1e-3, 1e-3, 1.0], 1.0, 2e-3), ([1.0, 1e-3, 1e-3], 1.0, 2e-3), ([1e-3] * 3, 1e4, 0.025)],
-    ids=["a joiner's rate", "the founder's rate", "gradients"],
+    ("rates", "factor", "wild"),
+    [
+        ([1e-3, 1e-3, 1.0], 1.0, 2),
+        ([1.0, 1e-3, 1e-3], 1.0, 0),
+        ([1e-3] * 3, 1e4, 2),
+        ([1.0, 1e-3], 1.0, 0),
+    ],
+    ids=["a joiner's rate", "the founder's rate", "gradients", "in a pair"],
 )
-@pytest.mark.xfail(reason="Each guard that was tried has harmed sound workers.", strict=True)
-def test_one_workers_wild_offers_are_held_back(configs, scheme, rates, factor, bound):
-    assert moves_of_the_first(configs, scheme, list(map(sgd, rates)), factor, most_steps=32) < bound
+def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, factor, wild):
+    """The run lasts until the wild worker has made 32 steps, and the others as many."""
+    models = [nn.Linear(64, 1) for _ in rates]
+    optimizers = [sgd(rate)(m.parameters()) for m, rate in zip(models, rates, strict=True)]
+    replicas = list(map(MAKERS[scheme], models, optimizers))
+    before, counts, moves = models[0].weight.detach().clone(), [0] * len(rates), []
+
+    def loop(index, worker):
+        while min(counts) < 32:
+            models[index].weight.grad = torch.full((1, 64), factor if index == wild else 1.0)
+            worker.commit()
+            counts[index] += 1
+            if index == 1:
+                moves.append((before - groups_weight(replicas[1])).abs().max() / worker.step)
+
+    together(configs, replicas, loop)
+    assert 2e-4 < max(moves) < 2e-3
+    assert held_back(caplog) == {f"w{wild}"}
+
+
+def one_pass(configs, scheme, rates, length=240, each=lambda model, index, count, sample: None):
+    """Each sample moves its own column. Gives how far each value went, and the replicas."""
+    models = [nn.Linear(length, 4, bias=False) for _ in rates]
+    nn.init.zeros_(models[0].weight)
+    steps = {"inner_steps": 4} if scheme == "diloco" else {}
+    replicas = [
+        MAKERS[scheme](
+            model,
+            sgd(rate)(model.parameters()),
+            sampler=swarmfill.Sampler(length, shuffle=False, **steps),
+        )
+        for model, rate in zip(models, rates, strict=True)
+    ]
+
+    def loop(index, worker):
+        for count, sample in enumerate(worker.batches(range(length))):
+            models[index].weight.grad = torch.zeros(4, length)
+            models[index].weight.grad[:, sample.item()] = 1
+            each(models[index], index, count, sample.item())
+            worker.commit()
+
+    together(configs, replicas, loop)
+    assert replicas[0].sampler.done and not replicas[0].sampler.skipped
+    return -groups_weight(replicas[0]), replicas
 
 
 @each_scheme
-def test_a_sound_worker_trains_on_where_most_have_a_far_too_low_rate(configs, scheme):
-    assert moves_of_the_first(configs, scheme, [sgd(1e-5), sgd(1e-5), sgd(1e-3)]) > 1e-4
+@pytest.mark.parametrize("rates", [[1, 1, 100], [100, 1, 1], [100, 1], [1, 1, 1]], ids=str)
+def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
+    configs, caplog, scheme, rates
+):
+    def flip(model, index, count, _):
+        if max(rates) == 1 and (index, count) == (2, 10):
+            model.weight.data[1, 7] = 1e12
+
+    moved, _ = one_pass(configs, scheme, rates, each=flip)
+    assert moved.min() > 0.1 and moved.max() < 2
+    assert held_back(caplog) == {f"w{rates.index(100) if 100 in rates else 2}"}
+
+
+@each_scheme
+@pytest.mark.parametrize("rates", [[1, 1], [1, 1, 1], [1, 1, 100]], ids=str)
+@pytest.mark.parametrize("rare", [0, 120, 239])
+def test_a_rare_sample_counts_in_full(configs, scheme, rates, rare):
+    def enlarge(model, _index, _count, sample):
+        model.weight.grad *= 1000 if sample == rare else 1
+
+    moved, _ = one_pass(configs, scheme, rates, each=enlarge)
+    whole = 500 if scheme == "diloco" else 1000  # By the outer rate.
+    assert moved[:, rare].min() > 0.9 * whole / len(rates) and moved[:, rare].max() < 1.1 * whole
+
+
+@each_scheme
+def test_a_worker_counts_again_after_a_flipped_weight_without_a_sampler(configs, caplog, scheme):
+    models = [nn.Linear(64, 1, bias=False) for _ in range(3)]
+    optimizers = [torch.optim.Adam(model.parameters(), 1e-3) for model in models]
+    replicas, back = list(map(MAKERS[scheme], models, optimizers)), threading.Event()
+
+    def loop(index, worker):
+        count = 0
+        while not back.is_set():
+            models[index].weight.grad = torch.ones(1, 64)
+            if (index, count := count + 1) == (2, 10):
+                models[2].weight.data[0, ::16] = 1e12
+            commit = worker.commit()
+            if index == 2 and count > 10 and held_back(caplog) and "w2" in commit.contributors:
+                back.set()
+        return count
+
+    count = together(configs, replicas, loop)[2]
+    assert groups_weight(replicas[0]).abs().max() < 2 and held_back(caplog) == {"w2"}
+    assert optimizers[2].state[models[2].weight]["step"] <= count - 10
+
+
+@each_scheme
+def test_a_checkpoint_keeps_the_usual_sizes(configs, tmp_path, scheme):
+    first, second = (
+        MAKERS[scheme](model, sgd(1e-3)(model.parameters()))
+        for model in (nn.Linear(64, 1), nn.Linear(64, 1))
+    )
+    with first.found(configs[0]) as worker:
+        while worker.step < 8:
+            first._model.weight.grad = torch.ones(1, 64)
+            worker.commit()
+        path = worker.save(tmp_path / "saved")
+    swarmfill.restore(second.state, path)
+    memory = second._memory if scheme == "diloco" else second._synced.memory
+    assert all(each.size > 0 for each in memory.medians)
+    assert replicated(second.state)[2] == replicated(first.state)[2]
 
 
 @each_scheme

@@ -7,9 +7,10 @@ from typing import NamedTuple
 
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
+from swarmfill.worker import blame
 from swarmfill.worker.carrying import Ledger
 from swarmfill.worker.leases import Lease
-from swarmfill.worker.lending import Lender
+from swarmfill.worker.lending import Lender, staying
 from swarmfill.worker.results import Update
 from swarmfill.worker.sampler import Sampler
 
@@ -59,7 +60,10 @@ class Dealer:
         most = _MOST_ROUNDS_OWED * self._schedule.inner_steps
         ending = {*given_up, *(hung | lagging if starved else ()), *lender.lapsed(update)}
         ending |= {name for name in leases if ledger.owed_by(name) > most}
+        ending |= outcome.verdict.held.keys()
         unsent = {name: ledger.recall(name) for name in leases if name in ending}
+        for name, size in outcome.verdict.held.items():
+            blame.mark_held(unsent.get(name, ()), name, size)
         ruined = {name: unsent.pop(name) for name in sorted(given_up) if headers[name].spoiled}
         lender.settle(
             update,
@@ -71,7 +75,8 @@ class Dealer:
         )
         # Each asks for its own `overlap`, but they are served alike.
         least = max((header.lead for header in working.values()), default=0)
-        lender.lend(update, working, least, least + least // 2)
+        checkers = outcome.verdict.memory.checkers(staying(update))
+        lender.lend(update, working, least, least + least // 2, checkers)
         ledger.forget_before(self._sampler.first_open())
         return self._sampler.done and {header.pending for header in working.values()} == {False}
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import math
 from typing import NamedTuple
 
+from swarmfill.outer.verdict import Claim
 from swarmfill.worker.lending import Report
 
 
@@ -34,3 +35,4 @@ class Header(NamedTuple):
     """How many batches it needs to hold. See `Schedule.lead`."""
     lagging: tuple[str, ...] = ()
     """See `Hand`."""
+    claim: Claim = Claim()

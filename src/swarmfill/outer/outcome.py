@@ -7,14 +7,16 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from swarmfill.outer.header import Header
+from swarmfill.outer.verdict import Memory, Verdict
 
 
 class Outcome(NamedTuple):
     """Of one step of the group."""
 
     sync: int | None
-    """None if no trainer had reached the coming sync, so that nothing changed."""
+    """None if no trainer had reached the coming sync or it was put off, so no weight changed."""
     headers: Mapping[str, Header]
+    verdict: Verdict = Verdict(Memory.of(1))
 
     @property
     def contributors(self) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from swarmfill.outer.verdict import History, Offered, Verdict
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.roll_call import Answer, Timetable
@@ -29,6 +30,8 @@ class Round(NamedTuple):
     """None without a sampler."""
     finished: bool
     """The sampler has nothing left."""
+    held: bool = False
+    """This worker sends only the size of its offer, until that is in line."""
 
 
 class Offer(NamedTuple):
@@ -36,6 +39,9 @@ class Offer(NamedTuple):
     weight: float = 0.0
     spoiled: bool = False
     report: Report = Report()
+    offered: Offered | None = None
+    mark: float = 0.0
+    """The largest offer that was held back from any of its batches."""
 
 
 class End(NamedTuple):
@@ -45,6 +51,8 @@ class End(NamedTuple):
     used: bool = False
     """The group has applied an offer that held the trainer's latest step."""
     reloaded: bool = False
+    held: bool = False
+    """Its offer was too large."""
 
 
 class Caller(Delegate):
@@ -69,6 +77,7 @@ class Caller(Delegate):
         self._ends = 0
         """Since the trainer last began a round."""
         self._resting = self._stopped = self._sent = False
+        self._history, self._outsized = History(core.step), False
 
     # The training thread.
 
@@ -134,18 +143,31 @@ class Caller(Delegate):
                 self._finish(End())  # It was dropped, and its batches are others' by now.
             self._changed.notify_all()
 
-    def ended(self, contributors: tuple[str, ...], applied: bool) -> None:
-        """Comes at the end of a round's `apply`."""
+    def put_off(self, verdict: Verdict) -> None:
+        """Comes at the end of an `apply` that left the round open. The offer is sent again."""
         with self._changed:
+            self._round = self._round._replace(held=verdict.memory.holds(self._core.name))
+            if self._core.name in verdict.held:
+                self._offer, self._outsized = Offer(), True
+
+    def ended(self, contributors: tuple[str, ...], applied: bool, verdict: Verdict) -> None:
+        """Comes at the end of a round's `apply`."""
+        name = self._core.name
+        with self._changed:
+            if offered := self._offer.offered:
+                self._history.counted(0, offered.size, name in verdict.vouched)
+            held, self._outsized = self._outsized or name in verdict.held, False
             self._round = self._standing()
             self._timetable.round_ended(time.monotonic())
-            self._finish(End(contributors, applied and self._core.name in contributors))
+            self._finish(End(contributors, applied and name in contributors, held=held))
             self._ends += 1
             self._changed.notify_all()
 
     def _finish(self, end: End) -> None:
         earlier = self._end or end
-        self._end = earlier._replace(reloaded=earlier.reloaded or end.reloaded)
+        self._end = earlier._replace(
+            reloaded=earlier.reloaded or end.reloaded, held=earlier.held or end.held
+        )
         self._forget()
         self._left = self._inner_steps
         self._resting = self._stopped = self._sent = False
@@ -183,13 +205,17 @@ class Caller(Delegate):
             self._sent = closing = self._round.closing and self._core.ranked
             offer = self._offer if closing else Offer()
             stuck_on = case["start"] if case and self._timetable.overruns(now) else -1
+            claim = self._history.claim(0, offer.offered, offer.mark)
+            withheld = self._round.held and bool(offer.offered and offer.offered.size)
+            values = None if withheld else offer.values
+            idle = bool(offer.offered and not offer.offered.steps)
             answer = answer._replace(
+                claim=claim._replace(sent=values is not None, last=True, idle=idle),
                 resting=self._resting,
                 weight=offer.weight,
                 spoiled=offer.spoiled,
                 report=offer.report._replace(stuck_on=stuck_on),
             )
-        values = offer.values
-        if closing and values is None and not offer.spoiled:
+        if closing and offer.values is None and not offer.spoiled:
             values = self._blank()
         self._core.commit(values, offer.weight or NO_WEIGHT, note=msgspec.msgpack.encode(answer))

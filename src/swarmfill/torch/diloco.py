@@ -17,6 +17,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config, require_whole
+from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, judge
 from swarmfill.torch import optim, stepping
 from swarmfill.torch.caller import Caller, Offer, Round
 from swarmfill.torch.components import Stateful
@@ -31,7 +32,8 @@ from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
 from swarmfill.torch.vector import Vector
-from swarmfill.worker import api
+from swarmfill.worker import api, blame
+from swarmfill.worker.lending import Lender, staying
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
@@ -109,7 +111,9 @@ class DiLoCo(LocalTraining[Caller]):
         """The inner step at which the model's weights are the masters, if they are."""
         self._began_at = 0
         """The inner step of the masters that the model was last given."""
-        self._done = self._group_step = 0
+        self._done = self._moves = self._group_step = 0
+        self._mark = 0.0
+        """The largest offer that was held back from any of this round's batches."""
         self._sets_length = False
         """It has founded a run that has yet to have a gradient."""
         self._weight = self._losses = self._losses_weight = 0.0
@@ -123,6 +127,7 @@ class DiLoCo(LocalTraining[Caller]):
         if step != self._group_step:
             self._tally = _Tally(step, step * self._inner_steps)
         self._tally = self._tally._replace(closing=False)
+        self._memory = self._memory.among(())
         self._group_step, self._sets_length = step, True
         self._restart()
         return super()._found(config, size, step)
@@ -151,7 +156,10 @@ class DiLoCo(LocalTraining[Caller]):
         assert self._delegate
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
+        moves = any(param.grad is not None for param in self._inner.params.values())
+        mark = blame.held_size(self._borrower.in_hand)
         if used := self._step_inner(core, loss, self._idle):
+            self._moves, self._mark = self._moves + moves, max(self._mark, mark)
             self._weight += weight
             if loss is not None and math.isfinite(loss):
                 self._losses += weight * loss
@@ -170,11 +178,19 @@ class DiLoCo(LocalTraining[Caller]):
             self.state.complete()
         answers, self._group_step = notes_of(update, Answer), update.step
         self._sets_length &= not update.contributors
+        claims = {name: answer.claim for name, answer in answers.items()}
+        self._memory = self._memory.heard(claims)
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)
             return
+        verdict = judge(self._memory, 0, claims, update.absent)
+        announce(verdict, f"Round {self._tally.rounds + 1}")
+        self._memory = verdict.memory.among(staying(update))
+        if verdict.put_off:
+            self._put_off(update, answers, verdict)
+            return
         with self._lock:
-            self._end_round(update, answers)
+            self._end_round(update, answers, verdict)
         if not (self._delegate or self._joining or update.partial):
             self._restart()  # A standby is ready at any moment.
             self._wind(self._step)
@@ -189,6 +205,14 @@ class DiLoCo(LocalTraining[Caller]):
     def _tally(self, tally: _Tally) -> None:
         self.state.notes["tally"] = tuple(tally)
 
+    @property
+    def _memory(self) -> Memory:
+        return Memory.of(1, self.state.notes.get("sizes"))
+
+    @_memory.setter
+    def _memory(self, memory: Memory) -> None:
+        self.state.notes["sizes"] = memory.plain()
+
     def _call_roll(self, update: Update, answers: Mapping[str, Answer]) -> None:
         closing = self._tally.closing or closes(answers)
         self._tally = self._tally._replace(closing=closing)
@@ -197,11 +221,23 @@ class DiLoCo(LocalTraining[Caller]):
             if update.departed or lender.lapsed(update):
                 lender.settle(update, {}, hung=hung)
             if new := [n for n in answers if n not in hung and n not in lender.holders]:
-                lender.lend(update, new, self._inner_steps, self._inner_steps)
+                self._lend(lender, update, new)
         if self._delegate:
             self._delegate.called(answers)
 
-    def _end_round(self, update: Update, answers: Mapping[str, Answer]) -> None:
+    def _put_off(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
+        if lender := self._lender:
+            hung = {name for name, answer in answers.items() if answer.hung}
+            reports = {name: answers[name].report for name in verdict.held}
+            lender.settle(update, reports, ending=reports, hung=hung, held=verdict.held)
+        if self._delegate:
+            self._delegate.put_off(verdict)
+
+    def _lend(self, lender: Lender, update: Update, names: Sequence[str]) -> None:
+        checkers = self._memory.checkers(staying(update))
+        lender.lend(update, names, self._inner_steps, self._inner_steps, checkers)
+
+    def _end_round(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
         tally = self._tally
         self._tally = _Tally(tally.rounds + 1, tally.steps + self._inner_steps)
         excused = {
@@ -217,11 +253,12 @@ class DiLoCo(LocalTraining[Caller]):
             hung = {name for name, answer in answers.items() if answer.hung}
             reports = {name: answer.report for name, answer in answers.items()}
             failed = [*spoiled, *(() if applied else update.contributors)]
-            lender.settle(update, reports, ending=lender.holders, hung=hung, failed=failed)
-            working = [name for name in answers if name not in hung]
-            lender.lend(update, working, self._inner_steps, self._inner_steps)
+            lender.settle(
+                update, reports, ending=lender.holders, hung=hung, failed=failed, held=verdict.held
+            )
+            self._lend(lender, update, [name for name in answers if name not in hung])
         if self._delegate:
-            self._delegate.ended(update.contributors, applied)
+            self._delegate.ended(update.contributors, applied, verdict)
 
     def _step_outer(self, update: Update) -> bool:
         vector = self._vector
@@ -269,7 +306,8 @@ class DiLoCo(LocalTraining[Caller]):
         def standing() -> Round:
             lease = self._lender.lease(core.name) if self._lender else None
             done = bool(self.sampler and self.sampler.done)
-            return Round(self._tally.steps, self._tally.closing, lease, done)
+            held = self._memory.holds(core.name)
+            return Round(self._tally.steps, self._tally.closing, lease, done, held)
 
         return Caller(core, self.state.complete, self._inner_steps, standing, self._blank)
 
@@ -308,8 +346,10 @@ class DiLoCo(LocalTraining[Caller]):
             vector.fill(list(self._params.values()), loss)
             for master, view in zip(vector.params, vector.views, strict=True):
                 torch.sub(master, view, out=view)
-            finite = vector.finite()
-        return Offer(vector.whole() if finite else None, self._weight, not finite, report)
+            if not vector.finite():
+                return Offer(None, self._weight, True, report)
+            offered = Offered(_norm(vector.values), self._moves)
+        return Offer(vector.whole(), self._weight, False, report, offered, self._mark)
 
     def _next_round(self, caller: Caller) -> bool:
         """Whether the state was reloaded."""
@@ -321,8 +361,10 @@ class DiLoCo(LocalTraining[Caller]):
                 self._take_load()
             elif self._held != round.steps:
                 self._restart()
+            if end.held:
+                self._inner.reset()
             self._step, self._share, self._finished = round.steps, caller.share, round.finished
-            self._done, self._failed = 0, False
+            self._done, self._moves, self._mark, self._failed = 0, 0, 0.0, False
             self._weight = self._losses = self._losses_weight = 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)
@@ -351,3 +393,10 @@ class DiLoCo(LocalTraining[Caller]):
         if spoiled:
             self._inner.reset()
         self._inner.keep_scale()
+
+
+def _norm(values: torch.Tensor) -> float:
+    """In float64, since squares overflow, and so in pieces, since that takes a copy."""
+    pieces = torch.split(values, 1 << 18)
+    norms = (torch.linalg.vector_norm(each, dtype=torch.float64) for each in pieces)
+    return math.hypot(*map(float, norms))

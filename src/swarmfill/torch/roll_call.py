@@ -12,6 +12,7 @@ import statistics
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from swarmfill.outer.verdict import Claim
 from swarmfill.torch.local.stopwatch import NOISE_S, SLOWER, Stopwatch
 from swarmfill.worker.lending import Report
 
@@ -42,6 +43,7 @@ class Answer(NamedTuple):
     spoiled: bool = False
     """It has no offer because its training was not finite."""
     report: Report = Report()
+    claim: Claim = Claim()
 
 
 def pace_setters(answers: Mapping[str, Answer]) -> dict[str, Answer]:

@@ -9,7 +9,7 @@ from __future__ import annotations
 import struct
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
-from typing import NamedTuple, TypedDict
+from typing import Any, NamedTuple, TypedDict
 
 import xxhash
 
@@ -105,6 +105,9 @@ class Case(TypedDict):
     """How many workers had been `lost` when it was cut off in place of a verdict, or 0."""
     overruns: int
     """How often it has been taken from a trainer that was stuck on it, since it last lost one."""
+    held: list[Any]
+    """The last worker whose offer from it was too large, and that offer's size. It is no failure,
+    and never counts towards giving the batch up."""
 
 
 class Record(TypedDict):
@@ -143,7 +146,20 @@ def new_case(start: int, stop: int) -> Case:
         half=False,
         reprieved_at=0,
         overruns=0,
+        held=[],
     )
+
+
+def held_size(case: Case | None) -> float:
+    """The size of the offer that was held back. After a failure it is dealt like any other."""
+    if not case or not case["held"] or case["lost"] or case["workers"]:
+        return 0.0
+    return float(case["held"][1])
+
+
+def mark_held(cases: Collection[Case], name: str, size: float) -> None:
+    for case in cases if size else ():
+        case["held"] = [name, size]
 
 
 def new_record() -> Record:

@@ -69,7 +69,7 @@ class Ledger:
         stretches = self._state["owed"][name]["stretches"]
         for serial, case in trained.items():
             start, size = case["start"], case["stop"] - case["start"]
-            kept: Any = {key: case[key] for key in ("without", "doubts", "workers")}
+            kept: Any = {key: case[key] for key in ("without", "doubts", "workers", "held")}
             history = {key: value for key, value in kept.items() if value}
             before = self._take_mask(case)
             new = Stretch(

@@ -32,6 +32,14 @@ class Report(NamedTuple):
     """The start of the batch over which its trainer is taking far too long."""
 
 
+class Checkers(NamedTuple):
+    """The workers that may get a batch from which another's offer was too large."""
+
+    usual: Collection[str] = ()
+    last: Collection[str] = ()
+    """Once the batch's epoch has no fresh one left."""
+
+
 class Lender:
     def __init__(self, sampler: Sampler) -> None:
         self._sampler = sampler
@@ -46,8 +54,7 @@ class Lender:
 
     def lapsed(self, update: Update) -> set[str]:
         """The holders that have gone, or are not of this run."""
-        present = {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
-        return set(self.holders) - present
+        return set(self.holders) - staying(update)
 
     def trained(self, lease: Lease, report: Report) -> dict[int, Case]:
         """By their places in the lease, the batches whose gradients a report newly tells of.
@@ -72,12 +79,14 @@ class Lender:
         failed: Collection[str] = (),
         unsent: Sequence[Case] = (),
         ruined: Mapping[str, Sequence[Case]] | None = None,
+        held: Mapping[str, float] | None = None,
     ) -> None:
         """Marks what was reported as used, unless its worker has `failed`.
 
         The leases of `ending` are taken back, and so are those that have lapsed. What a worker
         held when it died or `hung` may be to blame. Of the batches that were reported earlier,
         those that are `unsent` come back, and so do those on which a worker `ruined` its weights.
+        What the `held` report comes back too, with no blame, and is marked with their sizes.
         """
         ending, silent = {*ending, *self.lapsed(update)}, {*hung, *update.absent, *update.departed}
         shares: list[dict[int, Case]] = []
@@ -88,8 +97,13 @@ class Lender:
             for name, lease in list(leases.items()):
                 report = reports.get(name, Report())
                 if report.lease == lease.number and (count := report.reached - lease.first) > 0:
+                    share = dict(enumerate(lease.cases[:count], lease.first))
+                    if held and name in held:
+                        trained = [share.pop(at) for at in self.trained(lease, report)]
+                        blame.mark_held(trained, name, held[name])
+                        rest += trained
                     reported[name], notes[len(shares)] = len(shares), report.notes
-                    shares.append(dict(enumerate(lease.cases[:count], lease.first)))
+                    shares.append(share)
                     leases[name] = lease = Lease(lease.number, report.reached, lease.cases[count:])
                 if name in ending:
                     del leases[name]
@@ -148,7 +162,14 @@ class Lender:
             state["owed"].pop(name, None)
             del leases[name]
 
-    def lend(self, update: Update, names: Collection[str], least: int, most: int) -> None:
+    def lend(
+        self,
+        update: Update,
+        names: Collection[str],
+        least: int,
+        most: int,
+        checkers: Checkers | None = None,
+    ) -> None:
         """Each of them that holds fewer than `least` batches gets `most`, or a fair share."""
         with self._changing() as leases:
             held = {
@@ -159,12 +180,31 @@ class Lender:
             wants = {
                 n: most - len(each.cases) for n, each in held.items() if len(each.cases) < least
             }
+            size = max(update.size - len(update.departed), 1)
+            checks = self._draw_held(size, wants, checkers or Checkers(names, names))
+            wants = {name: count - len(checks[name]) for name, count in wants.items()}
             witnesses = self._witnesses(update)
             risky = sum(count for name, count in wants.items() if name in witnesses)
-            size = max(update.size - len(update.departed), 1)
             cases = self._sampler.draw(sum(wants.values()), size, risky)
             for name, hand in _divided(cases, wants, witnesses).items():
-                leases[name] = held[name]._replace(cases=(*held[name].cases, *hand))
+                leases[name] = held[name]._replace(cases=(*held[name].cases, *checks[name], *hand))
+
+    def _draw_held(
+        self, size: int, wants: Mapping[str, int], checkers: Checkers
+    ) -> dict[str, list[Case]]:
+        """A batch that was held waits for a checker, and for another worker if there is one."""
+        hands: dict[str, list[Case]] = {name: [] for name in wants}
+
+        def takes(case: Case, pressing: bool) -> bool:
+            allowed = set(checkers.last if pressing else checkers.usual)
+            allowed = allowed - {case["held"][0]} or allowed
+            free = [n for n, hand in hands.items() if n in allowed and len(hand) < wants[n]]
+            if free:
+                hands[min(free, key=lambda name: len(hands[name]))].append(case)
+            return bool(free)
+
+        self._sampler.draw_held(size, takes)
+        return hands
 
     def _witnesses(self, update: Update) -> set[str]:
         """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
@@ -184,6 +224,11 @@ class Lender:
         out = itertools.chain(state["returned"], *(lease.cases for lease in leases.values()))
         starts = itertools.chain((case["start"] for case in out), Ledger(state).starts())
         state["open"] = min(starts, default=state["next"])
+
+
+def staying(update: Update) -> set[str]:
+    """The workers that had a rank in this step, and have not gone."""
+    return {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
 
 
 def _divided(

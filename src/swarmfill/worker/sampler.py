@@ -163,7 +163,7 @@ class Sampler:
         shown = self.shown
         return shown[1] if shown and shown[0] == threading.get_ident() else self
 
-    # Dealing. A `Lender` uses the first four.
+    # Dealing. A `Lender` uses the first five.
 
     def draw(self, count: int, size: int, risky: int) -> list[Case]:
         """Takes out up to so many of the next batches, which `account` must be given later.
@@ -172,7 +172,7 @@ class Sampler:
         """
         drawn, end = list[Case](), self.state["next"] + self.length
         while len(drawn) < count and self.state["next"] <= end:  # Some may have been barred.
-            ready = self._ready(size, drawn)
+            ready = [case for case in self._ready(size, drawn) if not blame.held_size(case)]
             left = risky - sum(case["lost"] > 0 for case in drawn)
             extra = {case["start"] for case in [each for each in ready if each["lost"]][left:]}
             ready = [case for case in ready if case["start"] not in extra]
@@ -181,6 +181,12 @@ class Sampler:
                 break
             drawn += self._withdraw(cases, drawn)
         return drawn
+
+    def draw_held(self, size: int, takes: Callable[[Case, bool], bool]) -> None:
+        """Takes out each held batch that is wanted. `takes` is also told if it is pressing."""
+        if any(map(blame.held_size, self.state["returned"])):
+            held = filter(blame.held_size, self._ready(size))
+            self._withdraw([case for case in held if takes(case, self._is_pressing(case))])
 
     def account(
         self,

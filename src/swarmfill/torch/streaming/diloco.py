@@ -34,7 +34,7 @@ from swarmfill.torch.streaming.live import Live
 from swarmfill.torch.streaming.rule import Rule
 from swarmfill.torch.streaming.synced import Synced
 from swarmfill.torch.streaming.syncer import News, Syncer, Work
-from swarmfill.worker import api
+from swarmfill.worker import api, blame
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
@@ -145,6 +145,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self.state.require_values()
         self._take_model()
         self._restart()
+        self._synced.memory = self._synced.memory.among(())
         return super()._found(config, size, step)
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
@@ -212,8 +213,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         case = self._borrower.in_hand
         carried = syncer.carried.get(case["start"], 0) if case else 0
         if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
+            step = Work(1, weight, int(not idle), blame.held_size(case))
             for part, work in enumerate(self._work):
-                self._work[part] = work if carried >> part & 1 else work.plus(Work(1, weight))
+                self._work[part] = work if carried >> part & 1 else work.plus(step)
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
         return self._finish_step(syncer, header, used)
 
@@ -328,6 +330,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if news.last:
             self.loss = news.last.loss
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
+        if news.held:
+            syncer.cancel()
+            self._restart()
+            self._inner.reset()
         if lease := syncer.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:
                 syncer.cancel()  # What it has yet to send is of batches that are dealt again.

@@ -52,6 +52,10 @@ class Pace(Stopwatch):
         if not synced and was_near == self.near:  # It may be waiting for nobody, and must not spin.
             self._ready_at += GRACE_S if self.near else GRACE_S / 4
 
+    def put_off(self, now: float) -> None:
+        """After `heard`: the sync is sent again, and waits for nobody a second time."""
+        self._ready_at = now
+
     def send_at(self, now: float, steps_left: int, prepared: bool) -> float:
         """When to stop waiting for a trainer that is `steps_left` short of the coming sync.
 

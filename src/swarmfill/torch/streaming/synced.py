@@ -11,12 +11,14 @@ import torch
 
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.verdict import Memory, Verdict, announce, judge
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
 from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.momentum import for_group
 from swarmfill.torch.quantizer import blocks_in
 from swarmfill.torch.streaming.rule import Rule
+from swarmfill.worker.lending import staying
 from swarmfill.worker.results import Update
 
 log = logging.getLogger(__name__)
@@ -46,6 +48,8 @@ class Synced:
         """How many have been applied."""
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
+        self.memory = Memory.of(len(lengths))
+        """What the verdicts on the offers' sizes go by."""
         self.padding: list[list[slice]] = [[] for _ in lengths]
         """Each part's pieces of the embeddings' rows for padding."""
         self.lock = threading.Lock()
@@ -71,10 +75,17 @@ class Synced:
             name: header if name in update.contributors else header._replace(weight=0.0)
             for name, header in notes_of(update, Header).items()
         }
+        claims = {name: header.claim for name, header in headers.items()}
+        self.memory = self.memory.heard(claims)
         if not any(header.due for header in headers.values()):
-            return Outcome(None, headers)
+            return Outcome(None, headers, Verdict(self.memory))
+        verdict = judge(self.memory, part, claims, update.absent)
+        announce(verdict, f"Sync {self.syncs}")
+        self.memory = verdict.memory.among(staying(update))
+        if verdict.put_off:
+            return Outcome(None, headers, verdict)
         self._name_spoiled({name for name, header in headers.items() if header.spoiled})
-        outcome = Outcome(self.syncs, headers)
+        outcome = Outcome(self.syncs, headers, verdict)
         if outcome.contributors and in_scope(self._names[part]):
             total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)
             synced, momentum = self.tensors[self._names[part]]
@@ -104,11 +115,12 @@ class Synced:
             return self.weights(part).clone()
 
     def state_dict(self) -> dict[str, Any]:
-        return {"syncs": self.syncs, "outer": dict(self.outer)}
+        return {"syncs": self.syncs, "outer": dict(self.outer), "sizes": self.memory.plain()}
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self.syncs = state_dict["syncs"]
         self.outer = dict(state_dict.get("outer", {}))
+        self.memory = Memory.of(len(self._names), state_dict.get("sizes"))
 
     def _name_spoiled(self, names: set[str]) -> None:
         """Once for a spell of such syncs."""

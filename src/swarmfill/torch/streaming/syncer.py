@@ -13,12 +13,14 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 import torch
 
 from swarmfill.outer.dealer import Hand
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
+from swarmfill.outer.verdict import History, Offered
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.streaming import rule
@@ -38,9 +40,14 @@ class Work(NamedTuple):
 
     steps: int = 0
     weight: float = 0.0
+    moves: int = 0
+    """Those of the steps that had a gradient."""
+    mark: float = 0.0
+    """The largest offer that was held back from any of their batches."""
 
     def plus(self, other: Work) -> Work:
-        return Work(self.steps + other.steps, self.weight + other.weight)
+        sums = self.steps + other.steps, self.weight + other.weight, self.moves + other.moves
+        return Work(*sums, max(self.mark, other.mark))
 
 
 @dataclass
@@ -52,6 +59,7 @@ class _Staged:
     offer: torch.Tensor | None = None
     encoded: bool = False
     still: bool = False
+    size: float = 0.0
 
 
 @dataclass
@@ -65,6 +73,8 @@ class News:
     """By part, that of a copy which missed its sync. The model still has those steps."""
     last: Outcome | None = None
     reloaded: bool = False
+    held: bool = False
+    """Its offer was too large, so the trainer must drop all that it has yet to send."""
     finished: bool = False
     """The sampler has nothing left, and all that was trained has been sent."""
 
@@ -90,6 +100,9 @@ class Syncer(Delegate):
         """See `Hand`."""
         self._void: int | None = None
         self._ruined = False
+        self._history = History(core.step)
+        self._outsized = False
+        """It has been held, and the trainer has yet to start again."""
         self._lagging: tuple[str, ...] = ()
         self._take_hand()
         self.give_up_lease(ruined=False)  # One that it has already is from an earlier life.
@@ -143,7 +156,7 @@ class Syncer(Delegate):
     def stage(self, sync: int, base: torch.Tensor, work: Work) -> bool:
         """`base` is a float32 copy of the part, and comes back as its shift. False if too late."""
         with self._changed:
-            if in_time := sync >= self._news.syncs:
+            if in_time := sync >= self._news.syncs and not self._outsized:
                 self._staged[sync] = _Staged(base, work, self._header.report.reached)
             return in_time
 
@@ -157,6 +170,7 @@ class Syncer(Delegate):
         """The live weights are about to be replaced, so no copy or shift fits them any more."""
         with self._changed:
             self._staged.clear()
+            self._outsized = False
             self._news.shifts, self._news.unsent = dict.fromkeys(self._news.shifts), {}
 
     def reach(self, step: int) -> float:
@@ -190,23 +204,30 @@ class Syncer(Delegate):
 
     def applied(self, outcome: Outcome, finished: bool) -> None:
         """Comes at the end of `apply`."""
-        shift = None
+        shift, verdict, name = None, outcome.verdict, self._core.name
         if (sync := outcome.sync) is not None:
             with self._changed:
                 staged = self._staged.get(sync)
-            if staged and staged.offer is not None and self._core.name in outcome.contributors:
-                shift = rule.shift(self._synced.weights(self._schedule.part(sync)), staged.base)
-        self._core._tell_overdue(name for name, each in outcome.headers.items() if each.hung)
+            if staged and staged.offer is not None and name in outcome.contributors:
+                part = self._schedule.part(sync)
+                shift = rule.shift(self._synced.weights(part), staged.base)
+                self._history.counted(part, staged.size, name in verdict.vouched)
+        self._core._tell_overdue(other for other, each in outcome.headers.items() if each.hung)
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=sync is not None)
+            if verdict.put_off and (verdict.held or verdict.cleared):
+                self._pace.put_off(time.monotonic())
             if sync is not None:
                 part, waiting = self._schedule.part(sync), self._staged.pop(sync, None)
-                if self.lease is None or self._core.name in outcome.contributors:
+                if self.lease is None or name in outcome.contributors:
                     self._news.shifts[part] = shift if waiting is staged else None
                 elif waiting:
                     self._news.unsent[part] = waiting.work
                 self._news.syncs, self._news.last = sync + 1, outcome
+            if name in verdict.held:
+                self._staged.clear()
+                self._outsized = self._news.held = True
             self._take_hand()
             self._news.finished |= finished
             self._changed.notify_all()
@@ -258,14 +279,29 @@ class Syncer(Delegate):
                 offered=staged.reached if staged else 0,
                 lead=self._schedule.lead,
             )
-        offer = None
+            last = self._resting
+        offer, part = None, self._schedule.part(sync)
+        claim = self._history.claim(part, None)
         if staged and self._core.ranked:
             offer = self._offer(sync, staged)
             header = header._replace(spoiled=offer is None)
             if offer is None:
                 self.give_up_lease(ruined=True)
             else:
-                header = header._replace(weight=self._weight(staged.work), still=staged.still)
+                work = staged.work
+                claim = self._history.claim(part, Offered(staged.size, work.moves), work.mark)
+                if staged.size and self._synced.memory.holds(self._core.name):
+                    offer = None  # With it, each sum would have to be made twice.
+                else:
+                    header = header._replace(weight=self._weight(work), still=staged.still)
+        header = header._replace(
+            claim=claim._replace(
+                sent=offer is not None,
+                last=last,
+                idle=header.idle and not (claim.offer and claim.offer.steps),
+                coming=not (header.due or hung or last),
+            )
+        )
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
@@ -291,6 +327,7 @@ class Syncer(Delegate):
             for each in rows * staged.still:
                 base[each] = weights[each]
             staged.offer, staged.encoded = None if offer is None else offer.cpu(), True
+            staged.size = 0.0 if staged.offer is None else _size_of(staged.offer.numpy())
         return staged.offer
 
     def _steps_left(self) -> int:
@@ -301,3 +338,10 @@ class Syncer(Delegate):
     def _absent_s(self, now: float) -> float:
         missed = self._schedule.step_after(self._news.syncs) - self._step
         return self._pace.busy_s(now) if missed >= self._schedule.inner_steps else 0.0
+
+
+def _size_of(rows: np.ndarray) -> float:
+    """The norm of an offer's scales. It follows the offer's own, and reads a value in 64."""
+    bfloat16 = np.ndarray(len(rows), np.uint16, rows, strides=rows.strides[:1])
+    scales = np.left_shift(bfloat16, 16, dtype=np.uint32).view(np.float32)
+    return math.sqrt(np.einsum("i,i", scales, scales, dtype=np.float64))

@@ -1,0 +1,250 @@
+"""Which offers are too large to count, under either DiLoCo. See journal/wrong-rates.md.
+
+A size cannot tell a faulty worker from a rare sample, so a verdict throws away no dealt batch and
+no worker. The outsized offer stays out, and a worker that has been in line trains on its batches.
+If that one's offer is as large, the data caused it, and it counts in full.
+
+Everything here is a function of the workers' notes and of `Memory`, so all reach one verdict.
+"""
+
+from __future__ import annotations
+
+import functools
+import logging
+import math
+import statistics
+from collections.abc import Callable, Collection, Mapping
+from typing import Any, NamedTuple
+
+from swarmfill.worker.lending import Checkers
+
+log = logging.getLogger(__name__)
+
+FACTOR = 8
+"""An offer may be so many times the median. The journal has what sound and wild ones reach."""
+
+
+class Offered(NamedTuple):
+    """One offer's size, and the inner steps with a gradient that it holds."""
+
+    size: float = 0.0
+    steps: int = 0
+
+
+class Claim(NamedTuple):
+    """What one trainer says about one part. Its offer may be `sent`, withheld, or missing."""
+
+    offer: Offered | None = None
+    sent: bool = False
+    largest: Offered = Offered()
+    """Of its latest offer for each part, whether that counted or not."""
+    vouched: float = 0.0
+    """The size up to which the offer is known to be the data's doing."""
+    last: bool = False
+    """It will take no further step before it needs an answer."""
+    idle: bool = False
+    """Its trainer has no gradients, so it has no say."""
+    coming: bool = False
+    """Its trainer is at work, and has yet to reach this sync."""
+    life: int = 0
+    """The group's step at which this worker entered."""
+
+
+class Standing(NamedTuple):
+    streak: int = 0
+    """Its offers in a row that were strictly in line. With one for each part, it is trusted."""
+    held: bool = False
+    """It sends only the size of its offers, until one is strictly in line."""
+    proven: bool = False
+    """It has been trusted at some time."""
+    life: int = 0
+
+
+class Memory(NamedTuple):
+    """Replicated."""
+
+    medians: tuple[Offered, ...]
+    """By part, of the last offers that counted."""
+    standings: Mapping[str, Standing] = {}
+
+    @classmethod
+    def of(cls, parts: int, stored: Mapping[str, Any] | None = None) -> Memory:
+        """From what `plain` gave. A new run and an older checkpoint have none."""
+        if not stored:
+            return cls((Offered(),) * parts)
+        standings = {name: Standing(*each) for name, *each in stored["standings"]}
+        return cls(tuple(Offered(*each) for each in stored["medians"]), standings)
+
+    def plain(self) -> dict[str, Any]:
+        return {
+            "medians": [list(each) for each in self.medians],
+            "standings": [[name, *each] for name, each in self.standings.items()],
+        }
+
+    def among(self, members: Collection[str]) -> Memory:
+        return self._replace(standings={n: s for n, s in self.standings.items() if n in members})
+
+    def heard(self, claims: Mapping[str, Claim]) -> Memory:
+        """In every step. A worker that comes back under its old name may run another program."""
+        standings = self.standings.items()
+        return self.among({n for n, s in standings if n not in claims or claims[n].life == s.life})
+
+    def holds(self, name: str) -> bool:
+        return self.standings.get(name, Standing()).held
+
+    def trusts(self, name: str) -> bool:
+        return self.standings.get(name, Standing()).streak >= len(self.medians)
+
+    def checkers(self, members: Collection[str]) -> Checkers:
+        """Who may train on batches that were held: the trusted, or failing those the next best."""
+        if trusted := set(filter(self.trusts, members)):
+            return Checkers(trusted, trusted)
+        standings = {name: self.standings.get(name, Standing()) for name in members}
+        ranks = {name: (not each.held, each.proven) for name, each in standings.items()}
+        best = max(ranks.values(), default=None)
+        return Checkers((), {name for name, rank in ranks.items() if rank == best})
+
+
+class Verdict(NamedTuple):
+    memory: Memory
+    put_off: bool = False
+    """The sum is not applied, and the workers send their offers again."""
+    held: Mapping[str, float] = {}
+    """Those that must drop what they have yet to send, each with the mark for its batches."""
+    vouched: Collection[str] = ()
+    """Those whose outsized offers count."""
+    named: Mapping[str, float] = {}
+    """Those that were not held before, with how many times the median their offers were."""
+    cleared: tuple[str, ...] = ()
+    """Those that were held, and are in line again."""
+
+
+def judge(
+    memory: Memory, part: int, claims: Mapping[str, Claim], absent: Collection[str] = ()
+) -> Verdict:
+    """Of one part's sync. `claims` has each trainer that answered, and `absent` the others."""
+    offers = {name: claim.offer for name, claim in claims.items() if claim.offer}
+    voters = {name: claim for name, claim in claims.items() if not claim.idle}
+    voters |= dict.fromkeys(absent, Claim())
+    if _lacks_voters(memory, voters):
+        return Verdict(memory, put_off=True)
+    usual, strict = _usual(memory, voters), _strict(memory, part, voters)
+    parts, standings = len(memory.medians), dict(memory.standings)
+    has_trusted = any(map(memory.trusts, standings))
+    held, named, vouched, cleared, sound = {}, {}, set(), [], []
+    for name, (size, steps) in offers.items():
+        claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
+        outsized = size > FACTOR * usual(0) and size > FACTOR * usual(steps)
+        in_line = not outsized and (memory.trusts(name) or size <= FACTOR * strict(steps))
+        if not in_line and size <= claim.vouched:
+            vouched.add(name)
+            standings[name] = before._replace(held=False)
+        elif outsized or (before.held and claim.last and not in_line):
+            # What a worker that stays out of line makes of a batch says nothing about the batch.
+            held[name] = 0.0 if before.held and has_trusted else size
+            standings[name] = before._replace(streak=0, held=True)
+            if not before.held:
+                named[name] = size / usual(steps)
+        elif not in_line:
+            standings[name] = before._replace(streak=0)
+        elif size and steps:
+            streak = min(before.streak + 1, parts)
+            standings[name] = Standing(streak, False, before.proven or streak == parts, claim.life)
+            sound.append(Offered(size, steps))
+        else:
+            standings[name] = before._replace(held=before.held and not size)
+        if before.held and not standings[name].held:
+            cleared.append(name)
+    if cleared or any(claims[name].sent for name in held):
+        # The others' offers are judged again, and must not count twice in their streaks.
+        changed = {name: standings[name] for name in held}
+        changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
+        after = memory._replace(standings={**memory.standings, **changed})
+        return Verdict(after, True, held, (), named, tuple(cleared))
+    medians = list(memory.medians)
+    medians[part] = statistics.median_low(sound) if sound else medians[part]
+    return Verdict(Memory(tuple(medians), standings), False, held, vouched, named)
+
+
+def announce(verdict: Verdict, when: str) -> None:
+    """`when` names the sync or the round."""
+    if verdict.named:
+        log.warning(
+            "%s held back %s, for an offer of at least %.3g times the usual size. Such a worker "
+            "starts again from the group's weights, and counts once its offers are in line. If it "
+            "stays out, check its learning rate, its data and its hardware.",
+            *(when, ", ".join(sorted(verdict.named)), min(verdict.named.values())),
+        )
+    if verdict.cleared:
+        log.info("%s: the offers of %s are in line again.", when, ", ".join(verdict.cleared))
+
+
+def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
+    """Whoever is first at a run's first sync would be its own median."""
+    if any(each.size for each in memory.medians):
+        return False
+    known = sum(claim.largest.size > 0 for claim in voters.values())
+    coming = sum(claim.coming and not claim.largest.size for claim in voters.values())
+    return 0 < known <= coming
+
+
+def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int], float]:
+    """The median for an offer of so many steps, with every allowance that a sound one needs.
+
+    Each trainer enters with its largest offer of the last round, since sound workers may move
+    different parts. One with fewer steps is scaled up. The last round's largest median stands in
+    for one that has no offer, or that is not trusted, as it may be warming up.
+    """
+    stand_in = max(memory.medians)
+    votes = [
+        (claim.largest,) if claim.offer and memory.trusts(name) else (claim.largest, stand_in)
+        for name, claim in voters.items()
+    ]
+
+    @functools.cache
+    def median(steps: int) -> float:
+        scaled = (max(size * max(steps / (own or 1), 1) for size, own in each) for each in votes)
+        return _median([size for size in scaled if size])
+
+    return median
+
+
+def _strict(memory: Memory, part: int, voters: Mapping[str, Claim]) -> Callable[[int], float]:
+    """The median for an offer of so many steps, of this very part and with no allowance.
+
+    Steps add up to between the root of their number and their number. This takes the lesser.
+    """
+    votes = [claim.offer or memory.medians[part] for claim in voters.values()]
+
+    @functools.cache
+    def median(steps: int) -> float:
+        ratios = ((size, max(steps, 1) / own) for size, own in votes if size and own)
+        return _median([size * min(ratio, math.sqrt(ratio)) for size, ratio in ratios])
+
+    return median
+
+
+def _median(sizes: list[float]) -> float:
+    """In a pair it is the lower. With nothing to compare, no offer is too large."""
+    return statistics.median_low(sizes) if sizes else math.inf
+
+
+class History:
+    """One worker's own offers, from which it makes its claims. It is not replicated."""
+
+    def __init__(self, life: int = 0) -> None:
+        self._life = life
+        self._latest: dict[int, Offered] = {}
+        self._vouched: dict[int, float] = {}
+
+    def claim(self, part: int, offer: Offered | None, mark: float = 0.0) -> Claim:
+        """`mark` is the largest on the offer's batches."""
+        if offer and offer.steps:
+            self._latest[part] = offer
+        largest = max(self._latest.values(), default=Offered())
+        vouched = max(FACTOR * mark, self._vouched.get(part, 0.0))
+        return Claim(offer, False, largest, vouched, life=self._life)
+
+    def counted(self, part: int, size: float, vouched: bool) -> None:
+        """The next offer holds this one's rounding error, and what a momentum adds to it."""
+        self._vouched[part] = size if vouched else 0.0

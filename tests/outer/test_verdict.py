@@ -1,0 +1,155 @@
+"""The verdict on the offers' sizes, with no group and no PyTorch."""
+
+import random
+
+import msgspec
+import pytest
+
+from swarmfill.outer.verdict import Claim, History, Memory, Offered, Standing, judge
+
+PARTS = 4
+
+
+class Group:
+    """Each sync is sent again for as long as it is put off, as the delegates do."""
+
+    def __init__(self, names, parts=PARTS):
+        self.memory, self.syncs, self.sums = Memory.of(parts), 0, 0
+        self.histories = {name: History() for name in names}
+        self.named = set()
+
+    def sync(self, marks=(), **offers):
+        """Offers are sizes, or sizes and steps. Gives the names of those that counted."""
+        part, marks = self.syncs % len(self.memory.medians), dict(marks)
+        offers = {n: Offered(*(o if isinstance(o, tuple) else (o, 10))) for n, o in offers.items()}
+        while True:
+            sent = {name for name in offers if not self.memory.holds(name)}
+            claims = {
+                name: each.claim(part, offers.get(name), marks.get(name, 0))._replace(
+                    sent=name in sent
+                )
+                for name, each in self.histories.items()
+            }
+            self.verdict = verdict = judge(self.memory, part, claims)
+            stored = msgspec.msgpack.decode(msgspec.msgpack.encode(verdict.memory.plain()))
+            self.memory, self.sums = Memory.of(PARTS, stored), self.sums + 1
+            self.named |= verdict.named.keys()
+            offers = {name: each for name, each in offers.items() if name not in verdict.held}
+            if not verdict.put_off:
+                break
+        for name in sent:
+            self.histories[name].counted(part, offers[name].size, name in verdict.vouched)
+        self.syncs += 1
+        return sent
+
+    def settle(self, names="abc"):
+        for _ in range(2 * PARTS):
+            self.sync(**dict.fromkeys(names, 1.0))
+        return self
+
+
+def test_a_wild_worker_costs_one_more_sum_and_then_sends_only_its_size():
+    group = Group("abc")
+    assert all(group.sync(a=1.0, b=2.0, c=100.0) == {"a", "b"} for _ in range(20))
+    assert (group.named, group.sums) == ({"c"}, 21)
+
+
+def test_a_held_worker_does_not_come_back_by_offering_few_steps():
+    group = Group("abc").settle()
+    group.sync(a=1.0, b=1.0, c=100.0)
+    assert group.sync(a=(1.0, 100), b=(1.0, 100), c=(1.0, 1)) == {"a", "b"}
+    assert group.sync(a=(1.0, 100), b=(1.0, 100), c=(0.2, 4)) == {"a", "b", "c"}
+
+
+def test_a_wild_worker_is_not_its_own_median_while_the_others_pause():
+    group = Group("abc").settle("ab")
+    assert not any(group.sync(c=100.0) for _ in range(20))
+
+
+def test_nor_while_fresh_ones_have_yet_to_offer_after_a_restore():
+    restored = Group("abc")
+    restored.memory = Group("abc").settle().memory.among(())
+    assert not restored.sync(c=100.0)
+
+
+def test_nor_by_growing_a_step_at_a_time():
+    group = Group("abc").settle("ab")
+    assert not [group.sync(c=(7.0 * steps, steps)) for steps in range(1, 11)][-1]
+
+
+def test_nor_while_the_others_are_absent():
+    memory, offer = Group("abc").settle().memory, Offered(100.0, 10)
+    assert judge(memory, 0, {"c": Claim(offer, True, offer)}, absent=["a", "b"]).held
+
+
+def test_the_first_sync_waits_for_a_majority_and_later_ones_do_not():
+    offer = Offered(100.0, 10)
+    claims = {"a": Claim(offer, True, offer), "b": Claim(coming=True)}
+    assert judge(Memory.of(PARTS), 0, claims).put_off
+    assert not judge(Memory.of(PARTS), 0, {**claims, "b": Claim()}).put_off
+    assert not judge(Memory.of(PARTS)._replace(medians=(offer,) * PARTS), 0, claims).put_off
+
+
+def test_a_warm_up_goes_on_while_most_trainers_pause():
+    group = Group("abc").settle()
+    assert all(group.sync(a=1.5**count) == {"a"} for count in range(40))
+
+
+def test_a_majority_that_is_slow_idle_or_new_holds_nobody_back():
+    group = Group("abc").settle("a")
+    for _ in range(PARTS):
+        group.sync(a=1.0, b=1e-6, c=1e-6)
+    slow, still = Group("abc"), Group("abc")
+    for _ in range(3 * PARTS):
+        slow.sync(a=(100.0, 100), b=(1.0, 1), c=(1.0, 1))
+        still.sync(a=1.0, b=0.0, c=0.0)
+    assert not group.named | slow.named | still.named
+
+
+def test_workers_that_each_move_a_part_of_their_own_count_from_the_second_round():
+    group = Group("abcd")
+    for sync in range(5 * PARTS):
+        offers = {name: 1.0 if at == sync % PARTS else 1e-4 for at, name in enumerate("abcd")}
+        assert group.sync(**offers) == {*"abcd"} or sync < PARTS
+
+
+def test_the_same_large_offer_from_another_worker_counts_and_so_does_its_rounding_error():
+    group = Group("abc").settle()
+    assert group.sync(a=1.0, b=1.0, c=1000.0) == {"a", "b"}
+    assert "a" in group.sync({"a": 1000.0}, a=1000.0, b=1.0)
+    for _ in range(PARTS - 1):
+        group.sync(a=1.0, b=1.0)
+    assert "a" in group.sync(a=100.0, b=1.0) and group.named == {"c"}
+
+
+def test_a_held_batch_excuses_no_offer_that_is_far_larger_still():
+    group = Group("abc").settle()
+    assert group.sync({"a": 100.0}, a=1e12, b=1.0, c=1.0) == {"b", "c"}
+
+
+def test_a_worker_that_is_started_again_under_its_name_is_not_trusted():
+    memory = Group("abc").settle().memory.heard({"a": Claim(), "b": Claim(life=50)})
+    assert list(map(memory.trusts, "abc")) == [True, False, True]
+
+
+def test_only_the_trusted_check_batches_even_if_they_are_paused():
+    standings = {"a": Standing(PARTS), "b": Standing(1), "c": Standing(held=True)}
+    memory = Memory.of(PARTS)._replace(standings=standings)
+    assert memory.checkers("abcd") == ({"a"}, {"a"})
+    assert memory.checkers("bcd") == ((), {"b", "d"})
+    assert memory.checkers("c") == ((), {"c"})
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_whoever_offers_no_sound_worker_is_held_and_no_wild_round_counts(seed):
+    draw = random.Random(seed)
+    names = [f"w{at}" for at in range(draw.randint(3, 12))]
+    wild = set(draw.sample(names, draw.randint(1, (len(names) - 1) // 2)))
+    group = Group(names).settle(names)
+    for _ in range(100):
+        offers = {}
+        for name in draw.sample(names, draw.randint(1, len(names))):
+            steps = 10 if name in wild else draw.randint(1, 10)
+            size = draw.uniform(0.5, 1.5) * (steps / 10) ** draw.uniform(0.5, 1)
+            offers[name] = size * (200 if name in wild else 1), steps
+        assert group.sync(**offers) == offers.keys() - wild
