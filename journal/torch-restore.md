@@ -47,3 +47,5 @@ files from both earlier releases, written by their own code.
 
 `DiLoCo`'s inner moments and `Quantized`'s remainder differ on every worker, and the new run may have another number of workers.
 Keeping them means a file of twice the model for each worker, for state that every joiner already starts without.
+
+The inference for checkpoints without a record, and the guess about buffers, have since been replaced by [an argument](restore-preferences.md).

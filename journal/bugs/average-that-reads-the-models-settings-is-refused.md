@@ -1,6 +1,6 @@
 # An optimizer with a harmless copy in an attribute is refused if its step fails in miniature
 
-Subject: Training. Rank 3. Open.
+Subject: Training. Rank 3. Fixed.
 
 **Found by** a reading of the code, by a model. 028297a refused none.
 
@@ -11,4 +11,6 @@ Subject: Training. Rank 3. Open.
 **Tried.** [Buffers and containers](average-in-an-attribute-is-still-refused.md) were given to the stand-ins. Other attributes were not, since a copy of a module could call on other ranks. Accepting what is not tried
 [loses the training in silence](lora-hides-master-weights-in-an-attribute.md).
 
-**Test.** `tests/known/test_training.py::test_an_optimizer_that_keeps_an_average_may_read_the_models_settings`, which is expected to fail.
+**Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
+
+**Test.** `tests/torch/test_weight_copies.py::test_an_optimizer_that_keeps_an_average_may_read_the_models_settings`.

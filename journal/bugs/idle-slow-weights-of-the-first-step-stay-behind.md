@@ -1,6 +1,6 @@
 # Slow weights that the first step makes, and that no trial sees at work, follow no sync
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes to training, by a model. 028297a moved no slow weights at all.
 
@@ -10,4 +10,6 @@ Subject: Training. Rank 2. Open.
 
 **Tried.** Taking all such state for slow weights [moved references](late-reference-moves-with-the-model.md), from 1.0 to 1.4, which 028297a did not.
 
-**Test.** `tests/known/test_training.py::test_idle_slow_weights_that_the_first_step_makes_follow_each_sync`, which is expected to fail.
+**Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
+
+**Test.** `tests/torch/test_weight_copies.py::test_idle_slow_weights_that_the_first_step_makes_follow_each_sync`.

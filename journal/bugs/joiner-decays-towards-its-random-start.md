@@ -1,6 +1,6 @@
 # An inner optimizer that takes its reference when it is made decays towards a joiner's random start
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes to training, by a model. 028297a does the same.
 
@@ -9,7 +9,7 @@ and nothing is logged. A restore does the same. A program that loads the pretrai
 
 **Cause.** The inner optimizer's state is local, and [a reference is left alone](diloco-moves-reference-weights.md).
 
-**Why it stays.** Moving references with the model hid this, but gave a wrong optimum to the program that is right, which 028297a trains correctly. So that fix was not undone.
+**Why it stayed.** Moving references with the model hid this, but gave a wrong optimum to the program that is right, which 028297a trains correctly. So that fix was not undone.
 
 **Tried, and not kept.** Each load filled the reference with the loaded weights. The founder's reference was 1.0, and the optimum 2.0. A second program restored its checkpoint, and ended at:
 
@@ -22,4 +22,6 @@ and nothing is logged. A restore does the same. A program that loads the pretrai
 
 So it helps only before the first sync, and spoils the program that is right. The founder's reference would have to be in the state, which is another copy of the model in every join and checkpoint. That was not built.
 
-**Test.** `tests/known/test_training.py::test_an_optimizer_does_not_decay_towards_a_random_start`, which is expected to fail.
+**Fix.** A reference is [declared](../weight-copies.md), and its digest is a setting of the run. A join or a restore with another one is refused before anything is loaded.
+
+**Test.** `tests/torch/test_weight_copies.py::test_an_optimizer_does_not_decay_towards_a_random_start`.

@@ -17,3 +17,5 @@ Costs: three short trials as the adapter is built. An optimizer that cannot run 
 [judged by its real state](untried-optimizer-undoes-syncs.md). No fused GPU optimizer has been tried.
 
 Test: `tests/torch/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync`, and the three after it.
+
+The trials have since been replaced by [declarations](../weight-copies.md).

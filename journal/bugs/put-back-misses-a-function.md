@@ -1,6 +1,6 @@
 # Making a DiLoCo changes the model, if the inner optimizer holds its function in a `partial` or a group
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes, by a model. At 028297a `DiLoCo` made no trial, and the model stayed as it was.
 
@@ -10,4 +10,6 @@ Subject: Training. Rank 2. Open.
 
 **Tried.** With `functools.partial` counted as a function, and the groups searched too, the weights stayed as they were in both cases, and the test passes.
 
-**Test.** `tests/known/test_trials.py::test_no_trial_changes_the_model_through_a_partial_function`, which is expected to fail.
+**Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
+
+**Test.** `tests/torch/test_weight_copies.py::test_no_trial_changes_the_model_through_a_partial_function`.

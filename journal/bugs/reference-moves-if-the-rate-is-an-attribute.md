@@ -1,6 +1,6 @@
 # Each sync moves the reference of an optimizer whose rate is not the `lr` of a group
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the latest fixes, by a model. 028297a moved none of an optimizer's state.
 
@@ -10,4 +10,6 @@ Subject: Training. Rank 2. Open.
 
 **Tried.** [Setting the rate in every group before each step](reference-moves-if-the-trial-misses-the-rate.md) mended wrappers, but not this. Making every number tiny was not built: `Lookahead`'s `alpha` is one, so its slow weights would pass for a reference.
 
-**Test.** `tests/known/test_training.py::test_no_sync_moves_the_reference_of_an_optimizer_whose_rate_is_an_attribute`, which is expected to fail.
+**Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
+
+**Test.** `tests/torch/test_weight_copies.py::test_no_sync_moves_the_reference_of_an_optimizer_whose_rate_is_an_attribute`.

@@ -1,6 +1,6 @@
 # A restore keeps a new random draw, or garbage, in a non-persistent buffer
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 Found by an independent test of the adapter, by a model. The manual says that values which the program computed apply, and the restore
 guesses whether it did.
@@ -15,4 +15,6 @@ that the first has drawn, and needs its own. Both have built the model before Sw
 bytes, the same version and the same checkpoint. Garbage after `to_empty` can hold those bytes too. A second construction would show a random buffer, but the
 adapter is given a model and no way to build one.
 
-Test: `tests/known/test_training.py::test_an_unchanged_program_gets_its_random_buffer_back`, which is expected to fail.
+**Fix.** `restore` raises with the name, and the program [says whose value wins](../restore-preferences.md).
+
+Test: `tests/torch/test_restore.py::test_an_unchanged_program_gets_its_random_buffer_back`.

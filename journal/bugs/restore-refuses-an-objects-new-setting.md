@@ -12,4 +12,6 @@ Subject: Training. Rank 3. Fixed.
 
 **Cost.** An object that forgets a part of its state is restored again, now with a warning.
 
-**Test.** `tests/torch/test_restore.py::test_an_object_may_keep_a_setting_of_its_own_and_is_named`.
+**Since then,** such an object is refused unless the program [says that it is meant](../restore-preferences.md).
+
+**Test.** `tests/torch/test_restore.py::test_an_object_may_keep_a_setting_of_its_own_if_the_program_says_so`.

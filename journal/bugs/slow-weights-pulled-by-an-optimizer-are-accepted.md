@@ -1,6 +1,6 @@
 # Slow weights in an attribute are accepted, and undo the syncs, if a second optimizer pulls to them
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes, by a model. [The fix for a wrapper's rate](reference-moves-if-the-trial-misses-the-rate.md) caused it: before that the optimizer was refused by name. 028297a also did it.
 
@@ -11,4 +11,6 @@ in one step, from a norm of 8.5 to 4.6, and nothing was logged.
 
 **Tried.** If the trial of an attribute sets the rate only in the optimizer's layers, it is refused again and the test passes. A wrapper with groups of its own and a reference in an attribute would then be refused, as before that fix.
 
-**Test.** `tests/known/test_trials.py::test_slow_weights_in_an_attribute_are_refused_if_another_optimizer_pulls_to_them`, which is expected to fail.
+**Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
+
+**Test.** `tests/torch/test_weight_copies.py::test_slow_weights_in_an_attribute_are_refused_if_another_optimizer_pulls_to_them`.

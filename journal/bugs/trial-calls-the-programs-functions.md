@@ -1,6 +1,6 @@
 # The trials of an inner optimizer call the program's functions
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the latest fixes, by a model. At 028297a `DiLoCo` made no trial.
 
@@ -11,4 +11,6 @@ parameters that are not the optimizer's, or a model that the step names as a glo
 
 **Tried.** [The optimizer's own weights are put back](trial-steps-the-real-model-through-a-closure.md), if it holds the function. A dispatch mode that left out writes covered no more. Without trials, master weights and references cannot be told apart.
 
-**Test.** `tests/known/test_training.py::test_no_trial_of_an_inner_optimizer_calls_the_program`, which is expected to fail.
+**Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
+
+**Test.** `tests/torch/test_weight_copies.py::test_no_trial_of_an_inner_optimizer_calls_the_program`.

@@ -14,30 +14,13 @@ from torch.nn.utils import parametrize
 
 import swarmfill
 from swarmfill import Sampler, Update
-from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
-from tests.torch import programs
+from swarmfill.torch import Replica, StreamingDiLoCo
 from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # noqa: F401
-from tests.torch.programs import Rotary
-from tests.torch.runs import DATA, Run, plain
 from tests.torch.support import send
-from tests.torch.test_inner import Anchored, Averaging, CallsBack, Job
 
 
 def known(reason, raises=AssertionError):
     return pytest.mark.xfail(reason=reason, strict=True, raises=raises)
-
-
-def with_random_features(seed):
-    model = Rotary(seed)
-    model.inv_freq = torch.rand(3)
-    return model
-
-
-@known("A restore cannot tell a new random draw, or garbage, from a table that was changed.")
-def test_an_unchanged_program_gets_its_random_buffer_back():
-    first = Run(plain, model=with_random_features(0)).train(2)
-    second = Run(plain, model=with_random_features(1)).restore(first)
-    assert torch.equal(second.model.inv_freq, first.model.inv_freq)
 
 
 def counts_of_samples(config):
@@ -96,13 +79,6 @@ def test_a_worker_with_other_samples_under_the_same_indices_is_refused(configs):
     send(first.state, second.state)
     with second.found(configs[0]) as worker, pytest.raises(swarmfill.SwarmfillError):
         next(worker.batches(range(100, 108)))
-
-
-@known("Checkpoints before 028297a do not say what rate their run began with.")
-def test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint():
-    run = Run(programs.by_hand, lr=0.5)
-    swarmfill.restore(run.state, DATA / "by_hand-2.safetensors")
-    assert run["lr"] != 0.01 / 16
 
 
 @known("Two preemptions on one batch look like a fatal sample, and the last worker is spared.")
@@ -173,98 +149,3 @@ def test_a_frozen_weight_may_be_parametrized_for_each_forward_pass(configs):  # 
         model(torch.ones(2)).sum().backward()
         parametrize.remove_parametrizations(model, "weight", leave_parametrized=False)
         worker.commit()
-
-
-class AnchoredAtOnce(Anchored):
-    def __init__(self, params, lr):
-        super().__init__(params, lr)
-        for param in self.param_groups[0]["params"]:
-            self.state[param]["first"] = param.detach().clone()
-
-
-@known("An inner optimizer's state is local, so no load gives it the founder's reference.")
-def test_an_optimizer_does_not_decay_towards_a_random_start(configs, tmp_path):  # noqa: F811
-    founder, later = (Job("diloco", AnchoredAtOnce, seed=seed) for seed in (0, 1))
-    with founder.replica.found(configs[0]) as worker:
-        path = worker.save(tmp_path / "saved")
-    step = swarmfill.restore(later.replica.state, path)
-    with later.replica.found(configs[0], step=step) as worker:
-        later.step(worker, 0.0)
-    torch.testing.assert_close(later.weights(), founder.weights())
-
-
-class AnchoredByIdentity(Anchored):
-    def __init__(self, params, lr):
-        super().__init__(params, lr)
-        self.names = {id(each): at for at, each in enumerate(self.param_groups[0]["params"])}
-
-    def step(self):
-        assert all(id(each) in self.names for each in self.param_groups[0]["params"])
-        super().step()
-
-
-@known("Its step fails on a trial's parameters, so its reference is taken for a working copy.")
-def test_no_sync_moves_the_reference_of_an_optimizer_that_no_trial_can_step(configs):  # noqa: F811
-    job = Job("diloco", AnchoredByIdentity)
-    first = job.weights()
-    with job.replica.found(configs[0]) as worker:
-        job.run(worker, 24)
-    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
-
-
-class SlowOnRequest(torch.optim.SGD):
-    """It makes slow weights in its first step, and leaves it to the program to pull back."""
-
-    def step(self):
-        for param in self.param_groups[0]["params"]:
-            self.state[param].setdefault("slow", param.detach().clone())
-        super().step()
-
-
-@known("To a trial they are a reference whose pull has yet to begin.")
-def test_idle_slow_weights_that_the_first_step_makes_follow_each_sync(configs):  # noqa: F811
-    job = Job("diloco", SlowOnRequest)
-    first = job.weights()
-    with job.replica.found(configs[0]) as worker:
-        job.run(worker, 24)
-    assert not torch.equal(job.optimizer.state[job.bare.weight]["slow"], first)
-
-
-class AnchoredAtItsOwnRate(torch.optim.Optimizer):
-    def __init__(self, params, lr):
-        super().__init__(params, {})
-        self.rate = lr
-
-    @torch.no_grad()
-    def step(self):
-        for param in self.param_groups[0]["params"]:
-            first = self.state[param].setdefault("first", param.detach().clone())
-            param.sub_(self.rate * (param.grad + param - first))
-
-
-@known("A trial cannot make its rate tiny, so its reference is taken for a working copy.")
-def test_no_sync_moves_the_reference_of_an_optimizer_whose_rate_is_an_attribute(configs):  # noqa: F811
-    job = Job("diloco", AnchoredAtItsOwnRate)
-    first = job.weights()
-    with job.replica.found(configs[0]) as worker:
-        job.run(worker, 24)
-    assert torch.equal(job.optimizer.state[job.bare.weight]["first"], first)
-
-
-@known("A trial shares the optimizer's functions, and only its own weights are put back.")
-def test_no_trial_of_an_inner_optimizer_calls_the_program():
-    model, calls = torch.nn.Linear(5, 3), []
-    DiLoCo(model, CallsBack(model.parameters(), lambda rate: calls.append(rate)), inner_steps=4)
-    assert not calls
-
-
-class AveragingByConfig(Averaging):
-    def live(self):
-        return super().live() if self.model.averaged else {}
-
-
-@known("A module's stand-in has no plain attributes.", swarmfill.errors.UnsupportedValue)
-def test_an_optimizer_that_keeps_an_average_may_read_the_models_settings():
-    model = torch.nn.Sequential(torch.nn.Linear(8, 8))
-    model.averaged = True
-    DiLoCo(model, AveragingByConfig(model, "layers"), inner_steps=4)

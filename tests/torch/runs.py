@@ -31,9 +31,11 @@ class Run:
         self.step += steps
         return self
 
-    def restore(self, other):
+    def restore(self, other, prefer=None):
         capture = other.state.capture()
-        saved = restoring.Saved(capture.describe(), capture.buffers(), other.step)
+        saved = restoring.Saved(
+            capture.describe(), capture.buffers(), other.step, restoring.Preferences(prefer)
+        )
         restoring.restore(self.state, saved)
         self.step = other.step
         return self

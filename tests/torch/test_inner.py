@@ -8,6 +8,7 @@ import threading
 import warnings
 from collections import OrderedDict, defaultdict
 from concurrent.futures import ThreadPoolExecutor
+from types import MappingProxyType
 from unittest import mock
 
 import numpy as np
@@ -20,7 +21,6 @@ import swarmfill
 from swarmfill.errors import NotReproducible, UnsupportedValue
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, optim
 from swarmfill.torch.local import schedules
-from swarmfill.torch.local.anchors import keys_of_copies
 from swarmfill.torch.local.optimizer import InnerOptimizer
 from tests.torch.nodes import spread, whole
 from tests.torch.support import send, together
@@ -46,6 +46,8 @@ both_dilocos = pytest.mark.parametrize("scheme", ["diloco", "streaming"])
 class Master(torch.optim.Optimizer):
     """Steps its own copy, and writes that to the parameter."""
 
+    declared = MappingProxyType({"master": "follow"})
+
     def __init__(self, params, lr=0.01):
         super().__init__(params, {"lr": lr})
 
@@ -63,6 +65,8 @@ class Master(torch.optim.Optimizer):
 
 
 class Lookahead(torch.optim.Optimizer):
+    declared = MappingProxyType({"slow": "follow"})
+
     def __init__(self, params, lr=0.01):
         self.inner, self.defaults = torch.optim.SGD(params, lr, momentum=0.5), {}
         self.param_groups, self.state = self.inner.param_groups, defaultdict(dict)
@@ -95,6 +99,8 @@ class Job:
         self.optimizer = optimizer(self.model.parameters(), lr=0.01)
         make, own = SCHEMES[scheme]
         self.scheduler = schedule and schedule(self.optimizer)
+        if scheme != "replica":
+            own = {**own, "weight_copies": getattr(self.optimizer, "declared", None)}
         self.replica = make(self.model, self.optimizer, self.scheduler, **own | options)
 
     def step(self, worker, factor=1.0, **given):
@@ -124,9 +130,16 @@ class Listing(Master):
         self.params = list(self.param_groups[0]["params"])
 
 
+class Hidden(Master):
+    declared = MappingProxyType({"masters": "follow"})
+
+    def master(self, param):
+        return self.state[param].setdefault("masters", [param.detach().clone()])[0]
+
+
 class Choosy(Master):
     def master(self, param):
-        assert len(param) == 3  # No trial's parameter has that shape.
+        assert len(param) == 3  # It steps no parameter of another shape.
         return super().master(param)
 
 
@@ -141,12 +154,14 @@ def with_and_without_a_master(config, scheme, kind, master=Master):
 class Tabled(Listing):
     """As TRAC does, it has one table of copies, by parameter."""
 
+    declared = MappingProxyType({"masters": "follow"})
+
     def master(self, param):
         return self.state["masters"].setdefault(param, param.detach().clone())
 
 
 @both_dilocos
-@pytest.mark.parametrize("master", [Master, Listing, Choosy, Tabled])
+@pytest.mark.parametrize("master", [Master, Listing, Choosy, Tabled, Hidden])
 def test_an_optimizers_own_copy_of_the_weights_follows_each_sync(configs, scheme, master):
     with_and_without_a_master(configs[0], scheme, "plain", master)
 
@@ -171,6 +186,8 @@ def test_a_copy_that_was_made_before_a_restore_does_not_undo_it(configs, tmp_pat
 
 class Anchored(torch.optim.Optimizer):
     """It decays towards the first weights, as L2-SP does."""
+
+    declared = MappingProxyType({"first": "ignore"})
 
     def __init__(self, params, lr, pull=1.0, warm_up=0, renewal=0):
         settings = {"lr": lr, "pull": pull, "warm_up": warm_up, "renewal": renewal, "step": 0}
@@ -243,10 +260,12 @@ class OfTheModel(torch.optim.Optimizer):
 
 def test_an_optimizer_that_walks_the_model_has_its_master_told_from_its_reference():
     model = nn.ModuleDict({"body": nn.Linear(5, 3), "head": nn.Linear(3, 1)})
-    inner = InnerOptimizer(OfTheModel(model), scheduled=False)
+    inner = InnerOptimizer(OfTheModel(model), False, {"master": "follow", "first": "ignore"})
     (model.head(model.body(torch.ones(5))) * 0).backward()
     inner.step()
-    assert inner.copies(model.head.weight) and not inner.copies(model.body.weight)
+    assert inner.copies.following(model.head.weight) and not inner.copies.following(
+        model.body.weight
+    )
 
 
 def keeps_its_reference(config, scheme):
@@ -274,6 +293,8 @@ class KeepsAside(torch.optim.Optimizer):
         super().__init__(params, {"lr": lr, "step": 0, "period": 1000})
         self.use, self.params = use, list(self.param_groups[0]["params"])
         self.kept = [each.detach().clone() for each in self.params]
+        meaning = {"L2-SP": "reference", "L1-SP": "reference", "average": "ignore"}.get(use)
+        self.declared = {"kept": meaning} if meaning else None
 
     @torch.no_grad()
     def step(self):
@@ -352,7 +373,7 @@ def test_an_optimizer_may_keep_any_average_of_the_model_in_an_attribute(form):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Linear(8, 2))
     model.to(torch.bfloat16 if form == "bfloat16" else torch.float32)
-    DiLoCo(model, Averaging(model, form), inner_steps=4)
+    DiLoCo(model, Averaging(model, form), inner_steps=4, weight_copies={"average": "ignore"})
 
 
 class CallsBack(torch.optim.SGD):
@@ -380,6 +401,8 @@ def test_no_trial_of_an_inner_optimizer_changes_the_model(holds_the_model):
 
 class AnchoredAround(torch.optim.Optimizer):
     """It adds the pull to the gradient, and leaves the step to another optimizer."""
+
+    declared = MappingProxyType({"first": "reference"})
 
     def __init__(self, params, lr, scheduled):
         super().__init__(params := list(params), {"lr": lr})
@@ -409,6 +432,8 @@ def test_no_sync_moves_the_reference_of_a_wrapper_with_its_own_rate(configs, sch
 
 
 class PullsWhenCalled(torch.optim.SGD):
+    declared = MappingProxyType({"slow": "follow"})
+
     def __init__(self, params, lr):
         super().__init__(params, lr)
         for param in self.param_groups[0]["params"]:
@@ -426,6 +451,8 @@ def test_slow_weights_that_only_the_program_pulls_back_to_follow_each_sync(confi
 
 class MadeAtOnce(torch.optim.Optimizer):
     """Only `__init__` makes its state: master weights, a reference, a moment and a count."""
+
+    declared = MappingProxyType({"master": "follow", "first": "reference"})
 
     def __init__(self, params, lr):
         super().__init__(params, {"lr": lr})
@@ -498,9 +525,13 @@ def test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference(
 def test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one(slow):
     third, params = pytest.importorskip("pytorch_optimizer"), nn.Linear(5, 3).parameters()
     if slow == "MADGRAD":
-        assert keys_of_copies(third.MADGRAD(params, momentum=0.99))
+        optimizer = third.MADGRAD(params, momentum=0.99)
     else:
-        assert keys_of_copies(third.Lookahead(torch.optim.SGD(params), k=slow))
+        optimizer = third.Lookahead(torch.optim.SGD(params), k=slow)
+    inner, weight = InnerOptimizer(optimizer, False, {}), optimizer.param_groups[0]["params"][0]
+    weight.sum().backward()
+    inner.step()
+    assert inner.copies.following(weight)
 
 
 @both_dilocos
@@ -541,7 +572,7 @@ def test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads(
 
     def of_an_empty_model(params, lr):
         inner = torch.optim.SGD([nn.init.constant_(each, garbage) for each in params], lr)
-        inner.params = list(inner.param_groups[0]["params"])  # So it cannot be tried.
+        inner.params = list(inner.param_groups[0]["params"])
         return lookahead(inner, k=waits)
 
     saved, job = Job(scheme), Job(scheme, of_an_empty_model)
@@ -577,11 +608,6 @@ def FTRL(params, lr):
     return pytest.importorskip("pytorch_optimizer").FTRL(params, lr, beta=1.0)
 
 
-class Hidden(Master):
-    def master(self, param):
-        return self.state[param].setdefault("masters", [param.detach().clone()])[0]
-
-
 class Aside(Master):
     def __init__(self, params, lr):
         super().__init__(params, lr)
@@ -589,7 +615,7 @@ class Aside(Master):
 
 
 @both_dilocos
-@pytest.mark.parametrize("optimizer", [Hidden, Aside, FTRL])
+@pytest.mark.parametrize("optimizer", [Aside, FTRL])
 def test_an_optimizer_whose_copies_no_sync_can_reach_is_refused(scheme, optimizer):
     with pytest.raises(UnsupportedValue, match=optimizer.__name__):
         Job(scheme, optimizer)

@@ -159,7 +159,9 @@ def nudged():
 @pytest.mark.parametrize("build", [on_meta, emptied, nudged])
 def test_a_restore_brings_the_buffers(build):
     first = Run(plain).train(2)
-    second = Run(plain, model=build()).restore(first)
+    second = Run(plain, model=build()).restore(
+        first, {"*": "checkpoint"} if build is emptied else None
+    )
     second.state.begin_run()
     assert replicated(second.train(2).state) == replicated(first.train(2).state)
 
@@ -172,17 +174,16 @@ def recomputed(theta):
 
 
 @pytest.mark.parametrize("build", [Rotary, recomputed])
-def test_a_restore_keeps_a_table_that_the_program_has_changed(build, caplog):
-    second = Run(plain, model=build(theta=4.0)).restore(Run(plain).train(2))
+def test_a_restore_keeps_a_table_that_the_program_has_changed(build):
+    second = Run(plain, model=build(theta=4.0)).restore(Run(plain).train(2), {"model": "program"})
     send(second.state, (joiner := Run(plain, model=on_meta())).state)
     assert joiner.model.inv_freq.tolist() == second.model.inv_freq.tolist() == [1, 0.5, 0.25]
-    assert "'model.inv_freq'" in caplog.text
 
 
 def test_a_checkpoint_without_the_buffers_is_refused_by_a_model_that_lacks_them_too():
     run = Run(programs.by_hand, model=on_meta())
     with pytest.raises(LayoutMismatch, match=r"'model\.inv_freq' is built on the meta device"):
-        swarmfill.restore(run.state, DATA / "by_hand-2.safetensors")
+        swarmfill.restore(run.state, DATA / "by_hand-2.safetensors", prefer={"*": "checkpoint"})
 
 
 @pytest.mark.parametrize("kind", ["Replica", "DiLoCo"])
@@ -216,5 +217,5 @@ def test_an_inner_optimizer_whose_state_is_on_meta_is_refused():
 
 
 def test_a_restore_keeps_a_new_table_whose_values_are_all_equal():
-    second = Run(plain, model=Rotary(theta=1.0)).restore(Run(plain).train(2))
+    second = Run(plain, model=Rotary(theta=1.0)).restore(Run(plain).train(2), {"model": "program"})
     assert second.model.inv_freq.tolist() == [1, 1, 1]

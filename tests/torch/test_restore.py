@@ -53,7 +53,8 @@ def test_an_unchanged_program_goes_on_bit_for_bit_and_says_nothing(program, capl
 @pytest.mark.parametrize("name", STORED)
 def test_a_checkpoint_of_an_earlier_release_restores_whole(name):
     run, path = Run(getattr(programs, name.partition("-")[0])), DATA / f"{name}.safetensors"
-    assert swarmfill.restore(run.state, path) == 4
+    prefer = {"optimizer": "checkpoint"} if "by_hand" in name else None  # A hook sets its rate.
+    assert swarmfill.restore(run.state, path, prefer=prefer) == 4
     ours = run.state.survey()[0].tensors
     for key, tensor in safetensors.torch.load_file(path).items():
         assert bits([ours[key]]) == bits([tensor]), key
@@ -75,18 +76,72 @@ def test_an_earlier_releases_sampler_goes_on_with_its_fifth_batch():
 def test_a_checkpoint_of_an_earlier_release_takes_new_settings(version):
     options = {"lr": 0.5, "weight_decay": 0.25, "total": 7, "clip_norm": 2, "ema_decay": 0.5}
     run = Run(scheduled, **options)
-    swarmfill.restore(run.state, DATA / f"scheduled-{version}.safetensors")
+    swarmfill.restore(run.state, DATA / f"scheduled-{version}.safetensors", prefer={"*": "program"})
     assert (run["lr"], run["weight_decay"]) == (Run(scheduled, **options).train(4)["lr"], 0.25)
 
 
-def test_an_earlier_checkpoints_rate_is_replaced_if_nothing_can_have_changed_it(caplog):
-    run = Run(sampled, lr=0.5)
-    swarmfill.restore(run.state, DATA / "sampled-2.safetensors")
-    assert run["lr"] == 0.5
-    run = Run(by_hand, lr=0.5)
-    swarmfill.restore(run.state, DATA / "by_hand-2.safetensors")
-    assert run["lr"] == 0.01 / 16
-    assert "does not say what the run began with" in caplog.text
+@pytest.mark.parametrize(("name", "saved"), [("sampled", 0.01), ("by_hand", 0.01 / 16)])
+def test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint(name, saved):
+    """The program must say so, since such a file does not tell what its run began with."""
+    run, path = Run(getattr(programs, name), lr=0.5), DATA / f"{name}-2.safetensors"
+    before = replicated(run.state)
+    with pytest.raises(ConfigError, match=r"prefer=\{'optimizer\.param_groups\.0\.lr'"):
+        swarmfill.restore(run.state, path)
+    assert replicated(run.state) == before
+    for side, rate in (("checkpoint", saved), ("program", 0.5)):
+        swarmfill.restore(run.state, path, prefer={"*.lr": side})
+        assert run["lr"] == rate
+
+
+@pytest.mark.parametrize("prefer", ["program", {"*": "mine"}, {1: "program"}])
+def test_a_preference_that_names_no_side_is_refused(prefer):
+    with pytest.raises(ConfigError, match="prefer maps"):
+        swarmfill.restore(Run(sampled).state, DATA / "sampled-2.safetensors", prefer=prefer)
+
+
+def test_a_layer_that_is_frozen_beside_an_old_checkpoint_is_settled_by_the_program():
+    (model := Rotary()).norm.requires_grad_(False)
+    run, path = Run(scheduled, model=model), DATA / "scheduled-2.safetensors"
+    with pytest.raises(ConfigError, match="requires_grad"):
+        swarmfill.restore(run.state, path)
+    swarmfill.restore(run.state, path, prefer={"model.norm": "program"})
+    assert not model.norm.weight.requires_grad
+
+
+def test_a_preference_does_not_undo_a_change_that_is_recorded():
+    assert Run(plain, lr=0.5).restore(Run(plain).train(2), {"*": "checkpoint"})["lr"] == 0.5
+
+
+def with_random_features(seed):
+    model = Rotary(seed)
+    model.inv_freq = torch.rand(3)
+    return model
+
+
+def test_an_unchanged_program_gets_its_random_buffer_back():
+    """It must say so, since a new draw looks like a new setting."""
+    first, second = (Run(plain, model=with_random_features(seed)) for seed in (0, 1))
+    before = replicated(second.state)
+    with pytest.raises(ConfigError, match=r"prefer=\{'model\.inv_freq'"):
+        second.restore(first.train(2))
+    assert replicated(second.state) == before
+    second.restore(first, {"model.inv_freq": "checkpoint"})
+    assert torch.equal(second.model.inv_freq, first.model.inv_freq)
+
+
+def test_a_roll_back_needs_no_preference_for_a_buffer_that_forward_passes_change():
+    saved, run = Run(plain).train(2), Run(plain)
+    run.state.begin_run()
+    run.model.inv_freq.mul_(2)
+    assert torch.equal(run.restore(saved).model.inv_freq, saved.model.inv_freq)
+
+
+def test_a_joiner_logs_once_that_its_own_rate_is_replaced(caplog):
+    first, same, joiner = Run(by_hand).train(2), Run(by_hand), Run(by_hand, lr=0.5)
+    for target in (same, joiner, joiner):
+        send(first.state, target.state)
+    (said,) = caplog.messages
+    assert "optimizer.param_groups.0.lr = 0.5" in said and "0.01" in said
 
 
 def test_a_checkpoint_restores_on_a_machine_that_a_join_would_refuse(monkeypatch):
@@ -180,12 +235,15 @@ def test_a_joiners_own_rate_does_not_get_into_the_checkpoint():
     assert Run(by_hand).restore(joiner)["lr"] == first["lr"]
 
 
-@pytest.mark.parametrize(("given", "reduced"), [(0.01, True), (0.5, False), (1e-9, False)])
-def test_a_rate_that_no_plateau_leads_from_is_new_beside_an_old_checkpoint(given, reduced):
+@pytest.mark.parametrize("given", [0.01, 0.5, 1e-9])
+def test_a_plateaus_rate_in_an_old_checkpoint_is_settled_by_the_program(given):
     first = Run(plateau).train(6)
     first.state._began = b""  # As in checkpoints of versions 1 and 2.
     assert first["lr"] < 0.01
-    assert Run(plateau, lr=given).restore(first)["lr"] == (first["lr"] if reduced else given)
+    with pytest.raises(ConfigError, match="prefer="):
+        Run(plateau, lr=given).restore(first)
+    for side, rate in (("checkpoint", first["lr"]), ("program", given)):
+        assert Run(plateau, lr=given).restore(first, {"optimizer": side})["lr"] == rate
 
 
 def test_a_plateau_keeps_its_reductions_under_a_new_patience():
@@ -250,12 +308,10 @@ class Forgetful:
 
 
 @pytest.mark.parametrize("forgets", ["count", "seen", "sums"])
-def test_an_object_may_keep_a_setting_of_its_own_and_is_named(forgets, caplog):
-    own = Forgetful(1, forgets)
-    Run(by_hand, extra={"own": own}).restore(Run(by_hand, extra={"own": Forgetful(2)}))
+def test_an_object_may_keep_a_setting_of_its_own_if_the_program_says_so(forgets):
+    own, saved = Forgetful(1, forgets), Run(by_hand, extra={"own": Forgetful(2)})
+    Run(by_hand, extra={"own": own}).restore(saved, {f"own.{forgets}": "program"})
     assert str(own.state[forgets]) == str(Forgetful(1).state[forgets])
-    (said,) = [each for each in caplog.messages if "differs from the checkpoint's" in each]
-    assert forgets in said
 
 
 def test_a_restore_that_does_not_reach_the_model_raises():
@@ -271,7 +327,6 @@ def test_a_restore_that_does_not_reach_the_model_raises():
 
 
 @pytest.mark.parametrize("forgets", ["count", "seen", "sums"])
-@pytest.mark.xfail(reason="It looks like an object that keeps a new setting.", strict=True)
 def test_a_restore_that_does_not_reach_the_programs_state_raises(forgets):
     saved = Run(by_hand, extra={"own": Forgetful(2)})
     Run(by_hand, extra={"own": Forgetful(1)}).restore(saved)
@@ -348,7 +403,7 @@ def test_a_change_that_would_lose_state_is_refused_with_nothing_loaded(first, se
 def test_diloco_counts_on_through_a_change_of_its_rounds(configs):
     outer = lambda params: optim.SGD(params, 0.25, momentum=0.9, nesterov=True)  # noqa: E731
     run = Run(rounds, inner_steps=3, outer=outer)
-    step = swarmfill.restore(run.state, DATA / "rounds-2.safetensors")
+    step = swarmfill.restore(run.state, DATA / "rounds-2.safetensors", prefer={"outer": "program"})
     with run.training.found(configs[0], step=step) as worker:
         assert worker.step == 8
         for _ in range(3):

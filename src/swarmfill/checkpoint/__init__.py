@@ -18,14 +18,15 @@ from swarmfill.state.layout import State
 __all__ = ["pull", "read", "restore"]
 
 
-def restore(state: State, path: Path | str) -> int:
+def restore(state: State, path: Path | str, prefer: restoring.Preferences | None = None) -> int:
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
     A truncated or altered file, or one of another layout, raises before anything is loaded.
     Workers that this process starts from now on refuse the names that the checkpoint's run did.
     """
     stored, contents, saved = _open(path, "restore")
-    restoring.restore(state, restoring.Saved(contents.description, saved, contents.step))
+    prefer = prefer or restoring.Preferences()
+    restoring.restore(state, restoring.Saved(contents.description, saved, contents.step, prefer))
     if stored.has_changed():
         raise SwarmfillError(
             f"{path} was written to while it was restored. The state may be a mixture: do not "

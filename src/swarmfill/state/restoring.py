@@ -8,17 +8,20 @@ from __future__ import annotations
 import logging
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, Protocol, runtime_checkable
+from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
+from typing import Any, Literal, Protocol, runtime_checkable
 
 from xxhash import xxh3_128_digest
 
-from swarmfill.errors import LayoutMismatch, Misloaded
+from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
 from swarmfill.state import codec, parts
 from swarmfill.state.layout import Description, Load, State
 from swarmfill.state.store import Range, own_store
 
 log = logging.getLogger(__name__)
+
+_MOST_NAMED = 4
 
 
 class CheckpointMismatch(LayoutMismatch):
@@ -29,6 +32,42 @@ class CheckpointMismatch(LayoutMismatch):
         )
 
 
+Side = Literal["checkpoint", "program"]
+
+
+class Preferences:
+    """Whose value wins where the checkpoint and the program differ, and either may be meant.
+
+    A pattern also covers every name below it, and the first that matches counts.
+    """
+
+    def __init__(self, sides: Mapping[str, Side] | None = None) -> None:
+        sides = {} if sides is None else sides
+        if not isinstance(sides, Mapping) or not all(
+            isinstance(pattern, str) and side in ("checkpoint", "program")
+            for pattern, side in sides.items()
+        ):
+            raise ConfigError(f"prefer maps names to 'checkpoint' or 'program', not {sides!r}")
+        self._sides = sides
+
+    def winner(self, name: str) -> Side | None:
+        for pattern, side in self._sides.items():
+            if fnmatchcase(name, pattern) or fnmatchcase(name, f"{pattern}.*"):
+                return side
+        return None
+
+    def require(self, differences: Mapping[str, str]) -> None:
+        """Raises unless each name has a winner. Its text says how the two sides differ."""
+        if names := [name for name in differences if not self.winner(name)]:
+            first, others = names[0], ", ".join(map(repr, names[1:_MOST_NAMED]))
+            more = f" {len(names) - 1} more differ, such as {others}." if others else ""
+            raise ConfigError(
+                f"Cannot restore: {first!r} {differences[first]}. Nothing was loaded. Say whose "
+                f"value wins, with prefer={{{first!r}: 'checkpoint'}} or 'program'. A name may be "
+                f"a pattern.{more}"
+            )
+
+
 @dataclass(frozen=True)
 class Saved:
     """What a checkpoint holds of a state."""
@@ -37,6 +76,7 @@ class Saved:
     contents: Sequence[memoryview]
     """Each tensor's bytes."""
     step: int
+    prefer: Preferences = field(default_factory=Preferences)
 
     def fill(self, load: Load) -> None:
         if store := own_store(load):

@@ -7,8 +7,7 @@ state holds a copy of what they were when the run was founded, and a joiner star
 
 from __future__ import annotations
 
-import logging
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -16,17 +15,21 @@ import torch
 import xxhash
 
 from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
+from swarmfill.state.restoring import Preferences
 from swarmfill.torch.components import Component
 from swarmfill.torch.memory import HostViews, assign, on_host
 from swarmfill.torch.meta import Unset
 from swarmfill.torch.names import modules_of, plain
 from swarmfill.torch.tensors import spec_of
 
-log = logging.getLogger(__name__)
-
 NAME = "swarmfill.buffers"
 _ROUNDING_ULPS = 16
 """Another processor's `pow` or `cos` differs by less."""
+
+_DIFFERS = (
+    "is a non-persistent buffer with other values than the saved run's. They may be a new setting, "
+    "or else a random draw or the unset memory of to_empty()"
+)
 
 _Print = tuple[torch.dtype, torch.Size, bytes]
 
@@ -56,6 +59,8 @@ class FirstBuffers:
         self._copies: dict[str, torch.Tensor] = {}
         self._prints: dict[str, _Print] = {}
         """Of the values that each buffer was last given, or was found to have."""
+        self.has_run = False
+        """A run has been founded or joined with these values."""
         self.keep()
 
     def state_dict(self) -> dict[str, torch.Tensor]:
@@ -82,38 +87,31 @@ class FirstBuffers:
                 self._prints[name] = new
                 self._give(name, buffer)
 
-    def resume(self) -> None:
-        """After a restore. A buffer that differs is a new setting, if the program computed it."""
-        # `to_empty` leaves versions at 0, and initialising a layer or a buffer raises one.
-        params = (param for root in self._roots.values() for param in root.parameters())
-        initialised = any(param._version for param in params)
-        replaced, doubted = [], []
+    def changed(self, saved: Mapping[str, torch.Tensor], prefer: Preferences) -> set[str]:
+        """Before a restore: those that keep this program's values. Raises where that is in doubt.
+
+        Other values than the saved ones may be a new setting, a random draw or unset memory.
+        """
+        names = [
+            name
+            for name, buffer in self.live().items()
+            if name in saved
+            and buffer not in self.unset
+            and not _close(buffer.detach().cpu(), saved[name])
+            # In a run's own process, forward passes may have changed what it began with.
+            and not (self.has_run and self._prints.get(name) == _print(saved[name]))
+        ]
+        prefer.require(dict.fromkeys(names, _DIFFERS))
+        return {name for name in names if prefer.winner(name) == "program"}
+
+    def resume(self, changed: Collection[str]) -> None:
+        """After a restore. All but the `changed` ones get the checkpoint's values."""
         for name, buffer in self.live().items():
-            if (saved := self._copies.get(name)) is None:
-                continue
-            own = buffer.detach().cpu()
-            written = initialised or (not buffer.is_inference() and buffer._version)
-            if buffer in self.unset or _close(own, saved):
+            if name in self._copies and name not in changed:
                 self._give(name, buffer)
-            elif own.shape != saved.shape or (written and not _blank(own)):
-                replaced.append(name)
-            else:
-                doubted.append(name)
-                self._give(name, buffer)
-        if replaced:
-            log.warning(
-                "Restored with this program's values of %d buffers that differ from the saved "
-                "run's, such as %r.",
-                *(len(replaced), replaced[0]),
-            )
-        if doubted:
-            log.warning(
-                "Restored the saved values of %d buffers, such as %r, since this model does not "
-                "seem to have been initialised. To change them, do so between restore and found.",
-                *(len(doubted), doubted[0]),
-            )
         self.unset.clear()
         self.keep()
+        self.has_run = False
 
     def live(self) -> dict[str, torch.Tensor]:
         """Those that can be sent. A view of a weight needs no copy, and must not be written."""
@@ -167,11 +165,3 @@ def _close(own: torch.Tensor, saved: torch.Tensor) -> bool:
         return _print(own) == _print(saved)
     tolerance = _ROUNDING_ULPS * torch.finfo(own.dtype).eps
     return torch.allclose(own, saved, rtol=tolerance, atol=0, equal_nan=True)
-
-
-def _blank(tensor: torch.Tensor) -> bool:
-    """What fresh or poisoned memory holds, and a table does not."""
-    values = tensor.flatten()
-    if not (values.is_floating_point() or values.is_complex()):
-        return bool(len(values) > 1 and (values == values[0]).all())
-    return bool(values.isnan().any() or (len(values) > 1 and not values.count_nonzero()))

@@ -26,6 +26,7 @@ from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local import momentum
 from swarmfill.torch.local.delegate import notes_of
+from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.memory import zeros
@@ -70,6 +71,7 @@ class DiLoCo(LocalTraining[Caller]):
         inner_steps: int,
         outer: Callable[[list[torch.Tensor]], Optimizer] | None = None,
         clip_norm: float | None = None,
+        weight_copies: Mapping[str, Meaning] | None = None,
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
@@ -83,7 +85,10 @@ class DiLoCo(LocalTraining[Caller]):
         self._model = model
         weights, self.team = open_model(model, constant_buffers, local_buffers, device)
         self._inner = self._spread(
-            weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm, inner_steps)
+            weights,
+            lambda own: Inner(
+                own, optimizer, scheduler, scaler, clip_norm, inner_steps, weight_copies
+            ),
         )
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
@@ -96,7 +101,7 @@ class DiLoCo(LocalTraining[Caller]):
             masters=masters,
             settings={"inner_steps": inner_steps, **settings},
             fixed_settings={"trained parameters": len(masters)},
-            steady=True,
+            digests=self._inner.references,
             after_restore=self._restored,
             after_load=self._loaded,
             probe=probe,

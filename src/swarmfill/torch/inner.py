@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -18,6 +18,8 @@ from swarmfill.torch import stepping
 from swarmfill.torch.finite import all_finite
 from swarmfill.torch.gradients import GradientWatch
 from swarmfill.torch.local.checksum import Checksum
+from swarmfill.torch.local.copies import reference_digests, require_meanings
+from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.optimizer import InnerOptimizer
 from swarmfill.torch.local.schedules import Schedules
 from swarmfill.torch.member import named, require_clip_norm
@@ -43,6 +45,7 @@ class Inner:
         scaler: GradScaler | None,
         clip_norm: float | None,
         inner_steps: int,
+        weight_copies: Mapping[str, Meaning] | None,
     ) -> None:
         optimizer, scheduler, scaler = bare(optimizer, scheduler, scaler)
         self._optimizers = list(named("optimizer", optimizer, Optimizer).values())
@@ -59,7 +62,10 @@ class Inner:
                 "to_empty() on the model before making this optimizer."
             )
         self._watch = GradientWatch()
-        self._own = [InnerOptimizer(each, bool(schedulers)) for each in self._optimizers]
+        declared = require_meanings(weight_copies)
+        self._own = [InnerOptimizer(each, bool(schedulers), declared) for each in self._optimizers]
+        self.references = reference_digests([each.copies for each in self._own], declared)
+        """Settings that every worker must share, since no join or restore sets a reference."""
         self._schedules = Schedules(schedulers, inner_steps)
         self._stepping = self._stepped = False
         self._marked: list[Checksum] = []
@@ -179,7 +185,7 @@ class Inner:
 
     def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
         """This rank's rows of the optimizers' own copies of a parameter."""
-        return [copy for each in self._own for copy in each.copies(param)]
+        return [copy for each in self._own for copy in each.copies.following(param)]
 
     def begin_write(self) -> None:
         """Between this and `end_write`, the parameters are written, and their copies follow."""

@@ -131,7 +131,6 @@ class Replica(Training):
             objects,
             seeded=seeded,
             settings={"clip_norm": self._clip_norm, "compression": self._compression, **settings},
-            steady=not after_step,
             after_values=self._took_values,
             after_load=self._loaded,
             probe=probe,

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import logging
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -10,7 +11,7 @@ import torch
 from torch.utils import _pytree as pytree
 from xxhash import xxh3_128_digest
 
-from swarmfill.errors import LayoutMismatch, Misloaded
+from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
 from swarmfill.state import restoring
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.state.placement import Placement
@@ -27,6 +28,16 @@ OWN = "swarmfill"
 """The adapter's own entry among the values."""
 
 
+class NotTaken(Misloaded):
+    def __str__(self) -> str:
+        name = self.args[0]
+        return (
+            f"Cannot restore: {name!r} differs from the checkpoint's after its load_state_dict. "
+            "The state has been changed, so do not train on it. Make that method load it, or pass "
+            f"prefer={{{name!r}: 'program'}} if it is meant to keep its own value."
+        )
+
+
 class Restore:
     """`ours` describes the state as it is now. Raises before anything has changed."""
 
@@ -37,6 +48,7 @@ class Restore:
         components: Iterable[Component],
         settings: Settings,
         replaceable: Iterable[str],
+        digests: Iterable[str],
     ) -> None:
         self._saved, self._chosen = saved, settings
         self._components = {component.name: component for component in components}
@@ -69,9 +81,22 @@ class Restore:
         self._fresh = (self._components.keys() | own_seeded) - self._kept
         self._check()
         lost_schedule = any(map(self._is_schedule, self._dropped - self._fresh))
-        began = self._theirs[OWN].get("began") or self._inferred()
-        self._changes = settings.changes(began, self._kept, lost_schedule)
+        self._check_digests(digests)
+        began = self._theirs[OWN].get("began") or tensors.pack(({}, b""))
+        self._changes = settings.changes(
+            began,
+            self._ended(),
+            self._theirs[OWN]["trained"],
+            self._kept,
+            lost_schedule,
+            saved.prefer,
+        )
         settings.try_out(self._changes)
+
+    def saved_buffers(self) -> dict[str, torch.Tensor]:
+        """The checkpoint's non-persistent buffers. Equal ones are one tensor."""
+        read = functools.cache(self._read)
+        return {name: read(spec) for name, spec in self._theirs.get(buffers.NAME, {}).items()}
 
     def rewritten(self) -> Saved:
         own = self._theirs[OWN]
@@ -100,8 +125,8 @@ class Restore:
     def require_loaded(self, saved: Saved, held: tensors.Flat) -> None:
         """Compares what the program really holds with the `rewritten` checkpoint.
 
-        An object of its own is only named, since it may rightly keep a setting. One with other keys
-        than it saved is of a later version, which may convert its state.
+        An object of its own may keep a value for which the program is preferred. One with other
+        keys than it saved is of a later version, which may convert its state.
         """
         theirs = values_of(saved.description)
         ours = values_of(Description(held.specs, held.values, b""))
@@ -111,8 +136,7 @@ class Restore:
             before, now = _leaves(theirs[name]), _leaves(ours[name])
             for path in before | now:
                 if not (path in before and path in now and same(before[path], now[path])):
-                    _log_not_taken(f"{name}{path}")
-                    break
+                    self._require_meant(".".join([name, *path]))
         skipped, specs = self._tensors_of(theirs, converted), set(held.specs)
         programs = self._tensors_of(theirs, plain)
         for spec, content in zip(saved.description.tensors, saved.contents, strict=True):
@@ -121,7 +145,11 @@ class Restore:
                 if xxh3_128_digest(own) != xxh3_128_digest(content):
                     if spec.name not in programs:
                         raise Misloaded(f"{spec.name!r} has other bytes")
-                    _log_not_taken(spec.name)
+                    self._require_meant(spec.name)
+
+    def _require_meant(self, name: str) -> None:
+        if self._saved.prefer.winner(name) != "program":
+            raise NotTaken(name)
 
     def finish(self) -> None:
         """Once the rewritten checkpoint has been loaded."""
@@ -165,20 +193,28 @@ class Restore:
         state = self._theirs.get(name)
         return isinstance(state, dict) and not state.keys().isdisjoint(("last_epoch", "_last_lr"))
 
-    def _inferred(self) -> bytes:
-        states = {
-            name: {"param_groups": state["param_groups"]} if is_optimizer(state) else state
-            for name in self._kept & self._components.keys()
-            if is_optimizer(state := self._theirs[name])
-            or self._is_schedule(name)
-            or isinstance(self._components[name].target, torch.amp.GradScaler)
-        }
-        return self._chosen.inferred(
-            pytree.tree_map_only(Tensor, self._read, states),
-            self._theirs[OWN]["trained"],
-            self._theirs[OWN]["probe"],
-            scheduled=any(map(self._is_schedule, self._theirs)),
-        )
+    def _check_digests(self, names: Iterable[str]) -> None:
+        """The checkpoint has only a digest of these, so its values cannot be taken."""
+        for name in names:
+            differs = self.settings.get(name) not in (None, self._own_settings[name])
+            if differs and self._saved.prefer.winner(name) != "program":
+                raise ConfigError(
+                    f"Cannot restore: {name!r} has other values than in the saved run. Nothing was "
+                    f"loaded. Build it as that run did, or pass prefer={{{name!r}: 'program'}}."
+                )
+
+    def _ended(self) -> dict[str, Any]:
+        """The saved state dicts that hold settings. A scaler's scale is the training's work."""
+        states = {}
+        for name in self._kept & self._components.keys():
+            if is_optimizer(state := self._theirs[name]):
+                states[name] = {"param_groups": state["param_groups"]}
+            elif isinstance(self._components[name].target, torch.amp.GradScaler):
+                states[name] = {key: each for key, each in state.items() if key != "scale"}
+            elif self._is_schedule(name) and not self._theirs[OWN].get("began"):
+                states[name] = state
+        read: dict[str, Any] = pytree.tree_map_only(Tensor, self._read, states)
+        return read
 
     def _read(self, spec: Tensor) -> torch.Tensor:
         tensor = tensors.allocate(spec)
@@ -230,14 +266,6 @@ def require_settings(
             raise LayoutMismatch(name, ours.get(name, absent), theirs.get(name, absent))
 
 
-def _log_not_taken(name: str) -> None:
-    log.warning(
-        "%s differs from the checkpoint's after its load_state_dict. Unless it is a new setting, "
-        "that method has left it out.",
-        name,
-    )
-
-
 def _is_the_programs(target: object) -> bool:
     """Optimizers, schedulers and Swarmfill's own objects add settings to what they load."""
     tools = torch.optim.Optimizer, torch.optim.lr_scheduler.LRScheduler, torch.amp.GradScaler
@@ -257,10 +285,15 @@ def _is_converted(saved: Any, held: Any, nested: bool = False) -> bool:
     return isinstance(saved, dict) != isinstance(held, dict)
 
 
-def _leaves(state: Any) -> dict[str, Any]:
+def _leaves(state: Any) -> dict[tuple[str, ...], Any]:
     """A tensor's bytes are compared apart, and a load may change which two are one object."""
     pairs, _ = pytree.tree_flatten_with_path(state)
-    return {pytree.keystr(p): each.shape if isinstance(each, Tensor) else each for p, each in pairs}
+    return {
+        tuple(str(key).strip(".[]'") for key in path): each.shape
+        if isinstance(each, Tensor)
+        else each
+        for path, each in pairs
+    }
 
 
 def _phases(state: Any) -> list[Any]:

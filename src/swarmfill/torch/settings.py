@@ -2,6 +2,7 @@
 
 A state dict mixes the two: `lr` is a choice at first, and the scheduler's work later. So the state
 records what the run began with, and a restore replaces only what the program now chooses otherwise.
+Where a checkpoint has no such record, the program must say whose value wins.
 """
 
 from __future__ import annotations
@@ -20,7 +21,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
-from swarmfill.torch import separable, stepping, tensors, trial
+from swarmfill.torch import stepping, tensors, trial
 from swarmfill.torch.components import Stateful
 
 log = logging.getLogger(__name__)
@@ -36,18 +37,15 @@ _PROGRESS = frozenset(
 _RATES = ("lr", "initial_lr", "max_lr", "min_lr")
 _OF_PHASES = ("_schedulers", "_milestones", "_schedule_phases")
 """A scheduler's lists that do not go by group."""
+_UNRECORDED = "in the checkpoint, which does not say what its run began with"
 _CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
-_SCHEDULED = ("lr", "betas", "momentum")
-_ROUNDING = 1.001
 
 
 class Settings:
-    """Made when the objects are new. If `steady`, only schedulers change their settings."""
+    """Made when the objects are new."""
 
-    def __init__(
-        self, objects: Mapping[str, Stateful], params: Mapping[str, torch.Tensor], steady: bool
-    ) -> None:
-        self._objects, self._params, self._steady = objects, params, steady
+    def __init__(self, objects: Mapping[str, Stateful], params: Mapping[str, torch.Tensor]) -> None:
+        self._objects, self._params = objects, params
         self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
         self._schedulers = {n: o for n, o in objects.items() if isinstance(o, LRScheduler)}
         self._unwound = {n: copy.deepcopy(s.state_dict()) for n, s in self._schedulers.items()}
@@ -66,25 +64,50 @@ class Settings:
             )
         )
 
-    def changes(self, began: bytes, kept: Collection[str], lost_schedule: bool) -> Changes:
-        """Against a run that `began` so. Of its objects, those of the names in `kept` go on."""
-        (ours, trained), (theirs, were_trained) = map(tensors.unpack, (self.packed, began))
-        changes = Changes()
+    def changes(
+        self,
+        began: bytes,
+        ended: Mapping[str, Any],
+        ended_trained: bytes,
+        kept: Collection[str],
+        lost_schedule: bool,
+        prefer: restoring.Preferences,
+    ) -> Changes:
+        """Against a run that `began` so. Of its objects, those of the names in `kept` go on.
+
+        A setting that `began` lacks is compared with the state dicts with which the run `ended`.
+        If it differs, the program or the training may have changed it, and `prefer` decides.
+        """
+        ours, trained = tensors.unpack(self.packed)
+        theirs, were_trained = tensors.unpack(began)
+        changes, doubts = Changes(), {}
         for name in filter(kept.__contains__, self._objects):
-            known = theirs.get(name, {})
-            changes.values[name] = {
-                path: (known[path], value)
-                for path, value in ours[name].items()
-                if path in known and not same(known[path], value)
-            }
-            changes.unknown[name] = {p: v for p, v in ours[name].items() if p not in known}
-        pairs = zip(self._params, trained, were_trained, strict=False)
-        changes.trained = {name: bool(now) for name, now, before in pairs if now != before}
+            target, known = self._objects[name], theirs.get(name, {})
+            last = _choices(target, ended[name]) if name in ended else {}
+            changes.values[name], changes.unknown[name] = {}, {}
+            for path, value in ours[name].items():
+                if path in known:
+                    if not same(known[path], value):
+                        changes.values[name][path] = known[path], value
+                elif path not in last:
+                    changes.unknown[name][path] = value
+                elif not (same(last[path], value) or (lost_schedule and _is_rate(path))):
+                    title = _title(name, target, path)
+                    doubts[title] = f"is {value!r} here but {last[path]!r} {_UNRECORDED}"
+                    if prefer.winner(title) == "program":
+                        changes.values[name][path] = last[path], value
+        flags = zip(self._params, trained, were_trained or ended_trained, strict=False)
+        for name, now in ((name, now) for name, now, before in flags if now != before):
+            if not were_trained:
+                doubts[name] = f"has another requires_grad here than {_UNRECORDED}"
+            if were_trained or prefer.winner(name) == "program":
+                changes.trained[name] = bool(now)
+        prefer.require(doubts)
         for name, optimizer in self._optimizers.items():
             rescheduled = any(
                 each not in kept
                 or (
-                    each in theirs
+                    (each in theirs or each in ended)
                     and not isinstance(scheduler, ReduceLROnPlateau)
                     and (changes.values[each] or changes.unknown[each])
                 )
@@ -99,50 +122,18 @@ class Settings:
                 }
         return changes
 
-    def inferred(
-        self, saved: Mapping[str, Any], trained: bytes, probe: Any, scheduled: bool
-    ) -> bytes:
-        """What can be told of how a run began from a checkpoint that does not record it."""
-        probed = tensors.unpack(probe["settings"]) if probe else {}
-        began = {}
-        for name, state in saved.items():
-            target = self._objects[name]
-            stock = type(target).__module__.startswith(("torch.", "swarmfill."))
-            if isinstance(target, Optimizer):
-                steady = stock and self._steady and not separable.hook_of(target)
-                groups = [
-                    {
-                        key: value
-                        for key, value in group.items()
-                        if key in _RATES[1:] or (steady and not (scheduled and key in _SCHEDULED))
-                    }
-                    for group in state["param_groups"]
-                ]
-                for group, first in zip(groups, probed.get(name, ()), strict=False):
-                    group.update(first)
-                if steady:
-                    self._infer_plateau(name, groups, saved)
-                began[name] = _choices(target, {"param_groups": groups})
-            elif stock and isinstance(target, LRScheduler | GradScaler):
-                began[name] = _choices(target, {k: v for k, v in state.items() if k != "scale"})
-        return tensors.pack((began, trained if self._steady else b""))
-
-    def _infer_plateau(
-        self, name: str, groups: list[dict[str, Any]], saved: Mapping[str, Any]
-    ) -> None:
-        """If no number of reductions leads from the program's rate to the saved one, it is new."""
-        schedulers = self._schedulers_of(self._optimizers[name])
-        if len(schedulers) != 1 or "factor" not in (state := saved.get(min(schedulers), {})):
-            return
-        if not isinstance(schedulers[min(schedulers)], ReduceLROnPlateau):
-            return
-        each = groups, saved[name]["param_groups"], self._rates[name], state["min_lrs"]
-        for group, theirs, ours, least in zip(*each, strict=False):
-            rate, reached = float(ours["lr"]), float(theirs["lr"])
-            while reached > 0 and rate > max(reached * _ROUNDING, least):
-                rate = max(rate * state["factor"], least)
-            if rate * _ROUNDING < reached:
-                group["lr"] = theirs["lr"]
+    def log_taken_over(self, began: bytes) -> None:
+        """A joiner does as the group does, whose run `began` so, whatever it was built with."""
+        ours, theirs = tensors.unpack(self.packed)[0], tensors.unpack(began)[0]
+        for name in (*self._optimizers, *self._schedulers):
+            known = theirs.get(name, {})
+            for path, value in ours[name].items():
+                if path in known and not same(known[path], value):
+                    log.warning(
+                        "This worker was built with %s = %r, but takes the group's, which began "
+                        "as %r. To change it, restore a checkpoint with the new value.",
+                        *(_title(name, self._objects[name], path), value, known[path]),
+                    )
 
     def try_out(self, changes: Changes) -> None:
         """Some settings, such as `amsgrad`, need state that the saved optimizer never made."""
@@ -187,7 +178,7 @@ class Settings:
             restoring.log_replaced(_title(name, target, path), repr(before), repr(now))
         new = {path: now for path, (_, now) in values.items()}
         if isinstance(target, Optimizer):
-            _set_groups(name, target, new | self._inherited(name, values), unknown)
+            _set_groups(target, new | self._inherited(name, values), unknown)
         elif new and isinstance(target, ReduceLROnPlateau | GradScaler):
             target.load_state_dict({**target.state_dict(), **new})
 
@@ -273,7 +264,7 @@ class Changes:
         self.values: dict[str, dict[str, tuple[Any, Any]]] = {}
         """For each object that goes on: what the saved run began with, and the program's choice."""
         self.unknown: dict[str, Choices] = {}
-        """The program's choices of which the checkpoint does not say how they began."""
+        """The program's choices that the checkpoint does not have at all, as a later PyTorch's."""
         self.trained: dict[str, bool] = {}
         self.rewound: set[str] = set()
         """The optimizers whose rate or schedule is new."""
@@ -335,17 +326,11 @@ def _set(group: dict[str, Any], key: str, value: Any) -> None:
     group[key] = value
 
 
-def _set_groups(name: str, optimizer: Optimizer, new: Choices, unknown: Choices) -> None:
+def _set_groups(optimizer: Optimizer, new: Choices, unknown: Choices) -> None:
     for path, value in (unknown | new).items():
         group, key = _slot(optimizer, path)
         if path in new or key not in group:
             _set(group, key, value)
-        elif not same(group[key], value):
-            log.warning(
-                "%s stays at the saved %r, and not this program's %r: the checkpoint does not say "
-                "what the run began with. To change it, do so between restore and found.",
-                *(_title(name, optimizer, path), group[key], value),
-            )
     if any(path.endswith((".fused", ".capturable")) for path in new):
         for group in optimizer.param_groups:
             beside = group.get("fused") or group.get("capturable")

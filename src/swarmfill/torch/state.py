@@ -40,7 +40,8 @@ class TorchState:
 
     `masters` are replicated in the place of the parameters of the same names. `settings` are
     values that every worker must have been started with. A restore may change them, but not the
-    `fixed_settings`. `steady` promises that only schedulers change the optimizers' settings.
+    `fixed_settings`. `digests` are of values outside the state, which a restore may change only if
+    it is told to.
 
     `after_values` runs as soon as a load has replaced the plain values, and `after_load` once every
     tensor has been replaced too. `after_restore` comes between them, with the checkpoint's step and
@@ -56,7 +57,7 @@ class TorchState:
         masters: Mapping[str, torch.Tensor] | None = None,
         settings: Mapping[str, Any] | None = None,
         fixed_settings: Mapping[str, Any] | None = None,
-        steady: bool = False,
+        digests: Mapping[str, str] | None = None,
         after_values: Callable[[], object] | None = None,
         after_restore: Callable[[int, Mapping[str, str]], object] | None = None,
         after_load: Callable[[], object] | None = None,
@@ -98,9 +99,11 @@ class TorchState:
             **{name: f"tied to {first!r}" for name, first in self._weights.aliases.items()},
             **{name: repr(value) for name, value in (fixed_settings or {}).items()},
             **{name: repr(value) for name, value in (settings or {}).items()},
+            **(digests or {}),
             "probe": repr(probe),
         }
-        self._replaceable = [*(settings or {}), "probe"]
+        self._digests = list(digests or {})
+        self._replaceable = [*(settings or {}), *self._digests, "probe"]
         self._components.append(buffers.BuffersComponent(buffers.NAME, self.buffers))
         self._began = b""
         """The `Settings` that the run began with."""
@@ -112,7 +115,7 @@ class TorchState:
         self._last: TensorCapture | None = None
         self._layout, self._views = LayoutMemo(self._fixed), ViewMemo()
         flat, _ = self.survey()  # Refuses an unsupported value now, and not in the first join.
-        self._chosen = Settings(objects, self.tensors, steady)
+        self._chosen = Settings(objects, self.tensors)
         self._began = self._chosen.packed
         self._devices = devices.among([*flat.tensors.values(), *self._weights.replicated.values()])
         tensors.pack(self._copy_seeded())
@@ -162,7 +165,10 @@ class TorchState:
         self._last = None
         with _well_formed():
             saved = dataclasses.replace(saved, description=upgraded(saved.description))
-            plan = Restore(saved, ours, self._components, self._chosen, self._replaceable)
+            plan = Restore(
+                saved, ours, self._components, self._chosen, self._replaceable, self._digests
+            )
+            changed = self.buffers.changed(plan.saved_buffers(), saved.prefer)
             rewritten = plan.rewritten()
 
         def resume() -> None:
@@ -170,7 +176,7 @@ class TorchState:
             self._record = self._probe.record if self._probe else None
             self._began, self._origin = self._chosen.packed, self._own_origin
             plan.finish()
-            self.buffers.resume()
+            self.buffers.resume(changed)
             if self._after_restore:
                 self._after_restore(saved.step, plan.settings)
 
@@ -196,6 +202,7 @@ class TorchState:
             said = said or Placement(self._origin, {n: p for n, p in own.items() if n in kept})
             if not resume:
                 self._check_bits(theirs[OWN]["probe"], own, said.places)
+                self.buffers.has_run = True
             plan = self._plan(own, said.places, kept)
             targets = self._allocate(theirs, specs, kept, ours)
         places.lay_out(targets, kept, said.places, plan)
@@ -215,6 +222,7 @@ class TorchState:
         """Called as a run is founded from this state."""
         self.require_values()
         self.buffers.keep()
+        self.buffers.has_run = True
         optimizers = {
             c.name: c.target for c in self._components if isinstance(c, OptimizerComponent)
         }
@@ -377,6 +385,8 @@ class TorchState:
         theirs = tensors.rebuild(description.values, targets.__getitem__, places=said.places)
         seeded = tensors.unpack(description.seeded)
         self._record, self._origin = theirs[OWN]["probe"], said.origin
+        if theirs[OWN]["began"] not in (self._began, b""):
+            self._chosen.log_taken_over(theirs[OWN]["began"])
         self._began, self.notes = theirs[OWN]["began"], theirs[OWN]["notes"]
         for tensor, trained in zip(self.tensors.values(), theirs[OWN]["trained"], strict=True):
             tensor.requires_grad, tensor.grad = bool(trained), None

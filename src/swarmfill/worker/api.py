@@ -6,7 +6,7 @@ import contextlib
 import logging
 import numbers
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
@@ -327,9 +327,21 @@ def standby(
     return Standby(engine, state, signal)
 
 
-def restore(state: Any, path: Path | str, seeded: Any = None) -> int:
-    """Loads a checkpoint of `swarmfill pull` into `state`, and returns its step, for `found`."""
-    step = checkpoint.restore(loaded := _as_state(state, seeded), path)
+def restore(
+    state: Any,
+    path: Path | str,
+    seeded: Any = None,
+    *,
+    prefer: Mapping[str, restoring.Side] | None = None,
+) -> int:
+    """Loads a checkpoint of `swarmfill pull` into `state`, and returns its step, for `found`.
+
+    It raises where a PyTorch program and the file differ and either value may be the one meant.
+    `prefer` settles that, by mapping names or patterns to "checkpoint" or "program".
+    """
+    step = checkpoint.restore(
+        loaded := _as_state(state, seeded), path, restoring.Preferences(prefer)
+    )
     if isinstance(loaded, Tree):
         loaded.release()
     return step

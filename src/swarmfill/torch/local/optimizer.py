@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import copy
 import functools
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -12,22 +13,12 @@ from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
 from swarmfill.torch.finite import all_finite
-from swarmfill.torch.local.anchors import (
-    Key,
-    copies_in,
-    keys_in_doubt,
-    keys_of_copies,
-    keys_seen,
-    references_of_untried,
-)
 from swarmfill.torch.local.checksum import Checksum
-from swarmfill.torch.local.miniature import weights_put_back
+from swarmfill.torch.local.copies import WeightCopies
+from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.schedules import SCHEDULED
 from swarmfill.torch.ranks.sharding import local
 from swarmfill.torch.wrappers import within
-
-_MOST_STEPS_IN_DOUBT = 100
-"""Each costs a copy of the weights, and some state is never written. `Lookahead` waits for 5."""
 
 
 class _First:
@@ -58,74 +49,28 @@ class _Layer(NamedTuple):
 
 
 class InnerOptimizer:
-    def __init__(self, optimizer: Optimizer, scheduled: bool) -> None:
+    def __init__(
+        self, optimizer: Optimizer, scheduled: bool, declared: Mapping[str, Meaning]
+    ) -> None:
         self._left_out = SCHEDULED if scheduled else ()
         """A scheduler works these out from their last values, so a reset leaves them to it."""
-        with weights_put_back(optimizer):
-            self.optimizer, tried = optimizer, keys_of_copies(optimizer)
-            self._references = references_of_untried(optimizer) if tried is None else frozenset()
-        self._keys = self._seen() if tried is None else tried
-        self._untried = tried is None
-        """Its first real step has to show which copies it makes."""
-        params = list(stepping.params_of(optimizer)) if self._untried else []
-        self._in_doubt = keys_in_doubt(optimizer, params) - self._keys - self._references
-        self._steps_in_doubt = 0
+        self.optimizer, self.copies = optimizer, WeightCopies(optimizer, declared)
         self._is_ours = stepping.is_ours(optimizer)
         self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
         self._counters: dict[tuple[int, str], Any] = {}
         """By group and key, the first value of each number that a step has changed, or None."""
 
     def step(self) -> None:
-        if self._in_doubt:
-            self._step_in_doubt()
-        else:
-            self._step()
-
-    def _step_in_doubt(self) -> None:
-        """If it writes copies of an empty model to the weights, the step is taken again.
-
-        State that a step leaves as it was stays in doubt, since slow weights wait for some steps.
-        """
-        params = list(stepping.params_of(self.optimizer))
-        rows = [local(param) for param in params]
-        before = [each.to("cpu", copy=True) for each in rows]
-        sums = {key: self._checksum(key) for key in self._in_doubt}
-        self._step()
-        moved = [p for p, old in zip(params, before, strict=True) if not local(p).cpu().equal(old)]
-        stale = self._in_doubt & (self._keys | keys_in_doubt(self.optimizer, moved))
-        self._steps_in_doubt += 1
-        watched = self._in_doubt - stale if self._steps_in_doubt < _MOST_STEPS_IN_DOUBT else ()
-        self._in_doubt = frozenset(key for key in watched if sums[key].matches(self._checksum(key)))
-        if stale:
-            self._keys |= stale
-            for each, values in zip(rows, before, strict=True):
-                each.copy_(values)
-            self.reset()
-            self._step()
-
-    def _seen(self) -> frozenset[Key]:
-        return keys_seen(self.optimizer) - self._references
-
-    def _checksum(self, key: Key) -> Checksum:
-        params, keys = stepping.params_of(self.optimizer), frozenset([key])
-        return Checksum(each for param in params for each in copies_in(self.optimizer, keys, param))
-
-    def _step(self) -> None:
         groups = [] if self._is_ours else self.optimizer.param_groups
         before = [self._numbers_in(group) for group in groups]
         firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
         marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
         self.optimizer.step()
-        if self._untried and any(layer.state for layer, _ in self._layers):
-            self._keys, self._untried = self._keys | self._seen(), False
+        self.copies.require_declared()  # Any step may make a copy, or first fill one.
         for at, group in enumerate(groups):
             for key, value in self._numbers_in(group).items():
                 if marks[at].get(key) != _mark_of(value):
                     self._counters.setdefault((at, key), firsts[at].get(key))
-
-    def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
-        """This rank's rows of the optimizer's own copies of a parameter."""
-        return copies_in(self.optimizer, self._keys, param)
 
     def reset(self) -> None:
         tables = [list(layer.state.values()) for layer, _ in self._layers]
@@ -145,7 +90,7 @@ class InnerOptimizer:
     def take_weights(self) -> None:
         """Its own copies become the model's."""
         for param in stepping.params_of(self.optimizer):
-            for each in self.copies(param):
+            for each in self.copies.following(param):
                 each.copy_(local(param))
 
     def _numbers_in(self, group: dict[str, Any]) -> dict[str, Any]:
@@ -161,7 +106,7 @@ class InnerOptimizer:
         if used and stepping.is_ours(layer) and not adagrad:
             return {}
         params = stepping.params_of(layer)
-        copies = {each.data_ptr() for param in params for each in self.copies(param)}
+        copies = {each.data_ptr() for param in params for each in self.copies.following(param)}
 
         def first(leaf: Any) -> Any:
             if not torch.is_tensor(leaf):

@@ -25,6 +25,7 @@ from swarmfill.torch import padding
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
+from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.names import accept_plain_names
@@ -72,6 +73,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         outer_rate: float | None = None,
         outer_momentum: float | None = None,
         clip_norm: float | None = None,
+        weight_copies: Mapping[str, Meaning] | None = None,
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
@@ -91,7 +93,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         weights, team = open_model(model, constant_buffers, local_buffers, device)
         self.team = team
         self._inner = self._spread(
-            weights, lambda own: Inner(own, optimizer, scheduler, scaler, clip_norm, inner_steps)
+            weights,
+            lambda own: Inner(
+                own, optimizer, scheduler, scaler, clip_norm, inner_steps, weight_copies
+            ),
         )
         params = self._inner.params
         values = sum(map(torch.numel, params.values()))
@@ -122,6 +127,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 "parts": schedule.parts,
                 "precision": precision,
             },
+            digests=self._inner.references,
             after_restore=self._restored,
             after_load=self._loaded,
             probe=False,
