@@ -128,13 +128,13 @@ def apply_is_wrong_for_one_part():
         assert not seated, "a misbuilt worker is a juror"
 
 
-def skip_the_newest(ledger, advance=Ledger.advance):
-    scope = advance(ledger)
+def skip_the_newest(ledger, touched, advance=Ledger.advance):
+    scope = advance(ledger, touched)
     return scope and [each for each in scope if ledger.held[each] < ledger.step - 1]
 
 
-def advance_all_that_is_held(ledger, advance=Ledger.advance):
-    return advance(ledger) and list(ledger.held)
+def advance_all_that_is_held(ledger, touched, advance=Ledger.advance):
+    return advance(ledger, touched) and list(ledger.held)
 
 
 def use_the_next_rate(job, state, update, scope=None, applied=model.applied):
@@ -201,9 +201,9 @@ def refuse_to_mend(*_):
     raise AssertionError("a sound part did not match")
 
 
-def keep_the_roots(join, advance=Rolling.advance):
+def keep_the_roots(join, touches, advance=Rolling.advance):
     ours = join._ours
-    scope = yield from advance(join)
+    scope = yield from advance(join, touches)
     join._ours = ours
     return scope
 

@@ -17,9 +17,9 @@ STATE = make_state(5, 48_000_000)
 def test_two_joiners_of_a_slow_donor_serve_each_other_and_then_let_go(rig, monkeypatch, request):
     (member,), publish, offered = rig.start(STATE), Keeper.publish, []
 
-    def watched(keeper, step, capture, lacking=None):
+    def watched(keeper, step, capture, *rest):
         offered.append(weakref.ref(capture))
-        publish(keeper, step, capture, lacking)
+        publish(keeper, step, capture, *rest)
 
     monkeypatch.setattr(Keeper, "publish", watched)
     request.addfinalizer(gc.enable)

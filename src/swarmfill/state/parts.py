@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
-from typing import Protocol, runtime_checkable
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, Protocol, runtime_checkable
 
 from swarmfill.errors import ConfigError
 from swarmfill.state.layout import Description, Load
 
 Declaration = Mapping[str, Iterable[str] | str]
 """For each part, the dotted paths of its arrays, or of subtrees that hold them."""
+Touches = Callable[[Any], Iterable[str] | str | None]
+"""Given an update, it names the parts that `apply` will write. None stands for all."""
 
 
 class Parts:
@@ -37,6 +39,19 @@ class Parts:
 def parts_of(state: object) -> Parts | None:
     """A `State` declares its parts as an attribute of that name, which must not change."""
     return getattr(state, "parts", None)
+
+
+def touched_by(state: object, update: object) -> frozenset[str] | None:
+    """The parts that the state says the update will write. None for all, which is the default."""
+    touches, parts = getattr(state, "touches", None), parts_of(state)
+    if not (touches and parts) or (said := touches(update)) is None:
+        return None
+    if not isinstance(said, Iterable):
+        raise ConfigError(f"`touches` returns the names of parts, or None for all, not {said!r}.")
+    names = frozenset([said] if isinstance(said, str) else said)
+    if unknown := names.difference(parts.names):
+        raise ConfigError(f"`touches` named {min(map(repr, unknown))}, which is not in `parts`.")
+    return names
 
 
 @runtime_checkable

@@ -16,7 +16,7 @@ from swarmfill.state import arrays, codec, placement, restoring
 from swarmfill.state.arrays import Array
 from swarmfill.state.flat import Flat, Memory
 from swarmfill.state.layout import Description, Tensor, require_same
-from swarmfill.state.parts import Declaration, Parts
+from swarmfill.state.parts import Declaration, Parts, Touches
 from swarmfill.state.placement import Place, Placement
 from swarmfill.state.sharing import Path, Sharing
 from swarmfill.state.turnover import Turnover
@@ -47,9 +47,13 @@ class Tree:
     """
 
     def __init__(
-        self, replicated: Any, seeded: Any = None, parts: Declaration | None = None
+        self,
+        replicated: Any,
+        seeded: Any = None,
+        parts: Declaration | None = None,
+        touches: Touches | None = None,
     ) -> None:
-        self.parts = None if parts is None else Parts(parts)
+        self.parts, self.touches = None if parts is None else Parts(parts), touches
         self._replicated = _Root("state", replicated)
         self._seeded = None if seeded is None else _Root("seeded", seeded)
 

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 import torch
 from torch.optim import Optimizer
@@ -12,7 +12,7 @@ from torch.optim import Optimizer
 from swarmfill.state.layout import Tensor
 from swarmfill.state.parts import Parts
 from swarmfill.state.placement import Places
-from swarmfill.torch import buffers, separable, stepping
+from swarmfill.torch import buffers, last_word, separable, stepping
 from swarmfill.torch.average import Average
 from swarmfill.torch.components import Stateful
 from swarmfill.torch.separable import Inseparable, Separable
@@ -54,6 +54,15 @@ class Division:
             if not reason and (hook := separable.hook_of(optimizer)):
                 reason = f"{_titled(name, optimizer)} {hook}, which may touch any parameter"
         self._state.parts, self._state.unparted = None if reason else self._parts, reason
+
+    def declare(self, writes: Callable[[Update], Iterable[str]]) -> None:
+        """`writes` names the tensors that an update changes. Nothing else ever changes any."""
+
+        def touches(update: Update) -> set[str]:
+            parts = map(self._part_of, writes(last_word.heard(update)[0]))
+            return {part for part in parts if part is not None}
+
+        self._state.touches, self._state.touches_exactly = touches, True
 
     def positions(self, update: Update, tensors: Iterable[str]) -> list[int] | None:
         """Of those in the update's scope. None if it leaves nothing out."""

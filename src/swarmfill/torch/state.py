@@ -16,7 +16,7 @@ from torch.utils import _pytree as pytree
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
 from swarmfill.state import placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
-from swarmfill.state.parts import Parts
+from swarmfill.state.parts import Parts, Touches
 from swarmfill.state.placement import Place, Placement, Places, Plan
 from swarmfill.state.restoring import Saved
 from swarmfill.torch import buffers, exportable, places, tensors
@@ -72,6 +72,8 @@ class TorchState:
         self.parts: Parts | None = None
         """Set by whoever owns `apply`."""
         self.unparted = ""
+        self.touches: Touches | None = None
+        self.touches_exactly = False
         self.around_restore: Callable[[Callable[[], None]], None] = operator.call
         """A worker of several ranks has one of them restore, and the others take their rows."""
         self._after_values, self._after_load = after_values, after_load

@@ -89,6 +89,14 @@ class Division:
             return f"{size:,} bytes of arrays are in no part, and the most is {MAX_COMMON_BYTES:,}"
         return ""
 
+    def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
+        """The bundles that an update of these parts writes. The common one is always among them."""
+        return None if parts is None else frozenset((COMMON, *map(self._homes.__getitem__, parts)))
+
+    @functools.cached_property
+    def _homes(self) -> dict[str, int]:
+        return {name: at for at, bundle in enumerate(self.bundles) for name in bundle.parts}
+
     def whole(self, bundle: int) -> Range:
         return Range(self.bundles[bundle].tensors, 0, self.bundles[bundle].nbytes)
 
@@ -115,10 +123,14 @@ class Hashing:
 
     def run(self) -> dict[int, bytes]:
         """Empty if its `scan` was cancelled."""
-        return {
-            bundle: xxhash.xxh3_128_digest(self._salt * (bundle == COMMON) + hashes)
-            for bundle, hashes in zip(self._of, self.scan.run(self._threads) or (), strict=False)
-        }
+        return {bundle: self.root(bundle, hashes) for bundle, hashes in self.hashes().items()}
+
+    def hashes(self) -> dict[int, bytes]:
+        """Those of each bundle's blocks, in place of `run`."""
+        return dict(zip(self._of, self.scan.run(self._threads) or (), strict=False))
+
+    def root(self, bundle: int, hashes: bytes) -> bytes:
+        return xxhash.xxh3_128_digest(self._salt * (bundle == COMMON) + hashes)
 
 
 def whole_root(roots: Mapping[int, bytes]) -> bytes:

@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from swarmfill.transfer.versions import UNVERSIONED, Versions
+
 
 @dataclass(frozen=True)
 class Progress:
@@ -49,3 +51,5 @@ class Pulled:
     """The members whose root differed from the majority's."""
     witnesses: tuple[str, ...] = ()
     """Those who vouched for this root, without any whose state is a mere copy of another's."""
+    versions: Versions = UNVERSIONED
+    """Those of the donors' parts at `step`."""

@@ -18,7 +18,7 @@ from swarmfill.group import events
 from swarmfill.group.consensus.proposer import MAX_MEMBERS
 from swarmfill.state import restoring
 from swarmfill.state.layout import State
-from swarmfill.state.parts import Declaration
+from swarmfill.state.parts import Declaration, Touches
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
 from swarmfill.worker import gradients
@@ -266,6 +266,7 @@ def found(
     step: int = 0,
     seeded: Any = None,
     parts: Declaration | None = None,
+    touches: Touches | None = None,
     on_start: OnStart | None = None,
 ) -> Worker:
     """Starts a new run from `state`, and returns once it has `size` members, this one included.
@@ -282,7 +283,7 @@ def found(
             f"Cannot found a run of {size!r} members at step {step!r}. Both are whole numbers, and "
             f"a group has 1 to {MAX_MEMBERS:,} members."
         )
-    source = _as_state(state, seeded, parts)
+    source = _as_state(state, seeded, parts, touches)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
     state_bytes = source.capture().describe().nbytes
@@ -298,11 +299,12 @@ def join(
     *,
     seeded: Any = None,
     parts: Declaration | None = None,
+    touches: Touches | None = None,
     on_progress: OnProgress | None = None,
     on_start: OnStart | None = None,
 ) -> Worker:
     """Overwrites `state` with the group's, and returns once this worker is a member."""
-    source = _as_state(state, seeded, parts)
+    source = _as_state(state, seeded, parts, touches)
     return Worker(_enter(source, apply, config, on_progress, on_start, standby=False), state)
 
 
@@ -313,13 +315,14 @@ def standby(
     *,
     seeded: Any = None,
     parts: Declaration | None = None,
+    touches: Touches | None = None,
     on_progress: OnProgress | None = None,
     on_start: OnStart | None = None,
 ) -> Standby:
     """Like `join`, but stops short of membership. Call `wait` next, to keep up with the group."""
     signal = PromotionSignal()
     try:
-        source = _as_state(state, seeded, parts)
+        source = _as_state(state, seeded, parts, touches)
         engine = _enter(source, apply, config, on_progress, on_start, standby=True)
     except BaseException:
         signal.release()
@@ -387,9 +390,15 @@ def _announced(state: State, apply: Apply) -> Apply:
     return announced
 
 
-def _as_state(state: Any, seeded: Any, parts: Declaration | None = None) -> State:
-    if not isinstance(state, State):
-        return Tree(state, seeded, parts)
-    if seeded is not None or parts is not None:
-        raise ConfigError("`seeded` and `parts` go with a tree of arrays. A `State` has its own.")
-    return state
+def _as_state(
+    state: Any, seeded: Any, parts: Declaration | None = None, touches: Touches | None = None
+) -> State:
+    if isinstance(state, State):
+        if seeded is not None or parts is not None or touches is not None:
+            raise ConfigError(
+                "`seeded`, `parts` and `touches` go with a tree of arrays. A `State` has its own."
+            )
+        return state
+    if touches is not None and not (callable(touches) and parts):
+        raise ConfigError("`touches` is a function of the update, and needs `parts` to name.")
+    return Tree(state, seeded, parts, touches)

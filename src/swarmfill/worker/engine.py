@@ -25,11 +25,13 @@ from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
-from swarmfill.state.parts import parts_of
+from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
+from swarmfill.transfer.digests import Digests
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
+from swarmfill.transfer.versions import UNVERSIONED
 from swarmfill.worker import effects, handled, notice, preparation, rescue
 from swarmfill.worker.account import JoinAccount
 from swarmfill.worker.backup import Backup
@@ -42,6 +44,7 @@ from swarmfill.worker.reseeding import Reseedable, Reseeder
 from swarmfill.worker.results import JoinReport, Means, Statistics, Update
 from swarmfill.worker.saver import Saver
 from swarmfill.worker.sidecar import pipe
+from swarmfill.worker.versioning import Versioning
 
 log = logging.getLogger(__name__)
 
@@ -86,7 +89,9 @@ class Engine:
         self._wall = Wall()
         if unparted := getattr(state, "unparted", ""):
             log.info(_ONE_PART, unparted)
-        self._pulls = Pulls(unparted, self._account)
+        self._versioning, self._digests = Versioning(state), Digests()
+        self._kept_versions = UNVERSIONED
+        self._pulls = Pulls(unparted, self._account, self._versioning)
         self._sources: tuple[str, ...] = ()
         self._pulls_at_join = self._wire_bytes = 0
         self._torn = False
@@ -122,6 +127,7 @@ class Engine:
                 config.snapshot_budget_bytes,
                 lambda active: self.sidecar.tell(events.Freezing(active)),
                 self._parts,
+                self._digests if self._versioning.exact else None,
             )
             stack.callback(self._keeper.close)
             self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
@@ -293,7 +299,7 @@ class Engine:
                 return self._pull(effect)
             case effects.Keep(run=run):
                 self._backup.keep()
-                self._kept_run = run
+                self._kept_run, self._kept_versions = run, self._versioning.versions
                 self._kept_step, self._repairing = self._published_step, True
                 self._kept_outvoted = self.life.credence.strikes > 0
             case effects.Revert():
@@ -375,6 +381,9 @@ class Engine:
             self._torn = True
         whole = self._backup.revert(self._state)
         self._torn &= not whole
+        if whole:
+            self._versioning.loaded(self._kept_step, self._kept_versions)
+            self._digests.clear()
         return whole
 
     def _undo_repair(self, error: BaseException) -> None:
@@ -392,18 +401,23 @@ class Engine:
         self.rescue.note_step(stepped)
         self._hasher.drop()
         self._saver.withdraw()
-        with self._keeper.changing(self.notice.presses), self._reseeder.applying(self._state):
+        update = Update.of(stepped, names if scope is None else scope, partial, self.means)
+        touched = self._versioning.touched(self._state, update)
+        changing = self._keeper.changing(self.notice.presses, touched)
+        with changing, self._reseeder.applying(self._state):
             torn, self._torn = self._torn, True
-            self._apply(Update.of(stepped, names if scope is None else scope, partial, self.means))
+            self._apply(update)
             self._torn = torn
+        self._versioning.applied(stepped.step, touched)
 
     def _publish(self, step: int, spot: events.Spot) -> None:
         capture = self._state.capture()
+        versions, served = self._versioning.published(step, capture), capture
         if self.life.standing_by:
-            self._keeper.publish(step, self._reseeder.over(self._state, capture, step))
+            served = self._reseeder.over(self._state, capture, step)
         else:
             self._reseeder.close()
-            self._keeper.publish(step, capture)
+        self._keeper.publish(step, served, versions=versions)
         self._saver.publish(step, capture)
         self._published_step, self._repairing = step, False
         self._hasher.published(capture, spot)
@@ -437,8 +451,12 @@ class Engine:
                 return loaded
 
     def _roll(self, effect: effects.Rolling) -> object:
+        touches = None
+        if isinstance(effect, effects.Scope) and self._parts and self._versioning.declared:
+            update = Update.of(effect.stepped, self._parts.names, False, self.means)
+            touches = touched_by(self._state, update)
         try:
-            answer = self._pulls.perform(effect)
+            answer = self._pulls.perform(effect, touches)
         except _FellBehind as fell:
             return fell.args[0]
         self._torn &= not isinstance(answer, effects.Checked)
@@ -450,6 +468,8 @@ class Engine:
         self._withdraw()
         self._follow(run, step, sources, state_bytes)
         self._backup.before_write(self._state)
+        self._versioning.unloaded()
+        self._digests.clear()
         self._torn = self._repairing = True
 
     def _follow(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:

@@ -14,12 +14,14 @@ from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.setbacks import Setbacks
 from swarmfill.worker import effects
 from swarmfill.worker.account import JoinAccount
+from swarmfill.worker.versioning import Versioning
 
 log = logging.getLogger(__name__)
 
 
 class Pulls:
-    def __init__(self, unparted: str, account: JoinAccount) -> None:
+    def __init__(self, unparted: str, account: JoinAccount, versioning: Versioning) -> None:
+        self._versioning = versioning
         self._account, self._setbacks = account, Setbacks(unparted)
         self.parts = 1
         """How many the last pull rolled."""
@@ -45,6 +47,7 @@ class Pulls:
             on_progress(progress)
 
         parts, self.parts, intact = parts_of(state) if may_roll else None, 1, pull.intact
+        own = self._versioning.at(pull.min_step)
         while parts and (shunned := self._setbacks.begin()) is not None:
             self._rolling = drive = puller.roll(
                 state,
@@ -53,8 +56,9 @@ class Pulls:
                 on_pinned=on_pinned,
                 on_progress=progressed,
             )
+            drive.join.keeps_roots = self._versioning.exact
             try:
-                run, step = drive.run(drive.join.begin(reuse, intact))
+                run, step = drive.run(drive.join.begin(reuse, intact, own))
             except Restart as restart:
                 self._spoiled(restart)
             else:
@@ -68,18 +72,21 @@ class Pulls:
             on_progress=on_progress,
             recheck=False,  # A life compares the state itself, and mends what differs.
         )
+        self._versioning.loaded(pulled.step, pulled.versions)
         return effects.Loaded(pulled.run, pulled.step, pulled.root, pulled.witnesses)
 
-    def perform(self, effect: effects.Rolling) -> object:
+    def perform(self, effect: effects.Rolling, touches: frozenset[str] | None = None) -> object:
+        """For a `Scope`, `touches` names the parts that the next update writes."""
         if not (drive := self._rolling):
             return effects.Spoiled("the pull has ended")
         try:
             if isinstance(effect, effects.Scope):
-                return drive.run(drive.join.advance())
+                return drive.run(drive.join.advance(touches))
             if isinstance(effect, effects.Fetch):
                 drive.run(drive.join.fetch())
             elif passed := drive.run(drive.join.check()):
                 self._account.pulled = passed.pulled
+                self._versioning.loaded(passed.step, passed.pulled.versions)
                 self._setbacks.passed()
                 self.end()
                 return effects.Checked(passed.applied, passed.pulled.witnesses, passed.alone)

@@ -34,7 +34,7 @@ class Checker:
         self._world = world
         self.runs: dict[bytes, Run] = {}
         self.truth = Truth(world)
-        self.parts = PartChecker()
+        self.parts = PartChecker(world)
         self.latest: View | None = None
         self.step_times: list[float] = []
         self.calm = True
@@ -202,7 +202,7 @@ class Checker:
 
     def fell_back(self, worker: Worker, reason: str) -> None:
         """Only a wrong `apply` or a wrong bit is a reason to stop rolling."""
-        if self._world.job.separable and not self.flipped:
+        if self._world.job.honest and not self.flipped:
             raise Violation(f"{worker.name} pulls a sound state whole: {reason}")
 
     def joined(self, worker: Worker) -> None:
@@ -214,7 +214,7 @@ class Checker:
             if job.shared_uplink or worker.sidecar.host.budget_bytes:  # They may go one by one.
                 rivals = [each for each in self._world.live() if each.began_at > self.step_times[0]]
                 limit_s *= len(rivals) + len(self._world.checkpoints)
-            if not worker.standby and job.separable and (worker.join_s or 0.0) > limit_s:
+            if not worker.standby and job.honest and (worker.join_s or 0.0) > limit_s:
                 raise Violation(f"promise 5: {worker.name} took {worker.join_s:.2f} s to join")
 
     def applied(self, worker: Worker, stepped: events.Stepped, scope: set[int] | None) -> None:
@@ -228,7 +228,7 @@ class Checker:
         if scope is None:
             self._check_state(worker, worker.life.run, stepped.step - 1, "2: went on training")
         else:
-            self.parts.applied(worker, stepped.step, scope)
+            self.parts.applied(worker, stepped, scope)
 
     def left(self, sidecar: Sidecar) -> None:
         """A leaver takes no decided update with it, unless its group cannot be reached."""

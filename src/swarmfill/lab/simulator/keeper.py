@@ -6,13 +6,14 @@ import mmap
 from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple, cast
 
-from swarmfill.group.events import Freezing
+from swarmfill.group.events import Freezing, Stepped
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.shards import Cut, cut_of
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.agenda import Agenda, Window
 from swarmfill.transfer.serve.reader import Reader
+from swarmfill.transfer.versions import Tracker, Versions
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.worker import Worker
@@ -32,6 +33,7 @@ class _Reading(NamedTuple):
     took_s: float
     answer: ipc.ToDonor
     memory: memoryview | None = None
+    copy: ipc.Copy | None = None
 
 
 class Keeper:
@@ -42,7 +44,7 @@ class Keeper:
         self._whole, self._own = cut_of(job, True), cut_of(job, not job.part_bytes)
         self._memory: memoryview | None = None
         self.verified_step: int | None = None
-        self._agenda = Agenda()
+        self._agenda, self.tracker = Agenda(), Tracker()
         self._readings: list[_Reading] = []
         """Under way. The first is answered next."""
         self.stays = 0
@@ -52,23 +54,34 @@ class Keeper:
 
     # The trainer.
 
-    def publish(self, step: int, lacking: tuple[tuple[int, int], ...] | None = None) -> None:
+    def publish(self, step: int) -> None:
+        shape = self._own.shape
+        if self._world.job.claim:
+            self.tracker.divided(step, shape.layout, len(shape.shards))
+        self.offer(step, None, self.tracker.at(step))
+
+    def offer(
+        self, step: int, lacking: tuple[tuple[int, int], ...] | None, versions: Versions
+    ) -> None:
         agenda = self._agenda
         if step < agenda.oldest:
             self.withdraw()
-        self._end_window()
+        if not (agenda.window and agenda.window.writes and agenda.oldest == step):
+            self._end_window()
         self.verified_step = step if lacking is None else None
-        self._send(ipc.Published(step, lacking, self._world.timeline.now))
-        agenda.open(Window(cast(Reader, _Step(step))))
+        self._send(ipc.Published(step, lacking, self._world.timeline.now, 0.0, versions))
+        agenda.open(Window(cast(Reader, _Step(step)), versions))
         if not self._memory:
             self._make_pool()
         self._work()
 
-    def change(self, then: Callable[[], None]) -> None:
-        """Calls back once nothing reads the state."""
-        self._change = then
+    def change(self, stepped: Stepped, then: Callable[[], None]) -> None:
+        """Calls back once nothing reads what the update is said to write."""
+        self._change, touched = then, model.claimed(self._world.job, stepped.payload)
+        follows = self.tracker.step + 1 == stepped.step
+        self.tracker.applied(stepped.step, touched)
         if window := self._agenda.window:
-            window.ending = True
+            window.ending, window.writes = True, touched if follows and not window.ending else None
         self.stays += self._staying
         self._work()
         if self._change is then:
@@ -89,9 +102,9 @@ class Keeper:
         """The reads that it cannot end without take no time."""
         agenda = self._agenda
         if agenda.window:
-            agenda.window.ending = True
+            agenda.window.ending, agenda.window.writes = True, None
         while self._readings or self._read_next():
-            self._send(*self._readings.pop(0)[1:])
+            self._send(*self._readings.pop(0)[1:3])
         agenda.window = None
 
     def _freeze(self, change: Callable[[], None]) -> None:
@@ -137,25 +150,31 @@ class Keeper:
     # The reads.
 
     def _work(self) -> None:
-        agenda = self._agenda
-        if self._readings:
-            return
-        if self._read_next():
+        agenda, window = self._agenda, self._agenda.window
+        if not self._readings and self._read_next():
             self._answer_later()
-        elif self._change and not self._staying:
+        if self._change and not (self._staying or self._is_in_the_way(window)):
             change, self._change = self._change, None
-            agenda.oldest += bool(agenda.window)
-            self._end_window()
+            agenda.oldest += bool(window)
+            if not (window and window.writes):
+                self._end_window()
             if self._freezing:
                 self._tell_group(False)
             self._worker.lane.later(0.0, change)
+
+    def _is_in_the_way(self, window: Window | None) -> bool:
+        if not (window and window.writes):
+            return bool(self._readings)
+        due = (read.terms for _, read in self._agenda.due())
+        reads = (*(each.copy for each in self._readings), *due)
+        return not all(each and window.spares(each) for each in reads)
 
     def _answer_later(self) -> None:
         self._lane.later(self._readings[0].took_s, self._answer, self._readings[0])
 
     def _answer(self, reading: _Reading) -> None:
         if self._readings and reading is self._readings[0]:
-            self._send(*self._readings.pop(0)[1:])
+            self._send(*self._readings.pop(0)[1:3])
             if self._readings:
                 self._answer_later()
             self._work()
@@ -175,9 +194,9 @@ class Keeper:
         elif found := agenda.next_question(ipc.Hash):
             self._readings = [self._root(found[1].serial, step, self._whole, [COMMON, WHOLE])]
         elif found := agenda.next_question(ipc.Describe):
-            self._readings = [self._describe(cast(ipc.Describe, found[1]), step)]
+            self._readings = [self._describe(cast(ipc.Describe, found[1]), window)]
         elif copies := agenda.next_copies():
-            self._readings = [self._copy(copy, at, step) for copy, at in copies[1]]
+            self._readings = [self._copy(copy, at, copies[0]) for copy, at in copies[1]]
             if copies[2]:  # It is never cut short here, but one that has not begun is missed.
                 del agenda.reads[copies[1][0][0].serial]
         return bool(self._readings)
@@ -189,22 +208,24 @@ class Keeper:
             self._world.roots[whole_root(roots)] = model.root_of(state)
         return _Reading(_READ_S, ipc.Rooted(serial, step, cut.shape.layout, roots))
 
-    def _describe(self, read: ipc.Describe, step: int) -> _Reading:
+    def _describe(self, read: ipc.Describe, window: Window) -> _Reading:
         description = model.root_of((self._worker.state[COMMON], self._worker.step))
         layout = (self._whole if read.whole else self._own).shape.layout
-        described = ipc.Described(read.serial, step, layout, len(description))
+        described = ipc.Described(
+            read.serial, window.reader.step, layout, len(description), window.versions
+        )
         return _Reading(_READ_S, described, memoryview(description))
 
-    def _copy(self, copy: ipc.Copy, at: int, step: int) -> _Reading:
-        """A slot gets the shard's bits and its step, which are checked as it is sent."""
-        cut, shard = self._cut(copy.layout), copy.shards[at]
+    def _copy(self, copy: ipc.Copy, at: int, window: Window) -> _Reading:
+        """A slot gets the shard's bits and a receipt, which are checked as it is sent."""
+        cut, shard, step = self._cut(copy.layout), copy.shards[at], window.version(copy)
         shape, bits = cut.shape, cut.read(self._worker.state, shard)
-        self._world.checker.parts.given(self._worker, shape, shard, step)
-        content, start = bits + model.root_of((step,)), copy.slots[at] * shape.shard_bytes
+        receipt = self._world.checker.parts.given(self._worker, shape, shard, step)
+        content, start = bits + receipt, copy.slots[at] * shape.shard_bytes
         cast(memoryview, self._memory)[start : start + len(content)] = content
         copied = ipc.Copied(step, ((copy.serial, shard, shape.sizes[shard], bits),))
         took_s = self._world.job.freeze_s / len(shape.sizes) if cut is self._whole else _READ_S
-        return _Reading(took_s, copied)
+        return _Reading(took_s, copied, None, copy)
 
     def _cut(self, layout: bytes) -> Cut:
         return self._whole if layout == self._whole.shape.layout else self._own

@@ -9,7 +9,6 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, cast
 
 from swarmfill.bulk.streams import Counters
-from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer import wire
@@ -158,8 +157,8 @@ class Line:
     def _arrive(self, shipment: _Shipment) -> None:
         (number, shard, version, step), size = shipment.label, len(shipment.data)
         sink, source = cast("tuple[Sink, int]", self._sink)
-        content = shipment.bits + model.root_of((step,))
-        if shipment.data[: len(content)] != content:
+        bits, receipt = shipment.data[: len(shipment.bits)], shipment.data[len(shipment.bits) :]
+        if bits != shipment.bits or not self._world.checker.parts.covers(receipt, step):
             raise Violation(f"{self.name} sends other bytes than its copy of step {step}")
         self._shipped.append(shipment.serial)
         self._sent_bytes += size

@@ -14,6 +14,7 @@ from swarmfill.transfer.division import COMMON
 
 Blocks = tuple[int, ...]
 """With parts, the common state and then one block for each part."""
+Claim = Literal["", "exact", "own", "wrong"]
 _PLAIN_BLOCKS = 4
 _PLAIN_BYTES = 16 << 16
 _COMMON_BYTES = 1000
@@ -71,6 +72,9 @@ class Job:
     A state of up to 2 MiB has shards of 64 KiB, and so few enough for a quick run.
     """
     separable: bool = True
+    claim: Claim = ""
+    """With one, an update touches at most one part, and the program says which. An `exact` claim is
+    the library's own. Under a `wrong` one, some updates also write a part that it does not name."""
     usual_shards: int | None = None
     """What a donor's pool holds of a state with parts, which for a large one is a small share."""
     sliced: bool = False
@@ -83,6 +87,11 @@ class Job:
         return tuple(range(1, 1 + (len(self.bundle_bytes) if self.part_bytes else _PLAIN_BLOCKS)))
 
     @property
+    def honest(self) -> bool:
+        """All that its program says of its parts is true. Otherwise a join may take longer."""
+        return self.separable and self.claim != "wrong"
+
+    @property
     def bundle_bytes(self) -> tuple[int, ...]:
         return _COMMON_BYTES, *self.part_bytes
 
@@ -91,13 +100,28 @@ class Job:
         return sum(self.bundle_bytes) if self.part_bytes else _PLAIN_BYTES
 
 
+def claimed(job: Job, update: bytes) -> frozenset[int] | None:
+    """The bundles that the program says an update writes. None for all."""
+    part = xxhash.xxh3_64_intdigest(update) % len(job.bundle_bytes)
+    return frozenset((COMMON, part)) if job.claim else None
+
+
+def written(job: Job, update: bytes) -> Collection[int]:
+    """Those that it does write."""
+    if (bundles := claimed(job, update)) is None:
+        return range(len(job.first_state))
+    unnamed = xxhash.xxh3_64_intdigest(update, 1) % (3 * len(job.bundle_bytes))
+    return bundles | {unnamed} if job.claim == "wrong" else bundles
+
+
 def applied(job: Job, state: Blocks, update: bytes, scope: Collection[int] | None = None) -> Blocks:
     """A part's next value depends on the common state, as it would on a rate."""
+    places = written(job, update)
     if job.part_bytes:
         update += root_of(state[:1] if job.separable else state)
     return tuple(
         xxhash.xxh3_64_intdigest(update, block)
-        if scope is None or place in (COMMON, *scope)
+        if place in places and (scope is None or place in (COMMON, *scope))
         else block
         for place, block in enumerate(state)
     )

@@ -2,16 +2,23 @@
 
 from __future__ import annotations
 
+import struct
 from collections.abc import Collection
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
+from swarmfill.group.events import Stepped
+from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.transfer.division import Shape
+from swarmfill.transfer.division import COMMON, Shape
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.target import Holder
     from swarmfill.lab.simulator.worker import Worker
+    from swarmfill.lab.simulator.world import World
+
+_RECEIPT = struct.Struct("=3Q")
+"""Of a donor's copy: its version, its part, and the number of its run."""
 
 
 @dataclass
@@ -20,7 +27,7 @@ class _Pull:
     step: int
     """Of the common state."""
     steps: dict[int, int]
-    """Of each shard that is held."""
+    """Of each shard that is held: one at which it was current."""
     coming: dict[int, int] = field(default_factory=dict)
     """Of each that a donor has shipped, and that would be taken."""
     hashed: set[int] = field(default_factory=set)
@@ -30,7 +37,9 @@ class _Pull:
 class PartChecker:
     """A production check would mend most of what this finds, and so hide it."""
 
-    def __init__(self) -> None:
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._runs: list[bytes] = []
         self.rolls = 0
         """How many have passed their check."""
         self.partial_updates = 0
@@ -59,24 +68,54 @@ class PartChecker:
         pull.coming.pop(shard, None)
         pull.steps[shard] = step
 
-    def given(self, worker: Worker, shape: Shape, shard: int, step: int) -> None:
-        """What a donor copies is of the step that it says, even if it is still joining."""
+    def given(self, worker: Worker, shape: Shape, shard: int, step: int) -> bytes:
+        """What a donor copies is of the step that it says, even if it is still joining.
+
+        Returns a receipt for `covers`.
+        """
+        run, part = worker.life.run or b"", shape.owners[shard] * (shape.layout == b"parts")
         truth: int | None = worker.step
         if pull := self._pulls.get(worker):
             self.relayed += 1
             truth = pull.steps.get(shard) if pull.shape.layout == shape.layout else None
-        if truth != step:
+        if truth is None or not self._is_same(run, part, *sorted((truth, step))):
             raise Violation(f"{worker.name} gives shard {shard} of step {truth} as step {step}")
+        self._runs += [run] * (run not in self._runs)
+        return _RECEIPT.pack(step, part, self._runs.index(run))
 
-    def applied(self, worker: Worker, step: int, scope: Collection[int]) -> None:
+    def covers(self, receipt: memoryview, step: int) -> bool:
+        """Whether that copy may be sent as one of this step."""
+        version, part, run = _RECEIPT.unpack_from(receipt)
+        return self._is_same(self._runs[run], part, version, step)
+
+    def _is_same(self, run: bytes, part: int, first: int, last: int) -> bool:
+        """Whether the program has said that no update between the two steps touches the part."""
+        job = self._world.job
+        if first >= last or part == COMMON or not job.claim:
+            return first == last
+        payloads = self._world.checker.runs[run].payloads
+        updates = (payloads.get(step) for step in range(first + 1, last + 1))
+        return all(u is not None and part not in (model.claimed(job, u) or ()) for u in updates)
+
+    def _brought_up(self, holder: Holder, pull: _Pull, steps: dict[int, int]) -> None:
+        """Shards that no update has touched since their own step are at the pull's."""
+        if self._world.job.claim and pull.shape.layout == b"parts":
+            run, owners = cast("Worker", holder).life.run or b"", pull.shape.owners
+            same = (n for n, at in steps.items() if self._is_same(run, owners[n], at, pull.step))
+            steps |= dict.fromkeys(same, pull.step)
+
+    def applied(self, worker: Worker, stepped: Stepped, scope: Collection[int]) -> None:
         """Each part gets each update after its own step, once, with that step's common state."""
-        pull = self._pulls[worker]
+        pull, step, job = self._pulls[worker], stepped.step, self._world.job
+        touched = model.claimed(job, stepped.payload) or range(len(pull.shape.shards))
+        self._brought_up(worker, pull, pull.steps)
+        self._brought_up(worker, pull, pull.coming)
         if pull.step != step - 1:
             raise Violation(f"{worker.name} has another step's common state for update {step}")
         for part, shards in enumerate(pull.shape.shards[1:], 1):
             steps = {pull.steps.get(shard) for shard in shards}
             due = steps == {pull.step}
-            if any(pull.coming.get(shard) == pull.step for shard in shards):
+            if part in touched and any(pull.coming.get(shard) == pull.step for shard in shards):
                 raise Violation(f"{worker.name} left a step while part {part} was on its way")
             if part in scope and not due:
                 if None in steps:
@@ -84,16 +123,17 @@ class PartChecker:
                 if len(steps) > 1:
                     raise Violation(f"{worker.name} holds pieces of part {part} of several steps")
                 raise Violation(f"{worker.name} gives part {part} update {step} again")
-            if due and part not in scope:
+            if due and part in touched and part not in scope:
                 raise Violation(f"{worker.name}'s part {part} misses update {step}")
             if due:
                 pull.steps |= dict.fromkeys(shards, step)
-        pull.step, pull.hashed = step, set()
+        pull.step, pull.hashed = step, pull.hashed - {*touched} if job.claim == "exact" else set()
         self.partial_updates += 0 < len(scope) < len(worker.state) - 1
 
     def hashed(self, holder: Holder, bundles: Collection[int]) -> None:
         """Promise 1: a state is compared with the group's only once all of it is of one step."""
         pull = self._pulls[holder]
+        self._brought_up(holder, pull, pull.steps)
         if any(pull.steps.get(n) != pull.step for b in bundles for n in pull.shape.shards[b]):
             raise Violation(f"{holder.name} holds pieces at {pull.steps} for step {pull.step}")
         pull.hashed.update(bundles)

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
+from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.puller import Puller
 from swarmfill.lab.simulator.target import Target
 from swarmfill.transfer.fetch.join import Calls, Restart, Task
@@ -17,6 +18,7 @@ from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.fetch.whole import Whole
 from swarmfill.transfer.fetch.witness import Witnessing
 from swarmfill.transfer.report import Progress, Pulled
+from swarmfill.transfer.versions import Versions
 from swarmfill.worker import effects
 
 if TYPE_CHECKING:
@@ -63,8 +65,9 @@ class Pulls:
                 case effects.Fetch(), Rolling() as rolling:
                     yield from rolling.fetch()
                     return None
-                case effects.Scope(), Rolling() as rolling:
-                    return (yield from rolling.advance())
+                case effects.Scope(stepped=stepped), Rolling() as rolling:
+                    touched = model.claimed(self._world.job, stepped.payload)
+                    return (yield from rolling.advance(map(str, touched) if touched else None))
                 case effects.Check(), Rolling() as rolling:
                     return (yield from self._check(rolling))
             return effects.Spoiled("the pull has ended")
@@ -81,12 +84,14 @@ class Pulls:
         world.trace(worker.name, "pulls")
         self.release()
         terms, reuse = self._open(pull.run, pull.sources, pull.min_step), bool(worker.state)
+        own = worker.keeper.tracker.at(pull.min_step)
         while world.job.part_bytes and (shunned := self.setbacks.begin()) is not None:
             self.target = Target(world, worker, whole=False)
             self.rolling = rolling = self._puller.start(Rolling, terms, self.target, self._calls)
             rolling.roster.shunned |= shunned
+            rolling.keeps_roots = world.job.claim == "exact"
             try:
-                return effects.Loaded(*(yield from rolling.begin(reuse, pull.intact)), None)
+                return effects.Loaded(*(yield from rolling.begin(reuse, pull.intact, own)), None)
             except Restart as restart:
                 self._spoiled(restart)
         self.target = Target(world, worker, whole=True)
@@ -106,6 +111,7 @@ class Pulls:
     def _loaded(self, pulled: Pulled, step: int) -> None:
         worker, target, self.pulled = self._worker, self.target, pulled
         worker.step, worker.corrupt = step, bool(target and worker.state != target.hashed)
+        worker.keeper.tracker.loaded(step, pulled.versions)
         self._world.checker.loaded(worker, pulled.run, step)
         self._terms = self._terms and self._terms._replace(run=pulled.run)
         self._end()
@@ -157,8 +163,8 @@ class Pulls:
         if behind := self._worker.behind:
             raise _FellBehind(behind)
 
-    def _offer(self, step: int, lacking: tuple[tuple[int, int], ...] | None) -> None:
+    def _offer(self, step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
         if lacking is None:
             self._worker.keeper.withdraw()
         else:
-            self._worker.keeper.publish(step, lacking)
+            self._worker.keeper.offer(step, lacking, of)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from swarmfill.group import events
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.labs import Labs
-from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.model import Claim, Host, Job
 from swarmfill.lab.simulator.network import Weather
 from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
@@ -20,6 +20,7 @@ from swarmfill.lab.simulator.world import World
 _GAP_S = 3.0
 _HANG_S = 100.0
 """Longer than the group may wait for its only juror."""
+_CLAIMS: tuple[Claim, ...] = ("", "", "", "exact", "exact", "exact", "own", "wrong")
 
 
 def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
@@ -49,6 +50,8 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         job = dataclasses.replace(job, log_steps=1)
     if seed % 2 == 0:
         job = _with_parts(job, chance)
+        claim = random.Random(f"claim {seed}").choice(_CLAIMS) if job.separable else ""
+        job = dataclasses.replace(job, claim=claim)
     world = World(seed, job, tracer)
     world.trace(kind, job)
     labs = Labs(world, layout, walled, stable)

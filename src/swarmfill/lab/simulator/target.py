@@ -111,6 +111,9 @@ class Target:
     def begin(self, outline: Outline) -> None:
         self._holder.state = self._with_common(outline)
 
+    def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
+        return None if parts is None else frozenset((COMMON, *map(int, parts)))
+
     def settle(self, bundles: Sequence[int]) -> tuple[str, ...]:
         return tuple(str(each) for each in bundles if each != COMMON)
 

@@ -202,7 +202,7 @@ class Worker:
                 return self._block(timeout_s, [])
             case effects.Apply(stepped=stepped, scope=scope):
                 parts = None if scope is None else {*map(int, scope)}
-                self.keeper.change(functools.partial(self._apply, stepped, parts))
+                self.keeper.change(stepped, functools.partial(self._apply, stepped, parts))
                 return _BLOCKED
             case effects.Publish(step=step, spot=spot):
                 job = self._world.job
@@ -258,7 +258,8 @@ class Worker:
         if self.differs_at is not None and self.step >= self.differs_at:
             self.defect = "apply"
         place = (self.differs_at or self.serial) % len(job.bundle_bytes)
-        if self.defect == "apply" and (scope is None or place in (COMMON, *scope)):
+        reached = scope is None or place in (COMMON, *scope)
+        if self.defect == "apply" and reached and place in model.written(job, stepped.payload):
             self.erred = True
             self.flip_bit(place, 2)  # Not the very bit that flips in a witness.
         self._block(_APPLY_S, None)
@@ -270,6 +271,7 @@ class Worker:
             self._world.trace(self.name, f"puts back step {kept[1]}")
             self.keeper.withdraw()
             self.state, self.step = kept
+            self.keeper.tracker.unloaded()
             self._world.checker.parts.ended(self)
             self._world.checker.reverted(self)
         return kept is not None
@@ -316,6 +318,7 @@ class Worker:
     def pinned(self, run: bytes, step: int, sources: Sequence[str], _: int) -> None:
         self._hashed = {}
         self.keeper.withdraw()
+        self.keeper.tracker.unloaded()
         self._follow(run, step, tuple(sources))
 
     def _follow(self, run: bytes, step: int, sources: tuple[str, ...]) -> None:

@@ -25,6 +25,7 @@ from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Line, Member, Roste
 from swarmfill.transfer.fetch.supplier import Offer
 from swarmfill.transfer.fetch.vote import may_lead
 from swarmfill.transfer.report import Progress
+from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 T = TypeVar("T")
 Task = Generator[Callable[[], Any] | None, Any, T]
@@ -66,6 +67,7 @@ class Outline(NamedTuple):
     description: bytes
     common: bytes
     describer: str
+    versions: Versions = UNVERSIONED
 
 
 class Target(Protocol):
@@ -81,6 +83,9 @@ class Target(Protocol):
     def own_hashes(self, shards: Iterable[int]) -> dict[int, bytes]: ...
     def begin(self, outline: Outline) -> None:
         """Takes on the common state, so that `apply` can run on what has arrived."""
+
+    def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
+        """The bundles that an update of these parts writes. None for all."""
 
     def settle(self, bundles: Sequence[int]) -> tuple[str, ...]:
         """These are complete. Returns the names of their parts."""
@@ -103,7 +108,7 @@ class Calls(NamedTuple):
     pinned: Callable[[bytes, int, Sequence[str], int], None] = lambda *_: None
     """Before the first write. Gets the run, the step, those who may have it, and the size."""
     progressed: Callable[[Progress], None] = lambda _: None
-    offer: Callable[[int, tuple[tuple[int, int], ...] | None], None] = lambda *_: None
+    offer: Callable[[int, tuple[tuple[int, int], ...] | None, Versions], None] = lambda *_: None
     """Serves other joiners this step, but for the shards that are lacking. None ends that."""
 
 
@@ -191,7 +196,9 @@ class Join:
         self._ledger, self._sink_number, self._sink = ledger, next(_sinks), None
         jump = self.roster.terms.jump_rate
         self._planner, self._suppliers = Planner(ledger, self._sink_number, batch, jump), {}
-        ledger.reached = {m.name: m.position.step for m in self.roster.open if m.position}
+        positions = {m.name: m.position for m in self.roster.open if m.position}
+        ledger.reached = {name: each.step for name, each in positions.items()}
+        ledger.announced = {name: each.versions for name, each in positions.items()}
         return self._planner
 
     def _attach(self) -> Task[None]:
@@ -297,8 +304,9 @@ class Join:
 
     def _hear(self, member: Member, answer: wire.Answer, payload: bytes) -> None:
         match answer:
-            case wire.Reached(step=step):
+            case wire.Reached(step=step) if member.position:
                 self._ledger.reached[member.name] = step
+                self._ledger.announced[member.name] = member.position.versions
             case wire.Taken(steps=steps) if (
                 self._planner and self._suppliers.get(member.name) is member
             ):
@@ -316,7 +324,7 @@ class Join:
                 fits = answer.step == wanted.step if wanted.exact else answer.step >= wanted.step
                 if fits and not self._outline:
                     found = answer.step, answer.layout, payload[:size], payload[size:]
-                    self._outline = Outline(member.opened.run, *found, member.name)
+                    self._outline = Outline(member.opened.run, *found, member.name, answer.versions)
 
     # Each tick.
 

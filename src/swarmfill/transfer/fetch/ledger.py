@@ -2,7 +2,7 @@
 
 The joiner never replays a part. It applies each update once, to the bundles that have reached its
 step. A bundle from a later step waits until the joiner gets there, and the joiner waits at a step
-for as long as a bundle of that step may still land.
+for as long as a bundle of that step may still land, if the next update touches that bundle.
 """
 
 from __future__ import annotations
@@ -16,6 +16,7 @@ from typing import Protocol
 
 from swarmfill.bulk.blocks import LANDED
 from swarmfill.transfer.division import COMMON, Shape
+from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 Given = list[tuple[int, int]]
 """The bytes of a shard that each source gave. Source 0 stands for those that were there already."""
@@ -44,8 +45,10 @@ class Draft:
 
 
 class Ledger:
-    def __init__(self, shape: Shape, step: int) -> None:
+    def __init__(self, shape: Shape, step: int, versions: Versions = UNVERSIONED) -> None:
         self.shape, self.step = shape, step
+        self.versions = list(versions.every(shape.layout, len(shape.shards), step))
+        """Of each bundle at the joiner's step. A copy from that step or a later one is of use."""
         self.held = {bundle: step for bundle, shards in enumerate(shape.shards) if not shards}
         """The step that each bundle came at. From then on it is at the joiner's."""
         self.sources = dict.fromkeys(self.held, frozenset[str]())
@@ -53,7 +56,8 @@ class Ledger:
         self.free = set(range(len(shape.shards))) - self.held.keys()
         self.drafts: dict[int, Draft] = {}
         self.reached: dict[str, int] = {}
-        """A donor copies nothing at an earlier step than the last that it has announced."""
+        self.announced: dict[str, Versions] = {}
+        """Each donor's last step and versions. It copies no earlier version than those."""
         self.orphans: set[int] = set()
         """Bundles whose donor was lost after giving them. It may since have been repaired."""
         self.relayed: set[int] = set()
@@ -64,7 +68,7 @@ class Ledger:
         self.used = Counter[int]()
         """The shards that have landed, and their bytes by source."""
         self._sink: Sink | None = None
-        self._versions = itertools.count(1)
+        self._tries = itertools.count(1)
 
     @property
     def landed(self) -> bool:
@@ -74,20 +78,23 @@ class Ledger:
     def closing(self) -> bool:
         """Every bundle is at the joiner's step, or can still come at that step."""
         steps = {*self.held.values(), *map(self._earliest, self.drafts.values())}
-        return max([*steps, *(self.reached.values() if self.free else ())]) <= self.step
+        ahead = [name for name, step in self.reached.items() if step > self.step]
+        gone = (self._offered(name, bundle) > self.step for name in ahead for bundle in self.free)
+        return max(steps) <= self.step and not any(gone)
 
     @property
     def rolled(self) -> bool:
         """Every bundle has been through `apply`, which may be wrong for just one of them."""
-        return self.landed and max(self.held.values()) < self.step
+        return self.landed and all(step < self.versions[each] for each, step in self.held.items())
 
     @property
     def attached(self) -> bool:
         return self._sink is not None
 
-    def start_at(self, step: int, describer: str) -> None:
+    def start_at(self, step: int, describer: str, versions: Versions = UNVERSIONED) -> None:
         """The common state has come, perhaps after the first orders have gone."""
         self.step, self.held = step, dict.fromkeys(self.held, step)
+        self.versions = list(versions.every(self.shape.layout, len(self.versions), step))
         self.sources[COMMON] = frozenset([describer] if describer else [])
 
     def presume(self) -> None:
@@ -141,12 +148,17 @@ class Ledger:
     def lose(self, donor: str) -> None:
         self.orphans |= {bundle for bundle, names in self.sources.items() if donor in names}
         self.reached.pop(donor, None)
+        self.announced.pop(donor, None)
 
     def date(self, draft: Draft, step: int) -> bool:
         """Notes the step of a donor's copy. False if the draft is of no use with it."""
         if draft.step is None:
             draft.step = step
-        return step == draft.step >= max(draft.least, self.step)
+        return step == draft.step >= draft.least and not self.is_stale(draft)
+
+    def is_stale(self, draft: Draft) -> bool:
+        """An update that the joiner has applied since the draft's step has touched its bundle."""
+        return draft.step is not None and draft.step < self.versions[draft.bundle]
 
     def collect(self) -> tuple[list[int], list[Draft]]:
         """The shards that have landed since the last call, and the drafts that they spoiled."""
@@ -176,22 +188,31 @@ class Ledger:
             for at, come in enumerate(self._sink.arrived(shard))
         )
 
-    def advance(self) -> list[int] | None:
-        """The bundles to which the next update goes, or None if it has to wait."""
-        if any(self._earliest(draft) <= self.step for draft in self.drafts.values()):
+    def advance(self, touched: Collection[int] | None = None) -> list[int] | None:
+        """The bundles to which the next update goes, or None if it has to wait. It writes those
+        that are `touched`, by default all."""
+        touched = range(len(self.versions)) if touched is None else touched
+        drafts = (draft for bundle, draft in self.drafts.items() if bundle in touched)
+        if any(self._earliest(draft) <= self.step for draft in drafts):
             return None
         scope = [bundle for bundle, step in self.held.items() if step <= self.step]
         self.step += 1
+        for bundle in touched:
+            self.versions[bundle] = self.step
         return scope
 
     def _earliest(self, draft: Draft) -> int:
         if draft.step is not None:
             return draft.step
-        return max(draft.least, self.reached.get(draft.opener, 0))
+        return max(draft.least, self._offered(draft.opener, draft.bundle))
+
+    def _offered(self, donor: str, bundle: int) -> int:
+        versions = self.announced.get(donor, UNVERSIONED)
+        return versions.of(self.shape.layout, bundle, self.reached.get(donor, 0))
 
     def _draft(self, bundle: int, shards: Collection[int], step: int | None, opener: str) -> Draft:
-        least = self.step if step is None else step
-        draft = Draft(bundle, next(self._versions), set(shards), least, step, opener)
+        least = self.versions[bundle] if step is None else step
+        draft = Draft(bundle, next(self._tries), set(shards), least, step, opener)
         self.drafts[bundle] = draft
         self._expect(shards, draft.version)
         return draft

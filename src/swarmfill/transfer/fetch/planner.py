@@ -4,8 +4,8 @@ Each call shares all that is missing out anew, from the rates as they are now: a
 least `delay + cost x (queue + 1)`. A donor is ordered only as much of its share as keeps its link
 full. The rest is merely planned, and one that runs short steals it from whoever would end last.
 
-All shards of a bundle must be of one step. A small bundle goes to one donor, at whatever step that
-has. A large one is copied by several at an agreed step, and each holds more than its share.
+All shards of a bundle must be of one version. A small bundle goes to one donor, in whatever version
+that has. A large one is copied by several as of an agreed step, and each holds more than its share.
 """
 
 from __future__ import annotations
@@ -15,7 +15,7 @@ import itertools
 import math
 import random
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from swarmfill.bulk import blocks
 from swarmfill.bulk.earliest_finish import Line, deal, level_s
@@ -94,7 +94,7 @@ class Planner:
         self._now, ledger, donors = now, self._ledger, self.donors
         landed, spoiled = ledger.collect()
         self._forget(landed, self._kept)
-        stale = (d for d in ledger.drafts.values() if d.step is not None and d.step < ledger.step)
+        stale = filter(ledger.is_stale, ledger.drafts.values())
         for draft in [*spoiled, *stale]:
             self._start_again(draft, "a donor gave another step")
         for gone in [donors.pop(name) for name in list(donors) if name not in offers]:
@@ -114,8 +114,8 @@ class Planner:
         if donors and not self._ledger.landed:
             self._left_bytes = sum(self._ledger.left)
             able = [d for d in donors if d.is_able(self._now) and not self._is_marginal(d.flow)]
-            if all(each.partial for each in able):  # Fellows may lack what is left.
-                able += (each for each in donors if not each.partial)
+            if not any(each.complete for each in able):  # Fellows may lack what is left.
+                able += [each for each in donors if not each.partial and each not in able]
             self._able = sorted(able or donors, key=Supplier.finish_s)
             self._share_out()
             self._stop_waiting()
@@ -221,7 +221,7 @@ class Planner:
     def _open_jointly(self) -> None:
         """The largest, if it suits no one donor, or if no other suits one that is idle."""
         self.uncovered, free, shape = 0, self._free, self._shape
-        whole = {d: d.offer.position for d in self._able if d.offer.position and not d.partial}
+        whole = {d: d.offer.position for d in self._able if d.offer.position and d.complete}
         idle = [each for each in whole if each.owed_bytes < each.ahead_bytes]
         if not (free and idle):
             return
@@ -232,8 +232,7 @@ class Planner:
         if not idle:
             return
         at = self._rarest(idle[0], bisect.bisect_right(free, (most, math.inf)), len(free) - 1)
-        shards, tries = shape.shards[free[at][1]], self._restarts[free[at][1]]
-        step = max(steps.agreed(self._now, whole.values(), tries), self._ledger.step)
+        shards, step = shape.shards[free[at][1]], self._agree(free[at][1], whole.values())
         lines = {each: each.line(self._now, step, each.all_room) for each in whole}
         if (best_s := deal(len(shards), lines)[1]) == math.inf:
             self.uncovered = len(shards)
@@ -247,6 +246,15 @@ class Planner:
                 donor.hold(draft, own)
             self._spread(draft, holds.values())
             self._rehome()
+
+    def _agree(self, bundle: int, positions: Collection[steps.Position]) -> int:
+        """A bundle that the last update left alone is taken as it is. Any other is expected to
+        change at every step, so it is ordered as of one that the donors have yet to leave."""
+        ledger, tries = self._ledger, self._restarts[bundle]
+        version = max(each.version(self._shape.layout, bundle) for each in positions)
+        if tries or version >= max(each.step for each in positions):
+            return max(steps.agreed(self._now, positions, tries), ledger.step)
+        return max(version, ledger.versions[bundle])
 
     def _stop_waiting(self) -> None:
         """Bundles that were ordered for a step that does not come are begun again."""
@@ -264,10 +272,13 @@ class Planner:
         self._homeless |= dict.fromkeys(sorted(order, key=holders.__getitem__), draft)
 
     def _may_take(self, donor: Supplier, draft: Draft, shard: int) -> bool:
-        """Whether it should have the draft's step when it hears."""
+        """Whether it should have the draft's version when it hears."""
         position = donor.offer.position
         if draft.step is None or not position or (donor.name, draft) in self._refusals:
             return False
+        if (version := position.version(self._shape.layout, draft.bundle)) < position.step:
+            reaches = draft.step <= position.step or not donor.partial
+            return version <= draft.step and reaches and donor.has([shard])
         stays = self._bound and not self._kept
         reached = position.step if stays else position.first_safe(self._now)
         in_time = reached == draft.step if donor.partial else reached <= draft.step

@@ -27,6 +27,7 @@ from swarmfill.transfer.fetch.witness import Describing, Witnessing
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.keeper import Keeper
 from swarmfill.transfer.ticks import Coalesced
+from swarmfill.transfer.versions import Versions
 
 T = TypeVar("T")
 J = TypeVar("J", bound=Join)
@@ -216,11 +217,11 @@ class Puller:
         on_progress: Callable[[Progress], None] | None,
         capture: Callable[[], Any],
     ) -> Calls:
-        def offer(step: int, lacking: tuple[tuple[int, int], ...] | None) -> None:
+        def offer(step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
             if self._keeper and lacking is None:
                 self._keeper.withdraw()
             elif self._keeper:
-                self._keeper.publish(step, capture(), lacking)
+                self._keeper.publish(step, capture(), lacking, of)
 
         return Calls(on_pinned or Calls().pinned, on_progress or Calls().progressed, offer)
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import shards_of
+from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 OVERDUE_S = 0.5
 """A step that is so much later than usual is no longer expected."""
@@ -26,13 +27,18 @@ class Position(NamedTuple):
     deep_queue: bool = False
     apply_s: float = 0.0
     stride: int = 1
+    versions: Versions = UNVERSIONED
 
     @classmethod
-    def of(cls, reached: wire.Reached, now: float, rtt_s: float) -> Position:
+    def of(cls, reached: wire.Reached, now: float, rtt_s: float, last: Position | None) -> Position:
         lacking = None if reached.lacking is None else shards_of(reached.lacking)
         began_at = now - rtt_s - reached.age_s
         rest = reached.room, reached.kept, lacking, reached.deep_queue, reached.apply_s
-        return cls(reached.step, began_at, reached.period_s, *rest, reached.stride)
+        versions = reached.versions or (last.versions if last else UNVERSIONED)
+        return cls(reached.step, began_at, reached.period_s, *rest, reached.stride, versions)
+
+    def version(self, layout: bytes, bundle: int) -> int:
+        return self.versions.of(layout, bundle, self.step)
 
     def is_stepping(self, now: float) -> bool:
         """A donor that is still joining takes its steps by fits."""

@@ -52,6 +52,8 @@ class Supplier:
         """What the earliest-finish rule gives it of all that is missing."""
         self.ahead_bytes = self.rests_until = 0.0
         self._stalls, self._due_at, self._overdue_s = 0, math.inf, 0.0
+        self._lags = False
+        """It stays at an earlier step, and so can give only the bundles untouched since."""
         self._stuck: dict[tuple[int, int], tuple[float, int, int]] = {}
         """By shard and what it lacks: since which time and byte, and how often it was asked for."""
         self._takes: dict[Draft, list[int]] = {}
@@ -91,6 +93,11 @@ class Supplier:
         return bool(self.offer.position and self.offer.position.lacking is not None)
 
     @property
+    def complete(self) -> bool:
+        """It can give any bundle."""
+        return not (self.partial or self._lags)
+
+    @property
     def fills_inlet(self) -> bool:
         """What limits it seems to be the joiner's own link. Within a site there is no other."""
         position = self.offer.position
@@ -127,14 +134,24 @@ class Supplier:
         return max(share, min(2 * share + bool(share), self.fair_room), spare)
 
     def is_able(self, now: float) -> bool:
-        """One that is behind and not stepping, as fellows often are, would hold the joiner back."""
-        position = self.offer.position
-        behind = position and position.step < self._ledger.step and not position.is_stepping(now)
-        return self.rests_until <= now and not behind
+        """One that is behind and not stepping, as fellows often are, would hold the joiner back,
+        unless it has some of the versions that are still wanted."""
+        position, ledger = self.offer.position, self._ledger
+        self._lags = False
+        if position and position.step < ledger.step and not position.is_stepping(now):
+            wanted = (ledger.versions[each] for each in (*ledger.free, *ledger.drafts))
+            self._lags = any(version <= position.step for version in wanted)
+            return self.rests_until <= now and self._lags
+        return self.rests_until <= now
 
-    def has(self, shards: Iterable[int]) -> bool:
-        position = self.offer.position
-        return not (position and position.lacking) or position.lacking.isdisjoint(shards)
+    def has(self, shards: Sequence[int]) -> bool:
+        """They are of one bundle."""
+        if not (position := self.offer.position):
+            return True
+        ledger = self._ledger
+        if self._lags and position.step < ledger.versions[ledger.shape.owners[shards[0]]]:
+            return False
+        return not position.lacking or position.lacking.isdisjoint(shards)
 
     def observe(self, now: float, offer: Offer, held: bool, finish_s: float) -> None:
         """While the pull is `held` up at this end, its silence means nothing."""
@@ -264,6 +281,5 @@ class Supplier:
         shards = sorted(held, key=lambda each: turns.get(each, len(turns) + each))
         self.asked[ticket := next(_tickets) % (1 << 32)] = draft, shards
         exact = draft.step is not None
-        return wire.Take(
-            ticket, tuple(shards), draft.least if draft.step is None else draft.step, exact, kept
-        )
+        step = draft.least if draft.step is None else draft.step
+        return wire.Take(ticket, tuple(shards), step, exact, kept, draft.bundle)

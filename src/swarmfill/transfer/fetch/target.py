@@ -122,6 +122,9 @@ class StateTarget:
         if isinstance(loading.load, PartLoad):
             loading.load.begin(loading.description)
 
+    def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
+        return self.loading.division.touched(parts)
+
     def settle(self, bundles: Sequence[int]) -> tuple[str, ...]:
         loading, division = self.loading, self.loading.division
         new = [division.bundles[each] for each in bundles if each not in loading.settled]

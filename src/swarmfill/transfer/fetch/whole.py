@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import logging
 import math
 import random
@@ -17,6 +18,7 @@ from swarmfill.transfer.fetch.planner import Planner
 from swarmfill.transfer.fetch.roster import Line, Member, Terms
 from swarmfill.transfer.fetch.vote import Vote, may_lead
 from swarmfill.transfer.report import Pulled
+from swarmfill.transfer.versions import UNVERSIONED
 
 log = logging.getLogger(__name__)
 
@@ -156,7 +158,8 @@ class Whole(Join):
         yield from self._report(True)
         yield from outside(lambda: target.finish(outline))
         outvoted = () if self.roster.terms.authority else vote.dissenters
-        return self.account.pulled(ledger, outline.run, vote.root or b"", vote.witnesses, outvoted)
+        found = outline.run, vote.root or b"", vote.witnesses, outvoted
+        return dataclasses.replace(self.account.pulled(ledger, *found), versions=outline.versions)
 
     def _is_sure(self, choice: Choice, planner: Planner, vote: Vote) -> bool:
         """Nothing is written until the step is held, or a donor is overdue and may be replaced."""
@@ -264,12 +267,12 @@ class Whole(Join):
         if wanted and count != len(ledger.given) and self.now - then > _OFFER_S:
             self._offered = self.now, len(ledger.given)
             lacking = runs_of(ledger.drafts[WHOLE].missing)
-            yield from outside(lambda: self._calls.offer(ledger.step, lacking))
+            yield from outside(lambda: self._calls.offer(ledger.step, lacking, UNVERSIONED))
 
     def _withdraw(self) -> Task[None]:
         if self._offered:
             self._offered = None
-            yield from outside(lambda: self._calls.offer(self._ledger.step, None))
+            yield from outside(lambda: self._calls.offer(self._ledger.step, None, UNVERSIONED))
 
     # Each tick.
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.reader import Reader
+from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 _BATCH_SHARDS = 4, 32
 """Few at first, so that sending can begin. More while many wait, since each batch takes the GIL."""
@@ -17,9 +18,30 @@ class Window:
     """One published step."""
 
     reader: Reader
+    versions: Versions = UNVERSIONED
     ending: bool = False
+    writes: frozenset[int] | None = None
+    """Once it is `ending`: the bundles that the update writes, or None for all."""
     watched: dict[tuple[int, bytes], set[int]] = field(default_factory=dict)
     """By serial and layout: the bundles that have been, or are being, hashed."""
+
+    def version(self, read: ipc.Read) -> int:
+        """Since which step what it reads has been as it is now."""
+        if isinstance(read, ipc.Copy):
+            return self.versions.of(read.layout, read.bundle, self.reader.step)
+        return self.reader.step
+
+    def has(self, read: ipc.Read) -> bool:
+        return read.step <= self.reader.step and (not read.exact or self.version(read) <= read.step)
+
+    def spares(self, read: ipc.Read) -> bool:
+        """Whether the update leaves alone all that it reads, so that neither has to wait."""
+        return (
+            self.writes is not None
+            and isinstance(read, ipc.Copy)
+            and read.layout == self.versions.layout
+            and read.bundle not in self.writes
+        )
 
 
 @dataclass(eq=False)
@@ -27,7 +49,7 @@ class _Read:
     terms: ipc.Read
     yields: bool
     due: Window | None = None
-    """The step that cannot end without it."""
+    """The step at which it must be done. No update writes what it reads before that."""
     begun: int = 0
     """How many of its shards have been, or are being, copied."""
     dropped: bool = False
@@ -38,14 +60,18 @@ class Agenda:
 
     def __init__(self) -> None:
         self.window: Window | None = None
+        """It stays through an update that `spares` some reads, and serves those."""
         self.oldest = -1
         """No earlier step will be published."""
+        self._versioned: bytes | None = None
+        """The layout of the last step's versions, if it had any."""
         self.stay: tuple[int, ...] = ()
         self.reads: dict[int, _Read] = {}
 
     def open(self, window: Window) -> None:
         """What is asked for by now has the whole step, so the trainer waits for it if it must."""
         self.window, self.oldest = window, window.reader.step
+        self._versioned = window.versions.layout if window.versions.steps else None
         for read in self.reads.values():
             read.yields = False
 
@@ -67,9 +93,8 @@ class Agenda:
 
     def due(self) -> list[tuple[Window, _Read]]:
         """What is asked of exactly the present step, unless it yields, and whatever has begun."""
-        step = self.window.reader.step if self.window else None
-        for read in self.reads.values():
-            if read.terms.exact and read.terms.step == step and not (read.due or read.yields):
+        for read in self.reads.values() if self.window else ():
+            if read.terms.exact and not (read.due or read.yields) and self._has(read.terms):
                 read.due = self.window
         return [(read.due, read) for read in self.reads.values() if read.due]
 
@@ -78,7 +103,7 @@ class Agenda:
         return [
             serial
             for serial, read in self.reads.items()
-            if read.dropped or (read.terms.exact and read.terms.step < self.oldest and not read.due)
+            if read.dropped or (read.terms.exact and not read.due and self._has_gone(read.terms))
         ]
 
     def next_question(self, kind: type[ipc.Read]) -> tuple[Window, ipc.Read] | None:
@@ -94,7 +119,7 @@ class Agenda:
         if not found:
             return None
         (window, first, copy), places = found[0], list[tuple[ipc.Copy, int]]()
-        if first.yields and not window.ending:  # Or else the trainer has been asked to stay.
+        if first.yields and (not window.ending or window.spares(copy)):  # Or else it is a stay.
             return window, [(copy, at) for at in range(len(copy.shards))], True
         backlog = sum(len(copy.shards) - read.begun for _, read, copy in found)
         most = min(max(_BATCH_SHARDS[0], backlog // 4), _BATCH_SHARDS[1])
@@ -121,13 +146,34 @@ class Agenda:
         return wanted
 
     def _lasts(self, window: Window) -> bool:
-        return not window.ending or window.reader.step in self.stay
+        return not self._is_over(window) and (not window.ending or window.reader.step in self.stay)
+
+    def _is_over(self, window: Window) -> bool:
+        """Its update may have begun."""
+        return window.reader.step < self.oldest
+
+    def _has(self, read: ipc.Read) -> bool:
+        """Whether the state is still as the read wants it."""
+        if not (window := self.window):
+            return False
+        return window.has(read) and (not self._is_over(window) or window.spares(read))
+
+    def _has_gone(self, read: ipc.Read) -> bool:
+        """During an update, only the next step's versions may show that."""
+        versioned = isinstance(read, ipc.Copy) and read.layout == self._versioned
+        return read.step < self.oldest and not (self._has(read) if self.window else versioned)
 
     def _ready(self) -> Iterator[tuple[Window, _Read]]:
         """The reads that can be done now, with those of the oldest step in front."""
-        yield from sorted(self.due(), key=lambda each: each[0].reader.step)
-        if (window := self.window) and self._lasts(window):
-            step, others = window.reader.step, (r for r in self.reads.values() if not r.due)
+        now = self.window
+
+        def turn(each: tuple[Window, _Read]) -> tuple[bool, int]:
+            """What the trainer waits for goes first."""
+            return bool(now and now.spares(each[1].terms)), each[0].reader.step
+
+        yield from sorted(self.due(), key=turn)
+        if now:
+            lasts, others = self._lasts(now), (r for r in self.reads.values() if not r.due)
             for read in sorted(others, key=lambda each: not each.terms.exact):
-                if read.terms.step == step or (read.terms.step < step and not read.terms.exact):
-                    yield window, read
+                if now.has(read.terms) and (lasts or now.spares(read.terms)):
+                    yield now, read

@@ -9,6 +9,8 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+import msgspec
+
 from swarmfill.bulk.flow import Steering
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import runs_of
@@ -18,6 +20,7 @@ from swarmfill.transfer.serve.membership import Membership
 from swarmfill.transfer.serve.orders import Account, Orders, Outlet
 from swarmfill.transfer.serve.pool import Pool
 from swarmfill.transfer.serve.visit import Visit
+from swarmfill.transfer.versions import UNVERSIONED
 
 SHARED_S = 20.0
 """Until this age a copy of the whole state is offered to other joiners. Then it drains."""
@@ -157,6 +160,7 @@ class Desk:
         match message:
             case ipc.Published(step=step, lacking=lacking):
                 self._published, self.orders.step = message, step
+                self.orders.versions = message.versions
                 self._membership.verified, self._membership.step = lacking is None, step
                 self._cadence.observe(step, message.at or now)
                 self._trouble, self._told_at = "", 0.0
@@ -258,13 +262,18 @@ class Desk:
             elif pool and published:
                 position = published.step, age_s, period_s, self._room(pool, visit)
                 more = kept, published.lacking, visit.throttle.is_deep, published.apply_s
-                reached = wire.Reached(visit.number, *position, *more, cadence.stride)
-                if not visit.reached or _gist(visit.reached) != _gist(reached):
-                    visit.reached = reached
-                    visit.send(reached)
+                steps = cadence.stride, published.versions
+                self._tell_reached(visit, wire.Reached(visit.number, *position, *more, *steps))
                 if (opened := self._opened(pool, visit)) != visit.opened:
                     visit.opened = opened
                     visit.send(opened)
+
+    def _tell_reached(self, visit: Visit, reached: wire.Reached) -> None:
+        """The room changes many times in a step, and the versions do not."""
+        if not (before := visit.reached) or _gist(before) != _gist(reached):
+            visit.reached = reached
+            repeats = before and before.versions == reached.versions != UNVERSIONED
+            visit.send(msgspec.structs.replace(reached, versions=None) if repeats else reached)
 
     def _kept(self, pool: Pool, now: float) -> tuple[wire.Kept, ...]:
         return tuple(
@@ -301,4 +310,4 @@ class Desk:
 def _gist(reached: wire.Reached) -> object:
     """Without the ages, which the joiner can work out."""
     kept = [(each.step, each.shards) for each in reached.kept]
-    return reached.step, reached.room, reached.lacking, reached.deep_queue, kept
+    return reached.step, reached.room, reached.lacking, reached.deep_queue, kept, reached.versions

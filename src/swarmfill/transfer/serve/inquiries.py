@@ -73,7 +73,9 @@ class Inquiries:
     def _answer(self, visit: Visit, read: ipc.Read, reply: ipc.Message, payload: bytes) -> None:
         match reply:
             case ipc.Described(step=step, layout=layout, description_bytes=size):
-                visit.send(wire.Described(visit.number, step, layout, size), payload)
+                visit.send(
+                    wire.Described(visit.number, step, layout, size, reply.versions), payload
+                )
             case ipc.Missed():
                 visit.send(wire.Passed(visit.number, read.step, not isinstance(read, ipc.Describe)))
                 return

@@ -8,6 +8,8 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmfill.transfer.versions import UNVERSIONED, Versions
+
 T = TypeVar("T")
 
 
@@ -40,6 +42,7 @@ class Copy(Read, frozen=True):
     slots: tuple[int, ...]
     yields: bool = False
     """If it comes during a step, it is done in one piece or not at all, so nobody waits for it."""
+    bundle: int = 0
 
 
 class Describe(Read, frozen=True):
@@ -85,6 +88,7 @@ class Published(Message, frozen=True):
     at: float | None = None
     """When, if that may be well before it is heard."""
     apply_s: float = 0.0
+    versions: Versions = UNVERSIONED
 
 
 class Withdrawn(Message, frozen=True):
@@ -116,6 +120,7 @@ class Copied(Message, frozen=True):
     """For each shard: the serial of its read, its number, its size and its blocks' hashes."""
 
     step: int
+    """The version of their bundles."""
     shards: tuple[tuple[int, int, int, bytes], ...]
 
 
@@ -126,6 +131,7 @@ class Described(Message, frozen=True):
     step: int
     layout: bytes
     description_bytes: int
+    versions: Versions = UNVERSIONED
 
 
 class Rooted(Message, frozen=True):

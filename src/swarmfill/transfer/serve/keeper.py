@@ -1,7 +1,8 @@
 """The trainer's half of a donor: it has the state read between two steps, and guards that window.
 
 It gives way to the trainer, which waits only for a brief copy, for what was asked of a step before
-it began or is to be kept, and for a hash that steps have interrupted twice.
+it began or is to be kept, and for a hash that steps have interrupted twice. It never
+waits for the copy of a bundle that its update does not touch.
 """
 
 from __future__ import annotations
@@ -12,14 +13,16 @@ import logging
 import socket
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from swarmfill.state.layout import Capture
 from swarmfill.state.parts import Parts
+from swarmfill.transfer.digests import Digests
 from swarmfill.transfer.serve import ipc, shared
 from swarmfill.transfer.serve.agenda import Agenda, Window
 from swarmfill.transfer.serve.reader import Layouts, Reader
+from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +45,8 @@ class _Job(NamedTuple):
     serials: Iterable[int]
     work: Callable[[], Iterable[int] | None]
     """Returns the reads that it has ended, if they are still on the agenda."""
+    copies: Sequence[ipc.Copy] = ()
+    """What it reads. With none, it may read anything."""
 
 
 class Keeper:
@@ -53,11 +58,14 @@ class Keeper:
         budget_bytes: int | None = None,
         on_freezing: Callable[[bool], None] = lambda _: None,
         parts: Parts | None = None,
+        digests: Digests | None = None,
     ) -> None:
+        """With `digests`, a bundle is hashed for witnesses only once in each version."""
         self.max_pause_s = 0.0
         """The longest total time for which serving one join blocked `changing`."""
         self._channel, self._on_freezing = channel, on_freezing
         self._layouts = Layouts(channel, parts, budget_bytes)
+        self._digests = digests
         self._lock, self._agenda = threading.Condition(), Agenda()
         self.watches_size = True
         """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
@@ -75,7 +83,11 @@ class Keeper:
             thread.start()
 
     def publish(
-        self, step: int, capture: Capture, lacking: tuple[tuple[int, int], ...] | None = None
+        self,
+        step: int,
+        capture: Capture,
+        lacking: tuple[tuple[int, int], ...] | None = None,
+        versions: Versions = UNVERSIONED,
     ) -> None:
         """The state is at this step, and read-only until `changing` or `withdraw`.
 
@@ -84,23 +96,28 @@ class Keeper:
         agenda = self._agenda
         if step < agenda.oldest:
             self.withdraw()  # Copies under these numbers would be of other bytes.
-        self._end_window(step)
-        shared.send(self._channel, ipc.Published(step, lacking, time.monotonic(), self._apply_s))
+        if not (agenda.window and agenda.window.writes and agenda.oldest == step):
+            self._end_window(step)
+        published = ipc.Published(step, lacking, time.monotonic(), self._apply_s, versions)
+        shared.send(self._channel, published)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
             self._publications += 1
             looks = self.watches_size and self._publications.bit_count() == 1
             self._sized = bool(self._layouts.latest) and not looks
-            agenda.open(Window(Reader(step, capture, self._layouts)))
+            agenda.open(Window(Reader(step, capture, self._layouts, versions), versions))
             self._lock.notify_all()
 
     @contextlib.contextmanager
-    def changing(self, gives_up: _GivesUp = _never) -> Iterator[None]:
-        """Waits for what is left of any read. Nothing is read again until `publish`.
+    def changing(
+        self, gives_up: _GivesUp = _never, touched: frozenset[int] | None = None
+    ) -> Iterator[None]:
+        """Waits for what is left of any read. Nothing is read again until `publish`, but for the
+        bundles of the published versions that are not `touched`.
 
         Once it `gives_up` on a stay, the pulls under way lose this donor.
         """
-        if not self._end_window(self._agenda.oldest + 1, gives_up):
+        if not self._end_window(self._agenda.oldest + 1, gives_up, touched):
             self.withdraw()
         began = time.monotonic()
         yield
@@ -128,7 +145,9 @@ class Keeper:
         self._layouts.close()
         self._channel.close()
 
-    def _end_window(self, next_step: int, gives_up: _GivesUp = _never) -> bool:
+    def _end_window(
+        self, next_step: int, gives_up: _GivesUp = _never, writes: frozenset[int] | None = None
+    ) -> bool:
         agenda = self._agenda
         if not (window := agenda.window):
             return True
@@ -137,22 +156,30 @@ class Keeper:
         def stays() -> bool:
             return step in agenda.stay and next_step > step
 
+        def is_spared(job: _Job) -> bool:
+            return not job.window or (bool(job.copies) and all(map(window.spares, job.copies)))
+
         def is_over() -> bool:
-            jobs = (j for j in self._running if j.window is window)
-            due = [read.terms.join for its, read in agenda.due() if its is window]
-            joins.update(reading := due + [job.join for job in jobs])
+            due = [read.terms.join for _, read in agenda.due() if not window.spares(read.terms)]
+            joins.update(reading := due + [j.join for j in self._running if not is_spared(j)])
             if over := not (stays() or reading):
-                agenda.window, agenda.oldest = None, next_step
+                agenda.window, agenda.oldest = window if window.writes else None, next_step
                 self._lock.notify_all()
             return over
 
         with self._lock:
-            window.ending = True
+            # To find the arrays, a reader walks the state, which it cannot do during `apply`.
+            may_spare = window.reader.is_laid_out and not window.ending
+            window.ending, window.writes = True, writes if may_spare else None
             over = is_over()
+            reading = (*(j.window for j in self._running), *(its for its, _ in agenda.due()))
+            readers = {each.reader for each in (window, *reading) if each}
             self._lock.notify_all()
         if not over:
-            window.reader.end()
-            over = self._wait(is_over, stays, lambda: gives_up(began))
+            with contextlib.ExitStack() as stack:
+                for reader in readers:
+                    stack.enter_context(reader.awaited(window.spares))
+                over = self._wait(is_over, stays, lambda: gives_up(began))
         for join in joins - {b""}:
             self._pauses_s[join] = self._pauses_s.pop(join, 0.0) + time.monotonic() - began
             self.max_pause_s = max(self.max_pause_s, self._pauses_s[join])
@@ -239,7 +266,8 @@ class Keeper:
         if batch := agenda.next_copies():
             window, places, yields = batch
             work = functools.partial(window.reader.copy, places, yields)
-            return _Job(window, places[0][0].join, {copy.serial for copy, _ in places}, work)
+            copies = [copy for copy, _ in places]
+            return _Job(window, copies[0].join, {copy.serial for copy in copies}, work, copies)
         if (now := agenda.window) and not (self._sized or now.ending):
             self._sized = True  # The pool is made ahead of need.
             return _Job(now, b"", (), now.reader.measure)
@@ -258,7 +286,7 @@ class Keeper:
         yields = (
             self._interruptions < _INTERRUPTIONS and window.reader.step not in self._agenda.stay
         )
-        done = window.reader.witness(wanted, yields)
+        done = window.reader.witness(wanted, yields, self._digests)
         self._interruptions = self._interruptions * yields + (not done)
 
 

@@ -10,6 +10,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.pool import Copy, Pool
+from swarmfill.transfer.versions import UNVERSIONED
 
 _STARVED_S = 1.0
 """After waiting for so long, a take that needs much room lets no smaller one pass."""
@@ -71,10 +72,14 @@ class _Take:
         found = map(self.account.holds.get, dict.fromkeys(self.terms.shards))
         return [each for each in found if each and each.take is self]
 
+    def label(self, copy: Copy) -> int | None:
+        """The step that the joiner is told: the first from the one it named that has the copy."""
+        return None if copy.step is None else max(copy.step, self.terms.step)
+
     def settle(self, read: int) -> None:
         """It no longer waits for this read. After the last, it is answered."""
         if self.reads == {read}:
-            steps = (hold.copy.step for hold in self.holds if hold.copy)
+            steps = (self.label(hold.copy) for hold in self.holds if hold.copy)
             self.account.answers[self.terms.ticket] = next(
                 (n for n in steps if n is not None), None
             )
@@ -95,6 +100,7 @@ class Orders:
         self.pool: Pool | None = None
         self.step: int | None = None
         """The last that was published."""
+        self.versions = UNVERSIONED
         self._waiting: list[_Take] = []
         self._reads: dict[int, _Read] = {}
         self._shipments: dict[Outlet, dict[int, Copy]] = {}
@@ -164,7 +170,7 @@ class Orders:
         waiting, self._waiting, reads, starved = self._waiting, [], list[ipc.Copy](), False
         for take in waiting:
             terms, holds = take.terms, take.holds
-            passed = terms.exact and terms.step < (self.step or 0)
+            passed = terms.exact and terms.step < self._version(take)
             if not holds or (
                 (terms.exact or not starved) and self._grant(pool, take, holds, reads)
             ):
@@ -177,27 +183,31 @@ class Orders:
         for batch in ipc.batches(reads, (8 * len(each.shards) + 128 for each in reads)):
             self._tell(ipc.Reads(batch))
 
+    def _version(self, take: _Take) -> int:
+        return self.versions.of(take.account.layout, take.terms.bundle, self.step or 0)
+
     def _grant(self, pool: Pool, take: _Take, holds: list[Hold], reads: list[ipc.Copy]) -> bool:
         terms, layout = take.terms, take.account.layout
-        shards, step = [hold.shard for hold in holds], max(terms.step, self.step or 0)
+        shards, step = [hold.shard for hold in holds], terms.step
+        if step <= (self.step or 0):  # Copies of one version are shared, whatever their steps.
+            step = min(step, self._version(take)) if terms.exact else self._version(take)
         shared = pool.copies.get((layout, step), {}).keys() >= set(shards)
-        copies = pool.take(layout, shards, terms.step if terms.exact else step if shared else None)
+        copies = pool.take(layout, shards, step if terms.exact or shared else None)
         if copies is None:
             return False
         if new := {each.shard: each for each in copies if each.read is None}:
             self._reads[serial := next(self._serials)] = _Read(new)
             where = pool.made.pool, layout, tuple(new), tuple(each.slot for each in new.values())
             yields = not terms.kept and len(new) * pool.made.slot_bytes > _BRIEF_BYTES
-            reads.append(
-                ipc.Copy(serial, take.account.join, terms.step, terms.exact, *where, yields)
-            )
+            fields = take.account.join, terms.step, terms.exact, *where, yields, terms.bundle
+            reads.append(ipc.Copy(serial, *fields))
             for copy in new.values():
                 copy.read, copy.users = serial, copy.users + 1
         take.reads = {each.read for each in copies if each.read is not None and not each.hashes}
         for serial in take.reads:
             self._reads[serial].takes.append(take)
         if not take.reads:
-            take.account.answers[terms.ticket] = copies[0].step
+            take.account.answers[terms.ticket] = take.label(copies[0])
         for hold, copy in zip(holds, copies, strict=True):
             hold.copy = copy
             self._ship(hold)
@@ -205,12 +215,12 @@ class Orders:
 
     def _ship(self, hold: Hold) -> None:
         account, copy = hold.take.account, hold.copy
-        if hold.wanted and copy and copy.hashes and copy.step is not None:
+        if hold.wanted and copy and copy.hashes and (step := hold.take.label(copy)) is not None:
             (version, theirs), hold.wanted = hold.wanted, None
             hold.shipment = serial = next(self._serials)
             self._shipments.setdefault(account.outlet, {})[serial] = copy
             copy.users += 1
-            label = account.sink, hold.shard, version, copy.step
+            label = account.sink, hold.shard, version, step
             account.outlet.ship(serial, label, copy.data, copy.hashes, theirs)
 
     def _recall(self, hold: Hold) -> None:

@@ -56,6 +56,7 @@ class Copy:
     layout: bytes
     shard: int
     step: int | None = None
+    """One at which its bytes are current: their version, unless it was ordered ahead."""
     size: int = 0
     hashes: bytes | None = None
     """None until the keeper has copied it."""

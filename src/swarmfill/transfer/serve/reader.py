@@ -18,9 +18,11 @@ from swarmfill.bulk import blocks
 from swarmfill.state.layout import Capture, Tensor, arrangement_of, is_swapped
 from swarmfill.state.parts import Parts
 from swarmfill.state.store import Scan, Store, own_store
+from swarmfill.transfer.digests import Digests
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
 from swarmfill.transfer.serve import ipc, pool, shared
 from swarmfill.transfer.store import store_of
+from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 _COPY_THREADS = 4
 """A copy takes cores and memory bandwidth from training, so it has more only if that waits."""
@@ -107,12 +109,15 @@ class Reader:
     It sends the donor what it has read, or that it could not.
     """
 
-    def __init__(self, step: int, capture: Capture, layouts: Layouts) -> None:
-        self.step, self.capture, self._layouts = step, capture, layouts
+    def __init__(
+        self, step: int, capture: Capture, layouts: Layouts, versions: Versions = UNVERSIONED
+    ) -> None:
+        self.step, self.capture, self._layouts, self._versions = step, capture, layouts, versions
         self._lock = threading.Lock()
         self._store: Store | None = None
-        self._yielding: set[Scan] = set()
-        self._ending = False
+        self._yielding: dict[Scan, ipc.Read] = {}
+        self._spared: Callable[[ipc.Read], bool] | None = None
+        """Set while the trainer waits: whether a read is out of its way."""
 
     @functools.cached_property
     def layout(self) -> Layout:
@@ -124,18 +129,34 @@ class Reader:
             self._store = self._store or self._unswapped(lambda: store_of(self.capture))
             return self._store
 
+    @property
+    def is_laid_out(self) -> bool:
+        """It holds the step's buffers, and needs nothing more of the state to copy them."""
+        return self._store is not None and "layout" in vars(self)
+
+    @property
+    def _ending(self) -> bool:
+        return self._spared is not None
+
     def measure(self) -> None:
         self._layouts.of(self.capture)
 
-    def end(self) -> None:
-        """The trainer is waiting to change the state."""
-        self._ending = True
-        for scan in list(self._yielding):
-            scan.cancel()
+    @contextlib.contextmanager
+    def awaited(self, spared: Callable[[ipc.Read], bool]) -> Iterator[None]:
+        """Meanwhile the trainer is waiting to change the state, but for what is `spared`."""
+        self._spared = spared
+        for scan, read in list(self._yielding.items()):
+            if not spared(read):
+                scan.cancel()
+        try:
+            yield
+        finally:
+            self._spared = None
 
     def copy(self, places: Sequence[tuple[ipc.Copy, int]], yields: bool) -> list[int]:
         """Each is a read, and a place in its list of shards. Returns the reads that have ended."""
         reads = {copy.serial: copy for copy, _ in places}
+        first = places[0][0]  # One that yields is alone.
         failed = {n: missed for n, copy in reads.items() if (missed := self._objection(copy))}
         for missed in failed.values():
             self._send(missed)
@@ -146,16 +167,19 @@ class Reader:
         most = blocks.thread_count(sum(size for *_, size in spans))
 
         def read() -> list[bytes] | None:
-            with self._scanning(scan := self.store.scan(spans, slots), yields):
+            with self._scanning(scan := self.store.scan(spans, slots), first, yields):
                 return scan.run(most if self._ending else min(most, _COPY_THREADS))
 
         hashes = self._unswapped(read)
         if hashes is None:
             return []
-        filled = zip(places, spans, hashes, strict=True)
-        shards = [(copy.serial, copy.shards[at], span[2], own) for (copy, at), span, own in filled]
-        for batch in ipc.batches(shards, map(len, hashes)):
-            self._send(ipc.Copied(self.step, batch))
+        by_version: dict[int, list[tuple[int, int, int, bytes]]] = {}
+        for (copy, at), span, own in zip(places, spans, hashes, strict=True):
+            version = self._versions.of(copy.layout, copy.bundle, self.step)
+            by_version.setdefault(version, []).append((copy.serial, copy.shards[at], span[2], own))
+        for version, shards in by_version.items():
+            for batch in ipc.batches(shards, (len(each[-1]) for each in shards)):
+                self._send(ipc.Copied(version, batch))
         return list(reads if yields else failed)
 
     def answer(self, read: ipc.Read) -> None:
@@ -169,29 +193,50 @@ class Reader:
             packed = zlib.compress(encoded, 1 if len(encoded) < 16 << 20 else 0)
             if common := memoryview(bytearray(division.bundles[COMMON].nbytes)):
                 self.store.scan([division.whole(COMMON)], [common]).run(1)
-            described = ipc.Described(read.serial, self.step, division.shape.layout, len(packed))
+            found = division.shape.layout, len(packed), self._versions
+            described = ipc.Described(read.serial, self.step, *found)
             shared.share(self._layouts.channel, described, 0, b"".join([packed, common]))
         else:
             self._send(ipc.Missed(read.serial))
 
-    def witness(self, wanted: Mapping[ipc.Watch, list[int]], yields: bool) -> bool:
+    def witness(
+        self, wanted: Mapping[ipc.Watch, list[int]], yields: bool, digests: Digests | None
+    ) -> bool:
         """The watches are of one layout. False if it gave way."""
         layout, roots = next(iter(wanted)).layout, dict[int, bytes]()
         if division := self.layout.divisions.get(layout):
-
-            def read() -> dict[int, bytes]:
-                hashing = self._hashing(division, set().union(*wanted.values()))
-                with self._scanning(hashing.scan, yields):
-                    return hashing.run()
-
-            if not (roots := self._unswapped(read)):
+            bundles = {each for own in wanted.values() for each in own}
+            digests = digests if layout == self._versions.layout else None
+            roots = self._roots(division, bundles, next(iter(wanted)), yields, digests or Digests())
+            if not roots:
                 return False
         arrangement = arrangement_of(self.capture)
-        for watch, bundles in wanted.items():
-            for batch in ipc.batches(bundles, [_ROOT_BYTES] * len(bundles)):
+        for watch, asked in wanted.items():
+            for batch in ipc.batches(asked, [_ROOT_BYTES] * len(asked)):
                 own = {each: roots[each] for each in batch if each in roots}
                 self._send(ipc.Rooted(watch.serial, self.step, layout, own, arrangement))
         return True
+
+    def _roots(
+        self, division: Division, of: set[int], read: ipc.Read, yields: bool, digests: Digests
+    ) -> dict[int, bytes]:
+        """It hashes only the bundles that `digests` lacks. Empty if it gave way."""
+        layout, known = division.shape.layout, (b for b in of if b < len(division.bundles))
+        versions = {bundle: self._versions.of(layout, bundle, self.step) for bundle in known}
+        hashes = {bundle: digests.get(layout, bundle, at) for bundle, at in versions.items()}
+        lacking = [bundle for bundle, own in hashes.items() if own is None]
+
+        def scan() -> tuple[Hashing, dict[int, bytes]]:
+            hashing = self._hashing(division, lacking)
+            with self._scanning(hashing.scan, read, yields):
+                return hashing, hashing.hashes()
+
+        hashing, fresh = self._unswapped(scan)
+        if len(fresh) < len(lacking):
+            return {}
+        for bundle, own in fresh.items():
+            digests.put(layout, bundle, versions[bundle], own)
+        return {b: hashing.root(b, fresh[b] if own is None else own) for b, own in hashes.items()}
 
     def _unswapped(self, read: Callable[[], T]) -> T:
         """A loop that has swapped other values in will have undone that when the step ends."""
@@ -206,15 +251,15 @@ class Reader:
         shared.send(self._layouts.channel, message)
 
     @contextlib.contextmanager
-    def _scanning(self, scan: Scan, yields: bool) -> Iterator[None]:
+    def _scanning(self, scan: Scan, read: ipc.Read, yields: bool) -> Iterator[None]:
         if yields:
-            self._yielding.add(scan)
-            if self._ending:
+            self._yielding[scan] = read
+            if (spared := self._spared) and not spared(read):
                 scan.cancel()
         try:
             yield
         finally:
-            self._yielding.discard(scan)
+            self._yielding.pop(scan, None)
 
     def _hashing(self, division: Division, of: Iterable[int]) -> Hashing:
         known = (bundle for bundle in of if bundle < len(division.bundles))
@@ -223,5 +268,8 @@ class Reader:
     def _objection(self, copy: ipc.Copy) -> ipc.Missed | None:
         if not (division := self.layout.divisions.get(copy.layout)):
             return ipc.Missed(copy.serial, other_layout=True)
-        fits = copy.pool == self.layout.serial and max(copy.shards) < len(division.shape.sizes)
+        owners = division.shape.owners
+        fits = copy.pool == self.layout.serial and max(copy.shards) < len(owners)
+        if fits and copy.layout == self._versions.layout:  # Its bundle decides what it may overlap.
+            fits = all(owners[each] == copy.bundle for each in copy.shards)
         return None if fits else ipc.Missed(copy.serial)

@@ -1,0 +1,68 @@
+"""The version of each bundle: the last step that touched it. Pure.
+
+A bundle has the same bytes at every step from its version on, so its shards can come from donors
+that are at different steps.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Collection
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+MAX_BUNDLES = 1 << 15
+
+
+class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Those of one state at one step. With no `steps`, every step touches everything."""
+
+    layout: Annotated[bytes, Meta(max_length=64)] = b""
+    steps: Annotated[
+        tuple[Annotated[int, Meta(ge=0, le=1 << 62)], ...], Meta(max_length=MAX_BUNDLES + 1)
+    ] = ()
+
+    def of(self, layout: bytes, bundle: int, step: int) -> int:
+        """A bundle's version at `step`. One that is not known counts as touched by that step."""
+        known = layout == self.layout and bundle < len(self.steps)
+        return min(self.steps[bundle], step) if known else step
+
+    def every(self, layout: bytes, count: int, step: int) -> tuple[int, ...]:
+        return tuple(self.of(layout, bundle, step) for bundle in range(count))
+
+    def after(self, step: int, touched: Collection[int] | None) -> Versions:
+        """Once the update that leads to `step` has written these bundles, or with None all."""
+        pairs = enumerate(self.steps)
+        steps = (step if touched is None or bundle in touched else old for bundle, old in pairs)
+        return Versions(self.layout, tuple(steps))
+
+
+UNVERSIONED = Versions()
+
+
+class Tracker:
+    """Keeps one state's versions through its updates and loads."""
+
+    def __init__(self) -> None:
+        self.step, self.versions = -1, UNVERSIONED
+
+    def loaded(self, step: int, versions: Versions) -> None:
+        """The state has been replaced by one that has these versions."""
+        self.step, self.versions = step, versions
+
+    def unloaded(self) -> None:
+        """A pull is overwriting the state, and follows its versions until it ends."""
+        self.loaded(-1, UNVERSIONED)
+
+    def applied(self, step: int, touched: Collection[int] | None) -> None:
+        if self.step + 1 == step:
+            self.step, self.versions = step, self.versions.after(step, touched)
+
+    def at(self, step: int) -> Versions:
+        return self.versions if step == self.step else UNVERSIONED
+
+    def divided(self, step: int, layout: bytes, count: int) -> Versions:
+        """After a change of the layout, or a step that was not followed, every bundle is new."""
+        self.step, self.versions = step, Versions(layout, self.at(step).every(layout, count, step))
+        return self.versions

@@ -1,0 +1,77 @@
+"""Programs that say which parts an update touches, through the public API."""
+
+import numpy as np
+import pytest
+
+import swarmfill
+from tests.worker import test_rolling
+from tests.worker.test_rolling import Group, Trainer
+from tests.worker.trickle import one_bundle_at_a_time
+
+
+class Turns(Trainer):
+    """Each step writes one part. A `wrong` claim leaves out a second one."""
+
+    wrong = False
+
+    def touches(self, update):
+        return [f"l{self.state['steps'] % len(self.parts)}"]
+
+    def apply(self, update):
+        written = {*self.touches(update), *["l7"] * self.wrong}
+        self.state["steps"] += 1
+        for name in written.intersection(update.scope):
+            self.state["layers"][name]["w"][::100] -= update.mean[0] * update.step
+        if update.partial:
+            self.partial.append(update.scope)
+        else:
+            self.digests[update.step] = self.digest()
+
+
+class Touching(Group):
+    def enter(self, name, trainer, *arguments, **options):
+        options.setdefault("touches", trainer.touches)
+        return super().enter(name, trainer, *arguments, **options)
+
+
+@pytest.fixture
+def group(tmp_path, monkeypatch):
+    monkeypatch.setattr(test_rolling, "Trainer", Turns)
+    one_bundle_at_a_time(monkeypatch)
+    yield (group := Touching(tmp_path / "keys"))
+    group.stop()
+
+
+@pytest.mark.parametrize("wrong", [False, True])
+def test_a_join_that_steps_overtake_is_right_even_if_the_claim_is_wrong(group, wrong, monkeypatch):
+    monkeypatch.setattr(Turns, "wrong", wrong)
+    group.start()
+    trainer = Turns(seed=9)
+    with group.enter("x", trainer, on_progress=group.slowly) as worker:
+        assert trainer.partial
+        assert wrong or (worker.report.parts, worker.report.fallback) == (len(trainer.parts), "")
+        group.assert_trains_alike(worker, trainer)
+
+
+def test_a_joiner_takes_on_the_versions(group):
+    group.start("ab")
+    group.pass_steps(30)
+    with group.enter("x", trainer := Turns(seed=9)) as worker:
+        own = worker._engine._versioning
+        names = [bundle.parts for bundle in own.division.bundles]
+        version = own.versions.steps[names.index(("l3",))]
+        assert version == max(range(4, worker.step + 1, len(trainer.parts)))
+
+
+def test_a_name_that_is_no_part_is_refused_before_apply(group):
+    trainer = Turns()
+    with group.enter("a", trainer, touches=lambda update: ["l1", "head"]) as worker:
+        with pytest.raises(swarmfill.ConfigError, match="'head', which is not in `parts`"):
+            worker.commit(np.ones(4))
+        assert trainer.state["steps"] == 0
+
+
+@pytest.mark.parametrize("options", [{"parts": None}, {"touches": ["l1"]}])
+def test_touches_is_a_function_and_needs_parts(group, options):
+    with pytest.raises(swarmfill.ConfigError, match="needs `parts`"):
+        group.enter("a", Turns(), **options)
