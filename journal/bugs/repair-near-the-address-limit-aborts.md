@@ -1,6 +1,6 @@
 # A repair close to `ulimit -v` can abort its worker
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 **Found by** reruns of the case of [a repair with no room for its copy](repair-without-copy-loses-the-run.md), by a model.
 
@@ -12,6 +12,10 @@ The worker's copy of the state is lost with it, which matters if its donors die 
 **Cause.** A pull starts threads. Each takes addresses for its stack, and glibc may take 64 MiB more for an arena, so what is left depends on timing.
 Nothing reserves addresses for them, and glibc aborts if a new thread's first allocation fails. The limit is a real one, so this is no fault of the case.
 
-**Tried.** A spare of 32 MiB beside the copy made the worker stop by name in 3 of 10 runs of that case, which loses its state just as well. Nothing else was tried.
+**Tried.** A spare of 32 MiB beside the copy made the worker stop by name in 3 of 10 runs of that case, which loses its state just as well.
 
-**Test.** `tests/known/test_address_space.py::test_a_repair_near_the_address_limit_succeeds_or_is_refused`, which is expected to fail. It shows the errors, and has not shown the abort.
+**Fix.** A pull begins only with 48 MiB of addresses free, and a thread only with 4 MiB beside its stack. Until then the worker
+[waits](../shortages.md), and after ten minutes it stops by name with its state whole. A certificate is not called invalid while memory is that short.
+Of 21 repairs with 26 to 106 MiB to spare, 20 succeeded or were refused within 10 s. One, whose addresses had gone to an arena, was still dialling again.
+
+**Test.** `tests/worker/test_address_space.py::test_a_repair_near_the_address_limit_succeeds_or_is_refused`

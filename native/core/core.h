@@ -97,6 +97,10 @@ typedef struct {
 double now_s(void);
 void sleep_s(double seconds);
 struct timespec deadline_in(double seconds); /* For pthread_cond_timedwait. */
+void *zeroed(size_t count, size_t size); /* calloc, which in a sidecar waits for memory. */
+bool has_addresses(size_t bytes);
+PyObject *wait_for_memory(PyObject *module, PyObject *args);
+
 bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable);
 void lower_priority(void);
 void crew_init(Crew *crew);

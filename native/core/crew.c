@@ -5,7 +5,7 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
-enum { STACK_BYTES = 512 << 10, BULK_NICENESS = 5 };
+enum { STACK_BYTES = 512 << 10, THREAD_SPARE_BYTES = 4 << 20, BULK_NICENESS = 5 };
 
 double now_s(void) {
     struct timespec now;
@@ -27,6 +27,8 @@ bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable) {
     pthread_attr_t attributes;
     pthread_t thread;
     sigset_t all, before;
+    /* glibc aborts the process if a new thread has no room for its thread-local data. */
+    if (!has_addresses(STACK_BYTES + THREAD_SPARE_BYTES)) return false;
     pthread_attr_init(&attributes);
     pthread_attr_setstacksize(&attributes, STACK_BYTES);
     if (!joinable) pthread_attr_setdetachstate(&attributes, PTHREAD_CREATE_DETACHED);

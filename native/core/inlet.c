@@ -74,7 +74,7 @@ static PyObject *inlet_expect(Inlet *self, PyObject *args) {
     if (!require_own(self->end.crew.generation) || !PyArg_ParseTuple(args, "O!H", &SinkType, &sink, &source)) return NULL;
     if (!source || !is_early(self, sink_number((Sink *)sink)))
         return PyErr_Format(PyExc_ValueError, "sinks come in the order of their numbers, and sources count from 1");
-    Expected *expected = malloc(sizeof *expected);
+    Expected *expected = zeroed(1, sizeof *expected);
     if (!expected) return PyErr_NoMemory();
     *expected = (Expected){(Sink *)Py_NewRef(sink), source, self->newest};
     pthread_mutex_lock(&self->end.crew.lock);

@@ -88,7 +88,7 @@ static int most_strangers(void) {
 PyObject *accept_stream(PyObject *module, PyObject *number) {
     int fd = PyObject_AsFileDescriptor(number);
     if (fd < 0) return NULL;
-    Visitor *visitor = calloc(1, sizeof *visitor);
+    Visitor *visitor = zeroed(1, sizeof *visitor);
     if (!visitor) {
         close(fd);
         return PyErr_NoMemory();

@@ -94,8 +94,8 @@ static PyObject *memory_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     Memory *self = (Memory *)type->tp_alloc(type, 0);
     if (self) {
         self->writable = writable;
-        self->views = calloc(count + 1, sizeof *self->views);
-        self->starts = calloc(count + 1, sizeof *self->starts);
+        self->views = zeroed(count + 1, sizeof *self->views);
+        self->starts = zeroed(count + 1, sizeof *self->starts);
         if (!self->views || !self->starts) PyErr_NoMemory();
     }
     while (!PyErr_Occurred() && self->count < count) {

@@ -23,6 +23,7 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"memory_file", memory_file, METH_NOARGS},
                                   {"remap", remap, METH_VARARGS},
                                   {"prefault", prefault, METH_O},
+                                  {"wait_for_memory", wait_for_memory, METH_VARARGS},
                                   {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NULL, -1, functions};
 

@@ -22,7 +22,7 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     unsigned sink, shard, version;
     unsigned long long step;
     if (!require_own(crew->generation)) return NULL;
-    Shipment *made = calloc(1, sizeof *made);
+    Shipment *made = zeroed(1, sizeof *made);
     if (!made) return PyErr_NoMemory();
     if (PyArg_ParseTuple(args, "K(IIIK)y*y*y*", &made->serial, &sink, &shard, &version, &step, &made->data, &made->hashes, &made->theirs)) {
         made->header = (BlockHeader){htole64(step), htole32(sink), htole32(shard), htole32(version)};

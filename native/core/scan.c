@@ -77,10 +77,10 @@ static PyObject *scan_new(PyTypeObject *type, PyObject *args, PyObject *keywords
     if (copies && (size_t)PyList_GET_SIZE(copies) != count) return PyErr_Format(PyExc_ValueError, "each span has one copy");
     Scan *self = (Scan *)type->tp_alloc(type, 0);
     if (!self) return NULL;
-    if (!(self->jobs = calloc(count + 1, sizeof *self->jobs))) PyErr_NoMemory();
+    if (!(self->jobs = zeroed(count + 1, sizeof *self->jobs))) PyErr_NoMemory();
     while (!PyErr_Occurred() && self->count < count)
         add_job(self, PyList_GET_ITEM(spans, self->count), copies ? PyList_GET_ITEM(copies, self->count) : NULL);
-    if (!PyErr_Occurred() && !(self->hashes = calloc(self->blocks + 1, HASH_BYTES))) PyErr_NoMemory();
+    if (!PyErr_Occurred() && !(self->hashes = zeroed(self->blocks + 1, HASH_BYTES))) PyErr_NoMemory();
     if (PyErr_Occurred()) Py_CLEAR(self);
     return (PyObject *)self;
 }

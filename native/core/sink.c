@@ -183,7 +183,7 @@ static void add_shard(Sink *self, PyObject *span) {
     self->count++;
     if (!(shard->staged || shard->span.memory->writable) || shard->span.bytes > UINT32_MAX)
         PyErr_SetString(PyExc_ValueError, "a shard is writable, and under 4 GiB");
-    else if (!(shard->sources = calloc(block_count(shard->span.bytes) + 1, sizeof *shard->sources)))
+    else if (!(shard->sources = zeroed(block_count(shard->span.bytes) + 1, sizeof *shard->sources)))
         PyErr_NoMemory();
 }
 
@@ -195,8 +195,8 @@ static PyObject *sink_new(PyTypeObject *type, PyObject *args, PyObject *keywords
     if (PyArg_ParseTuple(args, "IO!w*|O!", &self->number, &PyList_Type, &spans, &self->left, &StageType, &stage)) {
         self->stage = (Stage *)Py_XNewRef(stage);
         size_t count = PyList_GET_SIZE(spans);
-        self->shards = calloc(count + 1, sizeof *self->shards);
-        self->landed = calloc(count + 1, 1);
+        self->shards = zeroed(count + 1, sizeof *self->shards);
+        self->landed = zeroed(count + 1, 1);
         if (!self->shards || !self->landed) PyErr_NoMemory();
         else if ((size_t)self->left.len != count * sizeof(uint32_t)) PyErr_SetString(PyExc_ValueError, "a sink needs a count for each shard");
         while (!PyErr_Occurred() && self->count < count) add_shard(self, PyList_GET_ITEM(spans, self->count));

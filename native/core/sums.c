@@ -66,7 +66,7 @@ PyObject *memory_add_to(Memory *memory, PyObject *args) {
     if (!PyArg_ParseTuple(args, "y*fn", &own.view, &own.weight, &piece_bytes)) return NULL;
     if (memory->sum || memory->count != 1 || piece_bytes < 1 || (own.view.len && (size_t)own.view.len != memory->bytes))
         PyErr_SetString(PyExc_ValueError, "a sum is one buffer, as long as its own term, and is begun once");
-    else if (!(memory->sum = calloc(1, sizeof(Sum) + memory->bytes / piece_bytes + 1)))
+    else if (!(memory->sum = zeroed(1, sizeof(Sum) + memory->bytes / piece_bytes + 1)))
         PyErr_NoMemory();
     if (PyErr_Occurred()) {
         PyBuffer_Release(&own.view);
@@ -154,7 +154,7 @@ PyObject *add_up(PyObject *module, PyObject *args) {
     int bits;
     if (!PyArg_ParseTuple(args, "w*O!i", &out, &PyList_Type, &list, &bits)) return NULL;
     size_t wanted = PyList_GET_SIZE(list), count = 0;
-    Term *terms = calloc(wanted + 1, sizeof *terms);
+    Term *terms = zeroed(wanted + 1, sizeof *terms);
     if (!terms) PyErr_NoMemory();
     else if (!wanted || (bits != 32 && bits != 4 && bits != 2) || out.len % unit_bytes(bits))
         PyErr_SetString(PyExc_ValueError, "a sum has terms, of whole values at 32 bits or whole rows at 4 or 2");

@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 import swarmfill
+from swarmfill import shortage
 
 HEAVY_BYTES = 12 << 20
 log = logging.getLogger("train")
@@ -54,5 +55,6 @@ def train():
 
 
 if __name__ == "__main__":
+    shortage.PATIENCE_S = 2.0  # The shortage of memory that the test causes never ends.
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
     train()

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import socket
 import types
 import weakref
 from collections import Counter
@@ -304,7 +305,9 @@ def test_a_member_that_comes_back_does_not_write_into_its_former_streams(tmp_pat
         await group.until(lambda: sender._exchange)
         exchange = sender._exchange
         host = types.SimpleNamespace(announce=lambda *_: None)
-        again = exchanger.Exchanger(host, allocate, allocate, Traffic())
+        again = exchanger.Exchanger(
+            host, allocate, allocate, Traffic(), bell := socket.socketpair()
+        )
         again.pursue(exchange)
         former = {*again._outbound.values()}
         again.pursue(None)
@@ -312,6 +315,8 @@ def test_a_member_that_comes_back_does_not_write_into_its_former_streams(tmp_pat
         again.pursue(exchange._replace(me=me))
         assert former and not former & {*again._outbound.values()}
         again.close()
+        for end in bell:
+            end.close()
 
     play(tmp_path, story)
 

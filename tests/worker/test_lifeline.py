@@ -19,6 +19,7 @@ import psutil
 import pytest
 
 import swarmfill
+from swarmfill import shortage
 from swarmfill.group.events import STRIPED_BYTES, Lingering
 from swarmfill.net import frames
 from swarmfill.net.authority import throwaway_run
@@ -30,6 +31,12 @@ from swarmfill.worker.sidecar.process import _LogToTrainer
 
 pytestmark = pytest.mark.timeout(90)
 LARGE = np.ones(STRIPED_BYTES // 4, np.float32)
+
+
+@pytest.fixture(autouse=True)
+def brief_patience(monkeypatch):
+    """The shortages here never end."""
+    monkeypatch.setattr(shortage, "PATIENCE_S", 0.5)
 
 
 @pytest.fixture

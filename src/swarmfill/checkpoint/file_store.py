@@ -10,10 +10,10 @@ import errno
 import mmap
 import os
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Any
 
+from swarmfill import shortage
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.checkpoint import file_format as form
 from swarmfill.state.layout import Description
@@ -114,7 +114,7 @@ class _Scan:
     def run(self, threads: int, /) -> list[bytes] | None:
         starts = [range(0, each.size, _READ_BYTES) for each in self._ranges]
         pieces = [(index, at) for index, own in enumerate(starts) for at in own]
-        with ThreadPoolExecutor(threads, "swarmfill-scan") as pool:
+        with shortage.Pool(threads, "swarmfill-scan") as pool:
             hashes = pool.map(lambda piece: self._hashes(*piece), pieces)
             found = [b"".join([next(hashes) for _ in own]) for own in starts]
         return None if self._cancelled else found

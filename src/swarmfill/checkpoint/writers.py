@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any
 
+from swarmfill import shortage
 from swarmfill.checkpoint import history, retention
 from swarmfill.checkpoint.copies import Copy
 
@@ -154,12 +155,14 @@ def beating(
             with contextlib.suppress(OSError):
                 touch(draft)  # By name, so as to leave the checkpoint that it becomes alone.
 
-    (thread := threading.Thread(target=beat, name="swarmfill-save", daemon=True)).start()
+    thread = threading.Thread(target=beat, name="swarmfill-save", daemon=True)
+    started = shortage.try_start(thread)  # Without it, others only stop waiting for this writer.
     try:
         yield
     finally:
         done.set()
-        thread.join()
+        if started:
+            thread.join()
 
 
 def tidy(target: Path, short_of_room: bool = False) -> None:

@@ -16,10 +16,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from swarmfill import shortage
 from swarmfill.errors import CredentialsError
 from swarmfill.net.revocation import Revocations, Revoked
 
 log = logging.getLogger(__name__)
+
+_CONTEXT_BYTES = 1 << 20
+"""Without room to parse a certificate, OpenSSL would report it as damaged."""
 
 RUN_FILE = "run.pem"
 CERTIFICATE_FILE = "worker.pem"
@@ -65,12 +69,12 @@ class Credentials:
     @functools.cached_property
     def client_context(self) -> ssl.SSLContext:
         with _reading(self.folder):
-            return self._context(ssl.PROTOCOL_TLS_CLIENT)
+            return shortage.patiently(lambda: self._context(ssl.PROTOCOL_TLS_CLIENT))
 
     @functools.cached_property
     def server_context(self) -> ssl.SSLContext:
         with _reading(self.folder):
-            context = self._context(ssl.PROTOCOL_TLS_SERVER)
+            context = shortage.patiently(lambda: self._context(ssl.PROTOCOL_TLS_SERVER))
         context.num_tickets = 0
         return context
 
@@ -107,7 +111,9 @@ class Credentials:
         """
         try:
             installed = self.certificate_path.read_bytes()
-        except OSError:
+        except OSError as error:
+            if shortage.is_shortage(error):
+                return
             installed = b""  # `load` says why.
         if installed == self._installed:
             return
@@ -163,6 +169,7 @@ class Credentials:
         require_private(self.key_path)
 
     def _context(self, protocol: int) -> ssl.SSLContext:
+        shortage.require_addresses(_CONTEXT_BYTES)
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # Workers move between hosts. The certificate names them.

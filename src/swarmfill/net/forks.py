@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import errno
+import io
 import os
 import socket
+import struct
 import threading
 import weakref
 from typing import Protocol, TypeVar
@@ -16,6 +19,8 @@ class _File(Protocol):
 
 
 F = TypeVar("F", bound=_File)
+
+_DESCRIPTOR = struct.Struct("i")
 
 gate = threading.RLock()
 """No fork happens while this is held. Hold it briefly."""
@@ -62,6 +67,23 @@ def socket_pair(kind: socket.SocketKind) -> tuple[socket.socket, socket.socket]:
         return private(one), private(other)
 
 
+def peek_file(channel: socket.socket) -> io.FileIO | None:
+    """The private file that comes with the next message, if any. That message must have arrived.
+
+    It stays in the channel, so a caller that lacks a descriptor or memory can try again. An
+    ordinary read would drop the file for good. Raises `OSError` if there is no descriptor.
+    """
+    with gate:
+        peek = socket.MSG_PEEK | socket.MSG_CMSG_CLOEXEC
+        _, controls, flags, _ = channel.recvmsg(1, socket.CMSG_LEN(_DESCRIPTOR.size), peek)
+        if flags & socket.MSG_CTRUNC:
+            raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+        if not controls:
+            return None
+        (descriptor,) = _DESCRIPTOR.unpack(controls[0][2])
+        return private(io.FileIO(descriptor, "r+"))
+
+
 def open_standard_streams() -> None:
     """So that no socket or event loop takes the number of a closed one.
 
@@ -79,9 +101,10 @@ def _disown() -> None:
     _private.clear()
     for file in files:
         if not getattr(file, "closed", False) and (fd := file.fileno()) >= 0:
-            nothing = os.open(os.devnull, os.O_RDONLY)
-            os.dup2(nothing, fd, inheritable=False)
-            os.close(nothing)
+            os.close(fd)  # First, since this may be the only descriptor to be had.
+            if (nothing := os.open(os.devnull, os.O_RDONLY)) != fd:
+                os.dup2(nothing, fd, inheritable=False)
+                os.close(nothing)
 
 
 os.register_at_fork(before=gate.acquire, after_in_parent=gate.release, after_in_child=_disown)

@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.errors import ProtocolError
 
 HEADER = struct.Struct("!II")
@@ -41,11 +42,18 @@ def memory_bytes() -> int:
 
 
 def allocate(size: int) -> memoryview:
-    """Memory for a large payload, whose page faults would otherwise cost more than its cipher."""
-    try:
-        memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
-    except OSError as error:  # Callers would take an `OSError` for a lost connection.
-        raise MemoryError(f"no room for a payload of {size:,} bytes") from error
+    """Memory for a large payload, whose page faults would otherwise cost more than its cipher.
+
+    It waits out a shortage, unless the payload is larger than this machine's memory.
+    """
+
+    def take() -> mmap.mmap:
+        try:
+            return mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+        except OSError as error:  # Callers would take an `OSError` for a lost connection.
+            raise MemoryError(f"no room for a payload of {size:,} bytes") from error
+
+    memory = shortage.patiently(take, lambda _: 0 < size <= memory_bytes())
     with contextlib.suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
     return memoryview(memory)

@@ -13,6 +13,8 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from typing import Any
 
+from swarmfill import shortage
+
 Target = tuple[socket.AddressFamily, Any]
 """A family, and an address that a socket of that family connects to."""
 
@@ -32,7 +34,8 @@ class _Lookup:
         error = self.answer.exception()
         if error is None:
             return self.answer.result()
-        return self.earlier if getattr(error, "errno", None) == socket.EAI_AGAIN else []
+        passing = getattr(error, "errno", None) == socket.EAI_AGAIN or shortage.is_shortage(error)
+        return self.earlier if passing else []
 
 
 _latest: dict[tuple[str, int], _Lookup] = {}
@@ -78,7 +81,9 @@ def _look_up(host: str, port: int) -> _Lookup:
         _latest.clear()
     lookup = _Lookup(last.best() if last else [])
     lookup.answer.set_running_or_notify_cancel()  # So that no caller can cancel it for the rest.
-    threading.Thread(target=_answer, args=(lookup.answer, host, port), daemon=True).start()
+    asker = threading.Thread(target=_answer, args=(lookup.answer, host, port), daemon=True)
+    if not shortage.try_start(asker):
+        lookup.answer.set_exception(socket.gaierror(socket.EAI_AGAIN, "no thread to look it up"))
     _latest[host, port] = lookup
     return lookup
 

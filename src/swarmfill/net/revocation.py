@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.errors import CredentialsError
 from swarmfill.net import files
 
@@ -84,9 +85,14 @@ class Revocations:
         """Takes in what another process has saved, as a sidecar does for its trainer."""
         with contextlib.suppress(FileNotFoundError):
             if (changed_at_ns := self.path.stat().st_mtime_ns) != self._read_at_ns:
-                self._read_at_ns = changed_at_ns
-                listed = self.unknown(read(self.path))
-                self.add(signed := self.signed(listed))
+                last_ns, self._read_at_ns = self._read_at_ns, changed_at_ns
+                try:
+                    listed = self.unknown(read(self.path))
+                    self.add(signed := self.signed(listed))
+                except OSError as error:
+                    if shortage.is_shortage(error):  # The next call reads it.
+                        self._read_at_ns = last_ns
+                    raise
                 if foreign := len(listed) - len(signed):
                     log.warning("Ignored %d entries of another run in %s.", foreign, self.path)
 

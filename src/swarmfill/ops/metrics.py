@@ -16,6 +16,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from swarmfill import shortage
 from swarmfill.net import address as addresses
 from swarmfill.ops.wire import PATIENCE_S, Status
 
@@ -86,14 +87,26 @@ async def serve(address: str, status: Callable[[], Status]) -> None:
     registry = CollectorRegistry()
     registry.register(Scrape())
     ProcessCollector(registry=registry)
-    server = await asyncio.to_thread(_Server, address)  # The address may be a name.
+    server = await _open(address)
     server.set_app(make_wsgi_app(registry))
-    threading.Thread(target=server.serve_forever, name="swarmfill-metrics", daemon=True).start()
+    serving = threading.Thread(target=server.serve_forever, name="swarmfill-metrics", daemon=True)
+    while not shortage.try_start(serving):
+        await asyncio.sleep(shortage.RETRY_S)
     try:
         await asyncio.Event().wait()
     finally:
         # `shutdown` waits for the server's next poll, and a worker that leaves should not.
-        threading.Thread(target=_stop, args=[server], daemon=True).start()
+        shortage.in_background(lambda: _stop(server), "swarmfill-metrics")
+
+
+async def _open(address: str) -> _Server:
+    while True:
+        try:
+            return await asyncio.to_thread(_Server, address)  # The address may be a name.
+        except OSError as error:
+            if not shortage.is_shortage(error):
+                raise
+        await asyncio.sleep(shortage.RETRY_S)
 
 
 def _stop(server: BaseServer) -> None:

@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import torch
 
+from swarmfill import shortage
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
@@ -123,7 +124,7 @@ class Training(ABC):
         """Commits the `last_word`. Gives the sampler's state before it, if the group took it."""
         self._before_last_word = None
         patience = threading.Timer(last_word.PATIENCE_S, core.interrupt)
-        patience.start()
+        shortage.start(patience)
         try:
             self._commit_note(core, note)
         finally:

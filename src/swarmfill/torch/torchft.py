@@ -21,6 +21,7 @@ from torch.utils import _pytree as pytree
 from torchft import Manager
 from torchft.checkpointing.transport import CheckpointTransport
 
+from swarmfill import shortage
 from swarmfill.errors import JoinRefused, UnsupportedValue
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Capture, Description, Load
@@ -107,7 +108,7 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
                     return
                 time.sleep(0.01)
 
-        threading.Thread(target=watch, name="swarmfill-watch", daemon=True).start()
+        shortage.start(threading.Thread(target=watch, name="swarmfill-watch", daemon=True))
 
     def disallow_checkpoint(self) -> None:
         """The chosen source waits for the heals under way. The other replicas are only help."""
@@ -151,7 +152,7 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
                 result.set_exception(error)
 
         # It writes only tensors of its own, so after a timeout it can be left to give up.
-        threading.Thread(target=run, name="swarmfill-heal", daemon=True).start()
+        shortage.start(threading.Thread(target=run, name="swarmfill-heal", daemon=True))
         try:
             self.pulled = result.result(timeout.total_seconds())
         except TimeoutError:

@@ -5,30 +5,17 @@ from __future__ import annotations
 import asyncio
 import atexit
 import contextlib
-import socket
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-import uvloop
-
+from swarmfill import shortage
 from swarmfill.net import forks
 from swarmfill.net.channel import is_abandoned
+from swarmfill.net.loop import Loop
 
 T = TypeVar("T")
 _EXIT_S = 2.0
-
-
-class _Loop(uvloop.Loop):
-    async def getaddrinfo(self, host: Any, port: Any, *, flags: int = 0, **hints: int) -> Any:
-        """Keeps off libuv's thread pool, which uvloop would start even to dial a numeric address.
-
-        A forked child tries to join that pool's threads when it exits, and crashes.
-        """
-        try:
-            return socket.getaddrinfo(host, port, flags=flags | socket.AI_NUMERICHOST, **hints)
-        except socket.gaierror:
-            return await asyncio.to_thread(socket.getaddrinfo, host, port, flags=flags, **hints)
 
 
 def _unhandled(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -39,13 +26,13 @@ def _unhandled(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None
 class Background:
     def __init__(self, name: str) -> None:
         self.owner = forks.Owner(name.removeprefix("swarmfill-"))
-        forks.open_standard_streams()
-        self._loop = _Loop()
+        shortage.patiently(forks.open_standard_streams)
+        self._loop = shortage.patiently(Loop)
         self._loop.set_exception_handler(_unhandled)
         self._closed, self._ending = False, asyncio.Event()
         self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
+        shortage.start(self._thread)
         atexit.register(self._halt)
-        self._thread.start()
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
         if not self.owner.is_here:

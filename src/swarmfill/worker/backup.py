@@ -20,6 +20,7 @@ from typing import TypeVar
 
 import xxhash
 
+from swarmfill import shortage
 from swarmfill.errors import WorkerClosed
 from swarmfill.state.layout import Capture, State
 from swarmfill.state.parts import finish
@@ -59,7 +60,9 @@ class Backup:
         if not self._wanted or self._copy:
             return
         try:
-            self._copy = _Copy(state.capture())
+            self._copy = shortage.patiently(
+                lambda: _Copy(state.capture()), shortage.lacks_descriptors
+            )
         except (OSError, MemoryError) as error:
             raise WorkerClosed(
                 "This worker has to pull the state again, and has no room for a copy of its own, "
@@ -203,5 +206,7 @@ def _on_first_disk(size: int, use: Callable[[Path], T], where: str = "on no disk
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
             return use(folder)
         except OSError as error:
+            if shortage.lacks_descriptors(error):
+                raise
             refusals.append(f"{folder}: {error.strerror}")
     raise OSError(f"{size:,} bytes fit {where} ({'; '.join(refusals)})")

@@ -3,14 +3,13 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar, cast
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.bulk import blocks
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
@@ -113,5 +112,5 @@ def in_pieces(work: Callable[[slice], T], count: int, item_bytes: int) -> list[T
     if threads == 1:
         return [work(slice(count))]
     size = -(-blocks.block_count(count) // threads) * blocks.BLOCK_BYTES
-    with ThreadPoolExecutor(threads) as pool:
+    with shortage.Pool(threads) as pool:
         return [*pool.map(work, (slice(at, at + size) for at in range(0, count, size)))]

@@ -5,11 +5,12 @@ from __future__ import annotations
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 
 import numpy as np
 import xxhash
 
+from swarmfill import shortage
 from swarmfill.bulk import blocks
 from swarmfill.group.events import AUDIT_SHARE, EVERYTHING, TURN, Spot
 from swarmfill.state.layout import Capture, Description, State, is_swapped
@@ -30,7 +31,7 @@ with all that are no larger, it is under the second."""
 
 class Hasher:
     def __init__(self) -> None:
-        self._background = ThreadPoolExecutor(1, "swarmfill-hash")
+        self._background = shortage.Pool(1, "swarmfill-hash")
         self._running: dict[Spot, Future[bytes]] = {}
         """At most one."""
         self._setups_s: deque[float] = deque(maxlen=3)

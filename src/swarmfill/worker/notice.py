@@ -14,6 +14,8 @@ import time
 from collections.abc import Callable
 from types import FrameType
 
+from swarmfill import shortage
+
 WAIT_S = 5.0
 """How long a call waits for the group once a notice has come."""
 LOOK_EVERY_S = 0.25
@@ -98,7 +100,7 @@ class Notice:
             self.held, self._held_at = True, time.monotonic()
             self._timer = threading.Timer(HOLD_S, self._let_go)
             self._timer.daemon = True
-            self._timer.start()
+            shortage.start(self._timer)
         self.held = time.monotonic() < self._held_at + HOLD_S
         return self.held
 

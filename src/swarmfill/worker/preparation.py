@@ -7,12 +7,17 @@ import sys
 import threading
 from typing import Self
 
+from swarmfill import shortage
 from swarmfill.config import Config
+from swarmfill.errors import WorkerClosed
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.worker.sidecar.launcher import Launcher
+
+_PULL_BYTES = 48 << 20
+"""Addresses for a pull's threads, handshakes and buffers. With fewer, they fail halfway."""
 
 _lock = threading.Lock()
 _waiting: list[Preparation] = []
@@ -93,6 +98,14 @@ def _is_imported_again() -> bool:
 
 def dialer_for(config: Config, credentials: Credentials) -> Dialer:
     """A run's hosts are mostly set up alike, so a tuned one expects tuned neighbors."""
+    try:
+        shortage.patiently(lambda: shortage.require_addresses(_PULL_BYTES))
+    except OSError:
+        raise WorkerClosed(
+            f"This worker has to pull the state, and `ulimit -v` leaves it less than the "
+            f"{_PULL_BYTES >> 20} MiB that a pull needs. Nothing was overwritten. Raise the limit, "
+            "and join again."
+        ) from None
     return Dialer(credentials, tuning.jumps(addresses.parse(config.listen)[1]))
 
 

@@ -14,6 +14,7 @@ from typing import cast
 import numpy as np
 from numpy.typing import NDArray
 
+from swarmfill import shortage
 from swarmfill.group.events import STRIPED_BYTES, Contribute, Reduction, Stepped
 from swarmfill.net.frames import allocate
 from swarmfill.transfer import Source
@@ -47,7 +48,7 @@ class Means:
 
     def take(self, size_bytes: int, step: int = 0) -> NDArray[np.float32]:
         if size_bytes < STRIPED_BYTES:
-            return np.empty(size_bytes // 4, np.float32)
+            return shortage.patiently(lambda: np.empty(size_bytes // 4, np.float32))
         if (given := self._gradient) and given.step < step and len(given.payload) == size_bytes:
             self._memory, self._last = cast(memoryview, given.payload), type(None)
             self._gradient = None

@@ -158,8 +158,16 @@ class _Job:
 
 
 class Exchanger:
-    def __init__(self, host: Host, take: _Take, ready: _Take, traffic: Traffic) -> None:
-        """Both give the memory for an update. `ready` has its pages touched meanwhile."""
+    def __init__(
+        self,
+        host: Host,
+        take: _Take,
+        ready: _Take,
+        traffic: Traffic,
+        bell: tuple[socket.socket, socket.socket],
+    ) -> None:
+        """`take` and `ready` give the memory for an update, and `ready` has its pages touched
+        meanwhile. The streams wake the loop through `bell`, which stays the caller's to close."""
         self._host, self._take, self._ready, self._traffic = host, take, ready, traffic
         self._exchange: Exchange | None = None
         self._me: Member | None = None
@@ -174,7 +182,7 @@ class Exchanger:
         self._notices: dict[str, tuple[bytes, Shipping, float]] = {}
         """The last from each sender, with its run and its round trip. It may precede the plan."""
         self._stirred = asyncio.Event()
-        self._bell, self._ear = socket.socketpair()
+        self._bell, self._ear = bell
         asyncio.get_running_loop().add_reader(self._ear.fileno(), self._hear)
 
     def pursue(self, exchange: Exchange | None) -> None:
@@ -251,8 +259,6 @@ class Exchanger:
         self._outbound.clear()
         self._inbound.clear()
         asyncio.get_running_loop().remove_reader(self._ear.fileno())
-        self._bell.close()
-        self._ear.close()
 
     def _ready_second(self, length: int) -> None:
         """The log keeps one update while the next is summed. That one's fresh pages would take

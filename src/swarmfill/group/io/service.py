@@ -5,18 +5,17 @@ from __future__ import annotations
 import asyncio
 import functools
 import gc
-import importlib
 import math
 import os
+import socket
 import threading
 import time
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.group import status
 from swarmfill.group.consensus.agreement import AgreementFactory
 from swarmfill.group.consensus.paxos import Paxos
@@ -88,12 +87,14 @@ class GroupService:
         me = Member(credentials.name, incarnation, address, region, stable, False, wanted_size)
         self._node = Node(me, agreement, neighbors=neighbors)
         self._node.context.take = self._take_touched
-        self._touchers = ThreadPoolExecutor(_TOUCHERS, "swarmfill-pages")
+        self._touchers = shortage.Pool(_TOUCHERS, "swarmfill-pages")
         self._links = Links(credentials, address, self)
         self._spacer = Spacer(lambda m: self._links.send(m.address, m.envelope, m.payload))
         self._take, self._credentials = take, credentials
         self._knocks: set[asyncio.Task[None]] = set()
         self._exchanger: Exchanger | None = None
+        self._bell = socket.socketpair()
+        """The exchanger's. It is opened now, since there may be no descriptor when that starts."""
         self._on_notice = on_notice
         self.on_fingerprints: Callable[[str, Fingerprints], None] = lambda name, body: None
         self.examine: Callable[[Callable[[tuple[int, bytes] | None], None], int], None]
@@ -121,7 +122,7 @@ class GroupService:
                 if time.monotonic() > trim_at:
                     trim_at = time.monotonic() + _TRIM_S
                     gc.collect()  # Closed links are cycles of few objects with large buffers.
-                    threading.Thread(target=_trim_heap).start()
+                    shortage.try_start(threading.Thread(target=_trim_heap))
                 await asyncio.sleep(TICK_S)
             raise self._turns.failure
         finally:
@@ -132,6 +133,8 @@ class GroupService:
                 task.cancel()
             if self._exchanger:
                 self._exchanger.close()
+            for end in self._bell:
+                end.close()
 
     def submit(self, command: Command) -> None:
         self._step_bytes += len(command.payload) if isinstance(command, Contribute) else 0
@@ -349,7 +352,8 @@ class GroupService:
         if not self._exchanger:
             from swarmfill.group.io.exchanger import Exchanger
 
-            self._exchanger = Exchanger(self, self._take, self._take_touched, self._links.traffic)
+            takes = self._take, self._take_touched
+            self._exchanger = Exchanger(self, *takes, self._links.traffic, self._bell)
         return self._exchanger
 
     def _send(self, message: Send) -> None:
@@ -361,5 +365,5 @@ class GroupService:
     def _prepare_to_sum(self) -> None:
         """numpy takes a tenth of a second to load, so it loads in the background, if at all."""
         if not self._numpy_asked and self._node.may_sum:
-            self._numpy_asked = True
-            threading.Thread(target=importlib.import_module, args=["numpy"]).start()
+            loader = threading.Thread(target=__import__, args=["numpy"])
+            self._numpy_asked = shortage.try_start(loader)

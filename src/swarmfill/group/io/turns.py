@@ -13,6 +13,8 @@ from collections.abc import Callable
 from concurrent import futures
 from typing import Any, NamedTuple, TypeVar
 
+from swarmfill import shortage
+
 T = TypeVar("T")
 
 _BRIEF_S = 0.02
@@ -33,7 +35,7 @@ class Turns:
     def __init__(self) -> None:
         self.failure: Exception | None = None
         """The first that a call raised. No other is made after it."""
-        self._thread = futures.ThreadPoolExecutor(1, "swarmfill-node")
+        self._thread = shortage.Pool(1, "swarmfill-node")
         self._waiting: deque[_Turn] = deque()
         self._running: futures.Future[Any] | None = None
         self._began = 0.0

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.events import STRIPED_BYTES, UNIT_BYTES, Contribute, Flaw, Reduction
@@ -232,7 +233,7 @@ def peak_of(total: Payload, reduction: Reduction) -> float:
     """Infinite if it holds a NaN."""
     from swarmfill.group.reduce import peaks
 
-    peak = peaks.peak(total, reduction)
+    peak = shortage.patiently(lambda: peaks.peak(total, reduction))
     return math.inf if math.isnan(peak) else peak
 
 
@@ -246,7 +247,8 @@ def _scaled(data: Payload, weight: float) -> Payload:
     import numpy
 
     with numpy.errstate(all="ignore"):
-        return (_floats(data) * numpy.float32(weight)).view(numpy.uint8).data
+        scaled = shortage.patiently(lambda: _floats(data) * numpy.float32(weight))
+    return scaled.view(numpy.uint8).data
 
 
 def _added(*pair: Payload) -> Payload:
@@ -255,5 +257,8 @@ def _added(*pair: Payload) -> Payload:
 
     total, more = sorted(map(_floats, pair), key=lambda floats: not floats.flags.writeable)
     with numpy.errstate(all="ignore"):
-        result = numpy.add(total, more, out=total if total.flags.writeable else None)
+        out = (
+            total if total.flags.writeable else shortage.patiently(lambda: numpy.empty_like(total))
+        )
+        result = numpy.add(total, more, out=out)
     return result.view(numpy.uint8).data

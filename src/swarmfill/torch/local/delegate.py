@@ -16,6 +16,7 @@ from typing import TypeVar
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.errors import ProtocolError, WorkerClosed
 from swarmfill.net import forks
 from swarmfill.torch.member import GaveUp
@@ -54,7 +55,7 @@ class Delegate(ABC):
 
     def start(self) -> None:
         self._core._on_revert(self._after_revert)
-        self._thread.start()
+        shortage.start(self._thread)
 
     def close(self) -> None:
         if not self._owner.is_here:

@@ -23,7 +23,7 @@ import msgspec
 import torch
 import torch.distributed as dist
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.net import forks
 
@@ -72,7 +72,7 @@ class Links:
         """Why the links have ended, if they have."""
         for each in sockets.values():  # Not when they end, since another thread may be sending.
             weakref.finalize(self, each.close).atexit = False
-        threading.Thread(target=self._read, name="swarmfill-ranks", daemon=True).start()
+        shortage.start(threading.Thread(target=self._read, name="swarmfill-ranks", daemon=True))
 
     def send(self, message: Message) -> None:
         """To every link. If one has ended, the next `receive` says so."""
@@ -115,7 +115,7 @@ class Links:
                 self._interrupt()
                 self._timer = threading.Timer(GRACE_S, _end_process, [cause])
                 self._timer.daemon = True
-                self._timer.start()
+                shortage.start(self._timer)
         for inbox in self._inboxes.values():
             inbox.put(None)
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Sequence
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.state.store import Range, Store
 
 
@@ -17,7 +17,9 @@ class Uploader:
         self.stage = _native.Stage(memory, max(each.size for each in shards))
         self._failure: Exception | None = None
         arguments = store, shards, memory
-        threading.Thread(None, self._work, "swarmfill-upload", arguments, daemon=True).start()
+        shortage.start(
+            threading.Thread(None, self._work, "swarmfill-upload", arguments, daemon=True)
+        )
 
     def flush(self) -> None:
         """Every block that has arrived is then in the store."""

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.bulk import blocks
 from swarmfill.bulk.flow import FEW_STREAMS
 from swarmfill.bulk.pacer import Pacer, Path
@@ -98,12 +98,12 @@ class Donor:
 
     async def run(self) -> None:
         """Serves until the keeper closes the channel."""
-        loop = asyncio.get_running_loop()
-        loop.add_reader(self._channel, self._hear_keeper)
+        self._listen_to_keeper()
         try:
             await self._closed.wait()
         finally:
-            loop.remove_reader(self._channel)
+            self._closed.set()
+            asyncio.get_running_loop().remove_reader(self._channel)
             self._desk.withdraw("it is leaving")
             if self._pages:
                 self._pages.close()
@@ -141,7 +141,16 @@ class Donor:
         except ConnectionError:
             self._closed.set()
             return
+        except OSError as error:
+            if not shortage.is_shortage(error):
+                raise
+            asyncio.get_running_loop().remove_reader(self._channel)
+            asyncio.get_running_loop().call_later(shortage.RETRY_S, self._listen_to_keeper)
         self._settling.request()
+
+    def _listen_to_keeper(self) -> None:
+        if not self._closed.is_set():
+            asyncio.get_running_loop().add_reader(self._channel, self._hear_keeper)
 
     def _map(self, pages: shared.Pages, size_bytes: int) -> None:
         if self._pages:

@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+from swarmfill import shortage
 from swarmfill.state.layout import Capture
 from swarmfill.state.parts import Parts
 from swarmfill.transfer.digests import Digests
@@ -80,7 +81,7 @@ class Keeper:
             for job in (*workers, functools.partial(self._listen))
         ]
         for thread in self._threads:
-            thread.start()
+            shortage.start(thread)
 
     def publish(
         self,
@@ -213,9 +214,10 @@ class Keeper:
     # The keeper's threads.
 
     def _listen(self) -> None:
+        shortage.give_up_when(lambda: self._closed)
         try:
             while True:
-                message, _ = shared.receive(self._channel)
+                message, _ = shortage.patiently(lambda: shared.receive(self._channel))
                 if isinstance(message, ipc.Resize):
                     self._layouts.resize(message)
                 with self._lock:

@@ -16,7 +16,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.net import forks
 from swarmfill.transfer.serve.ipc import ToDonor, ToKeeper
 
@@ -34,16 +34,17 @@ def send(channel: socket.socket, message: ToKeeper | ToDonor, fds: Sequence[int]
 
 
 def receive(channel: socket.socket) -> tuple[ToKeeper | ToDonor, mmap.mmap | None]:
-    """The next message, and the memory that came with it. Raises `ConnectionError` at the end."""
+    """The next message, and the memory that came with it. Raises `ConnectionError` at the end.
+
+    After the error of a shortage, the message is still there to be received.
+    """
     if not channel.recv(1, socket.MSG_PEEK):  # Waits here, where it holds up no fork.
         raise ConnectionResetError("the channel was closed")
-    with forks.gate:
-        data, fds, _, _ = socket.recv_fds(channel, _MAX_MESSAGE_BYTES, 1)
-        try:
-            return _DECODER.decode(data), _map(fds[0], mmap.ACCESS_READ) if fds else None
-        finally:
-            for fd in fds:
-                os.close(fd)
+    memory = None
+    if file := forks.peek_file(channel):
+        with file:
+            memory = _map(file.fileno(), mmap.ACCESS_READ)
+    return _DECODER.decode(channel.recv(_MAX_MESSAGE_BYTES)), memory
 
 
 def share(
@@ -116,7 +117,7 @@ class Pages:
         with self._lock:
             self._wanted_bytes, working, self._working = size_bytes, self._working, True
         if not working:
-            threading.Thread(target=self._work, name="swarmfill-pages", daemon=True).start()
+            shortage.in_background(self._work, "swarmfill-pages")
 
     def close(self) -> None:
         with self._lock:

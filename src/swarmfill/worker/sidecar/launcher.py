@@ -18,6 +18,7 @@ from typing import Any
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.group import events
@@ -78,8 +79,8 @@ class Launcher:
             name="swarmfill-lifeline",
             daemon=True,
         )
-        self._reader.start()
-        self._watcher.start()
+        shortage.start(self._reader)
+        shortage.start(self._watcher)
 
     @property
     def failed(self) -> bool:
@@ -100,7 +101,8 @@ class Launcher:
             self.address = labelled(self.address, name)
         level = logging.getLogger("swarmfill").getEffectiveLevel()
         settings = msgspec.to_builtins(config, enc_hook=os.fspath)
-        self.tell(pipe.Start(settings, name, unit, self.address, level, tuple(revocation.restored)))
+        revoked, patience_s = tuple(revocation.restored), shortage.PATIENCE_S
+        self.tell(pipe.Start(settings, name, unit, self.address, level, revoked, patience_s))
 
     def tell(self, message: events.Event) -> None:
         """From any thread. If the sidecar is dead, the next `receive` says so."""
@@ -239,6 +241,7 @@ class Launcher:
 
     def _read(self) -> None:
         follows = 0
+        shortage.give_up_when(self._parted.is_set)
         with self._guard("read from"), self._notices.makefile("rb") as stream:
             while news := pipe.read(stream, _NEWS, self._borrower):
                 match news:

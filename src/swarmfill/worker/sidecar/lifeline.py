@@ -15,6 +15,7 @@ import subprocess
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.errors import CredentialsError, SwarmfillError, WorkerClosed
 
 log = logging.getLogger(__name__)
@@ -74,12 +75,13 @@ def watch(descriptor: int, process: subprocess.Popen[bytes]) -> SwarmfillError:
     while not said.endswith(b"\n"):
         alive = process.poll() is None  # A fork of the trainer may hold the pipe open for good.
         if arrivals.poll(PULSE_S * 1000 * alive):
-            more = os.read(descriptor, 1 << 16)
+            more = shortage.patiently(lambda: os.read(descriptor, 1 << 12))
             said, missed, alive = said + more.replace(b"\0", b""), 0, bool(more)
         elif alive and (missed := missed + 1) % _WARN_EVERY_PULSES == _MISSED_PULSES:
             log.warning(
-                "The sidecar (process %d) has been silent for %.0f s: it is paused, swapped out or "
-                "stuck. This worker takes no step until it goes on. Kill it to end the wait.",
+                "The sidecar (process %d) has been silent for %.0f s: it is paused, swapped out, "
+                "short of memory or descriptors, or stuck. This worker takes no step until it goes "
+                "on. Kill it to end the wait.",
                 process.pid,
                 missed * PULSE_S,
             )

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import gc
-import importlib
 import sys
 
 RELAY, SERVICES = "swarmfill.worker.sidecar.relay", "swarmfill.worker.sidecar.services"
@@ -27,7 +26,7 @@ def _import(module: str) -> None:
     sys.setswitchinterval(_SWITCH_S)
     gc.disable()
     try:
-        importlib.import_module(module)
+        __import__(module)  # Unlike `importlib`, it waits out a shortage: see `patience`.
         _loaded.add(module)
     finally:
         gc.enable()

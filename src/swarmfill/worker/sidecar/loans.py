@@ -19,7 +19,7 @@ from collections.abc import Callable
 
 import msgspec
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.net import forks, frames
 
 _SPARE_TAKES = 4
@@ -134,14 +134,8 @@ class MemoryBorrower:
         """It goes back when its last view has gone. The lender has `kept` no other memory."""
         self._known = {each: memory for each, memory in self._known.items() if each in kept}
         if number not in self._known:
-            with forks.gate:  # It was sent before the loan, so this does not wait.
-                _, (fd,), _, _ = socket.recv_fds(self._channel, 1, 1)
-                file = forks.private(io.FileIO(fd, "r+"))
-            with file:
-                try:
-                    self._known[number] = _map(fd)
-                except OSError as error:
-                    raise MemoryError(f"no room to map {size_bytes:,} bytes") from error
+            self._known[number] = shortage.patiently(lambda: self._map_next(size_bytes))
+            self._channel.recv(1)
         memory = self._known[number]
         view = _watched(memory, size_bytes)
         weakref.finalize(view.obj, _give_back, memory, os.getpid()).atexit = False
@@ -149,6 +143,16 @@ class MemoryBorrower:
 
     def close(self) -> None:
         self._known.clear()
+
+    def _map_next(self, size_bytes: int) -> mmap.mmap:
+        """Its file was sent before the loan, so this does not wait."""
+        if not (file := forks.peek_file(self._channel)):
+            raise ConnectionResetError("the lender has gone")
+        with file:
+            try:
+                return _map(file.fileno())
+            except OSError as error:
+                raise MemoryError(f"no room to map {size_bytes:,} bytes") from error
 
 
 def _map(fd: int) -> mmap.mmap:
@@ -188,4 +192,4 @@ def _discard(buffer: _Buffer) -> None:
         if buffer.file:
             buffer.file.close()
 
-    threading.Thread(target=close, name="swarmfill-loans", daemon=True).start()
+    shortage.in_background(close, "swarmfill-loans")

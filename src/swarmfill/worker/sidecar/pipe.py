@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import io
 import socket
 import struct
@@ -11,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.group import events
 from swarmfill.net import forks, frames, tcp
 from swarmfill.net.revocation import Revocation
@@ -35,6 +37,8 @@ class Start(events.Event, frozen=True):
     log_level: int
     revocations: tuple[Revocation, ...]
     """Unverified, from the checkpoints that the trainer has restored."""
+    patience_s: float
+    """How long to wait out a shortage."""
 
 
 class Figures(events.Event, frozen=True):
@@ -135,9 +139,9 @@ def read(
     with contextlib.suppress(ConnectionError, struct.error):
         while True:
             message_bytes, payload_bytes = frames.HEADER.unpack(stream.read(frames.HEADER.size))
-            if len(encoded := stream.read(message_bytes)) != message_bytes:
+            if len(encoded := _read(stream, message_bytes)) != message_bytes:
                 break
-            message = decoder.decode(encoded)
+            message = shortage.patiently(functools.partial(decoder.decode, encoded))
             if isinstance(message, Lent) and borrower:
                 payload = borrower.borrow(*message.loan)
                 continue
@@ -146,7 +150,7 @@ def read(
                 payload = payload or frames.allocate(size)
                 got = stream.readinto(memoryview(payload)[filled : filled + payload_bytes])
             else:
-                got = len(small := stream.read(payload_bytes))
+                got = len(small := _read(stream, payload_bytes))
                 payload = payload or small
             if got != payload_bytes:
                 break
@@ -154,3 +158,8 @@ def read(
                 return msgspec.structs.replace(message, payload=payload) if payload else message
             filled += got
     return None
+
+
+def _read(stream: io.BufferedReader, size_bytes: int) -> bytes:
+    """`read` allocates its result before it takes any byte, so it can be tried again."""
+    return shortage.patiently(lambda: stream.read(size_bytes))

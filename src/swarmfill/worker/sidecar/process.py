@@ -19,7 +19,6 @@ import traceback
 from typing import Any
 
 import msgspec
-import uvloop
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.io import dialing
@@ -27,6 +26,7 @@ from swarmfill.group.io.early import EarlyLinks
 from swarmfill.net import forks
 from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials
+from swarmfill.net.loop import Loop
 from swarmfill.worker.sidecar import lifeline, loading, pipe
 
 _MAX_UNREAD_LOG_BYTES = 1 << 20
@@ -88,8 +88,10 @@ async def _serve(
     neighbors = start.config["neighbors"]
     dials = dialing.approach(neighbors, credentials, early.take(neighbors, credentials))
     await loading.load(loading.RELAY)
+    from swarmfill.worker.sidecar import patience
     from swarmfill.worker.sidecar.relay import Relay
 
+    patience.install(start.patience_s, trainer_pid)
     # Steps go first on a busy machine, where allowed. Any sooner, loading would starve the pull.
     with contextlib.suppress(OSError):
         os.nice(_NICENESS)
@@ -126,5 +128,7 @@ def main() -> None:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     trainer_pid, line, *descriptors = map(int, sys.argv[1:])
     forks.open_standard_streams()
-    uvloop.run(_live(trainer_pid, line, *(socket.socket(fileno=each) for each in descriptors)))
+    sockets = (socket.socket(fileno=each) for each in descriptors)
+    with asyncio.Runner(loop_factory=Loop) as runner:
+        runner.run(_live(trainer_pid, line, *sockets))
     os._exit(0)  # A thread may still be reading the pipe, and nothing is left to save.

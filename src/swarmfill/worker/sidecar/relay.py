@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from swarmfill import shortage
 from swarmfill.group import events
 from swarmfill.group.io.dialing import Dials
 from swarmfill.group.io.service import GroupService
@@ -73,7 +74,7 @@ class Relay:
         async with asyncio.TaskGroup() as tasks:
             running = [tasks.create_task(job) for job in jobs]
             arguments = commands, asyncio.get_running_loop()
-            threading.Thread(target=self._read, args=arguments, daemon=True).start()
+            shortage.start(threading.Thread(target=self._read, args=arguments, daemon=True))
             while message := await self._commands.get():
                 if isinstance(message, Exception):
                     raise message
@@ -117,8 +118,8 @@ class Relay:
         loop.call_soon_threadsafe(self._commands.put_nowait, failure)
 
     def _unhandled(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-        """One connection's error costs only that one. But a lack of memory would return with each
-        new connection, and no step would ever arrive."""
+        """One connection's error costs only that one. But a lack of memory has been waited for
+        in vain by now. It would return with each new connection, and no step would ever arrive."""
         if isinstance(error := context.get("exception"), MemoryError):
             self._commands.put_nowait(error)
         elif is_abandoned(context) or (isinstance(error, ConnectionError) and "future" in context):

@@ -1,10 +1,8 @@
-"""An open bug of a worker under `ulimit -v`."""
+"""A repair close to `ulimit -v` does not abort its worker."""
 
 import subprocess
 import sys
 from pathlib import Path
-
-import pytest
 
 from tests.worker.test_rolling import group  # noqa: F401
 
@@ -14,6 +12,7 @@ import swarmfill
 from swarmfill.worker import effects, headroom
 from tests.worker.test_rolling import Trainer
 
+swarmfill.shortage.PATIENCE_S = 1.0  # The limit is never lifted.
 keys, neighbor, spare_bytes = sys.argv[1:]
 headroom.is_in_memory = lambda _: True
 trainer = Trainer(seed=9)
@@ -33,7 +32,6 @@ with swarmfill.standby(trainer.state, trainer.apply, config) as standby:
 """
 
 
-@pytest.mark.xfail(reason="Nothing keeps addresses for the threads of a pull.", strict=False)
 def test_a_repair_near_the_address_limit_succeeds_or_is_refused(group):  # noqa: F811
     group.budget_bytes = None
     group.start("a")

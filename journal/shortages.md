@@ -1,0 +1,51 @@
+# A shortage is treated as a pause
+
+## The problem
+
+Three workers ran under a limit on threads, and a library's pool took all that were left for 15 s. Each sidecar
+started a thread every 10 s to trim its heap, and ended when it could not. The run was lost. All workers run the same
+program, so such faults come together, and having many copies of the state does not help.
+
+Reading every place that starts a thread, opens a descriptor or maps memory found more of the kind:
+
+- uvloop starts libuv's thread pool at its first dial, and libuv aborts the process if it cannot.
+- A process with no free descriptor that reads a message with a file attached loses the file. That ended the worker
+  for a gradient's shared memory, and lost a donor's pool.
+- A sidecar imports numpy and its exchanger on first use, which needs descriptors.
+- Any `MemoryError` inside the consensus code ends the sidecar, rightly, since a half-made vote must not go on.
+- Out of memory, OpenSSL reports a sound certificate as "key too weak", and glibc aborts a new thread.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| Catch the error at each place | It serves for threads and descriptors. It cannot for memory, since any line can allocate. |
+| Restart a failed sidecar and rejoin | A restarted voter is a new voter. If most restart at once, the run needs `recover`. |
+| Reserve threads, descriptors and memory at the start | It slows every join, and a limit of the whole host ignores reserves of descriptors. |
+| **Do without, or wait** | Chosen. The group already survives any pause, so a worker that waits needs no new rule. |
+
+## The design
+
+`shortage.py` has the few tools. Work that only runs faster on a thread falls back to the caller's (`Pool`,
+`in_background`), chores are skipped (`try_start`), and the rest waits (`start`, `patiently`). The sidecar also wraps
+Python's allocators and `__import__`, so that every allocation and import there waits. A file that comes over a
+socket is peeked at first, and its message is taken only once the file is mapped. Under `ulimit -v`, a thread is started
+only with 4 MiB to spare, and a pull only with 48 MiB.
+
+A wait ends after ten minutes with the error that was raised at once before. Until then a warning names the cause.
+A worker whose limit is simply too low therefore takes ten minutes to fail. Nothing tells it from one whose shortage will pass,
+and only the early end can lose a state.
+
+## What failed
+
+- A finder that held each import until two descriptors were free. The limit came between its look and the import's
+  own `open` in the first run of the test.
+- Wrapping only the raw allocator. Python 3.11 takes frames from arenas, and reports that failure as a `SystemError`.
+- Wrapping Python's allocators does not cover numpy, which calls `malloc` itself. Its three allocations in the sums wait on their own.
+
+## What is left
+
+The trainer's process is the program's, so its allocator is left alone. The library waits for its buffers there, but a failure of
+one of its small objects still closes the worker. A cgroup's limit kills instead of refusing, which no process can wait out.
+
+`tests/worker/test_shortage.py` lowers the real limits of three members and their sidecars for 3 s, before their first step.

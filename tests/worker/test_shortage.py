@@ -1,0 +1,158 @@
+"""A passing shortage of threads, descriptors or memory ends no worker. The limits are real."""
+
+import asyncio
+import os
+import select
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import pytest
+
+from swarmfill import shortage
+from swarmfill.net import names
+from swarmfill.net.authority import throwaway_run
+
+pytestmark = pytest.mark.timeout(180)
+
+PROGRAM = """
+import os, resource, signal, sys, time
+import numpy as np, psutil
+import swarmfill
+
+keys, role, neighbor, kind, length = sys.argv[1:]
+limit = getattr(resource, "RLIMIT_" + kind)
+state = {"w": np.zeros(1 << 18, np.float32)}
+gradient = np.ones(int(length), np.float32)
+config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0", neighbors=neighbor.split())
+
+def apply(update):
+    state["w"] += update.mean[0]
+
+def lift(*_):
+    for pid, former in formers.items():
+        resource.prlimit(pid, limit, former)
+    formers.clear()
+
+peer = getattr(swarmfill, role)(state, apply, config)
+print(peer.address, flush=True)
+while role != "standby" and not os.path.exists(keys + "/../go"):
+    peer.poll()
+    time.sleep(0.01)
+processes = [psutil.Process(), *psutil.Process().children()]
+least = 3 if kind == "NOFILE" else 0  # The standard streams have those three numbers.
+sizes = {each.pid: each.memory_info().vms if kind == "AS" else least for each in processes}
+formers = {pid: resource.prlimit(pid, limit) for pid in sizes}
+signal.signal(signal.SIGALRM, lift)
+signal.alarm(3)
+for pid, size in sizes.items():
+    resource.prlimit(pid, limit, (size, formers[pid][1]))
+if role == "standby":
+    signal.signal(signal.SIGUSR2, lambda *_: peer.promote())
+    peer = peer.wait()
+said = False
+while True:
+    used = peer.commit(gradient, weight=2.0).used
+    assert (state["w"][[0, -1]] == peer.step).all()
+    if used and not formers and not said:
+        said = print("trains", flush=True) or True
+    time.sleep(0.02)
+"""
+
+
+def unprivileged(number):
+    """Root is exempt from the limit on threads. This other user may still read any file."""
+    if os.geteuid():
+        return []
+    rights = "--inh-caps=+dac_override", "--ambient-caps=+dac_override"
+    words = ["setpriv", f"--reuid={54000 + number}", *rights]
+    if not shutil.which("setpriv") or subprocess.run([*words, "true"]).returncode:
+        pytest.skip("root cannot become another user here")
+    return words
+
+
+def next_line(process):
+    assert select.select([process.stdout], [], [], 90)[0], "it says nothing"
+    line = process.stdout.readline().decode().strip()
+    assert line, f"it has ended with status {process.wait()}"
+    return line
+
+
+@pytest.fixture
+def start(tmp_path):
+    keys, started = throwaway_run(tmp_path, ["a", "b", "c", "d"]), []
+
+    def start(name, role, neighbor, kind, length):
+        user = unprivileged(len(started)) if kind == "NPROC" else []
+        given = keys[name], role, neighbor, kind, length
+        line = [*user, sys.executable, "-B", "-c", PROGRAM, *map(str, given)]
+        started.append(subprocess.Popen(line, stdout=subprocess.PIPE, bufsize=0))
+        return started[-1], next_line(started[-1])
+
+    start.go = (Path(keys["a"]).parent / "go").touch
+    yield start
+    for each in started:
+        each.kill()
+        each.communicate()
+
+
+@pytest.mark.parametrize("length", [200_000, 2_000_000], ids=["whole", "striped"])
+@pytest.mark.parametrize("kind", ["NPROC", "NOFILE", "AS"])
+def test_a_shortage_on_every_member_costs_only_time(start, kind, length):
+    """It comes before the first step, when most threads, modules and buffers are yet to come."""
+    founder, address = start("a", "found", "", kind, length)
+    members = [founder, *(start(name, "join", address, kind, length)[0] for name in "bc")]
+    start.go()
+    assert [next_line(each) for each in members] == ["trains"] * 3
+    joiner, _ = start("d", "standby", address, "CORE", length)
+    assert [each.poll() for each in (*members, joiner)] == [None] * 4
+
+
+@pytest.mark.parametrize("kind", ["NPROC", "NOFILE", "AS"])
+def test_a_standby_outlives_a_shortage(start, kind):
+    _, address = start("a", "found", "", "CORE", 2_000_000)
+    start.go()
+    standby, _ = start("b", "standby", address, kind, 2_000_000)
+    time.sleep(4)
+    standby.send_signal(signal.SIGUSR2)
+    assert next_line(standby) == "trains"
+
+
+@pytest.fixture
+def no_threads(monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "start", refuse)
+        yield patch
+
+
+def test_a_pool_does_each_job_once_whether_or_not_it_has_threads(no_threads):
+    done = []
+    with shortage.Pool(1) as pool:
+        assert pool.submit(done.append, 1).done()
+        assert isinstance(pool.submit(divmod, 1, 0).exception(), ZeroDivisionError)
+        no_threads.undo()
+        assert pool.submit(threading.current_thread).result() is not threading.current_thread()
+    assert done == [1]
+
+
+def test_a_lookup_with_no_thread_fails_like_a_silent_name_server(no_threads):
+    with pytest.raises(socket.gaierror) as raised:
+        asyncio.run(names.resolve("localhost", 54321))
+    assert raised.value.errno == socket.EAI_AGAIN
+    no_threads.undo()
+    assert asyncio.run(names.resolve("localhost", 54321))
+
+
+def test_a_lasting_shortage_is_logged_and_then_raised(no_threads, monkeypatch, caplog):
+    monkeypatch.setattr(shortage, "PATIENCE_S", 1.2)
+    with pytest.raises(RuntimeError, match="can't start new thread"):
+        shortage.start(threading.Thread())
+    assert caplog.text.count("short of threads") == 1
