@@ -25,7 +25,9 @@ Times cannot order checkpoints, since a paused writer is late. Steps alone canno
 the time at which the run was founded, and the step. A resume is always later than what it resumed, whatever the clocks say. The newest of all, the newest of
 the writer's run and the best are never deleted.
 
-A folder that the program names itself may hold other files, so a checkpoint that replaces one there is moved in file by file, once it is whole.
+Older checkpoints are deleted after the outermost `_save_checkpoint` has returned, since a subclass may still be adding to the new one. A callback may call that method
+itself, and the deletion then waits for the loop's next turn. The manifest says whether a checkpoint was made up for a missed one. Those are deleted first, and their
+own saves delete only their like. Before, a worker guessed from whether it had ever seen a callback object.
 
 ## When the program's own code is given the folder
 
@@ -43,22 +45,38 @@ which lost a user's file. A mirror has the wrong times, cannot tell an append fr
 Only the last was built. Whether such code runs is exact for Accelerate, which has a list of hooks. For `Trainer` it goes by the module in which each saving method of the trainer, model, config and tokenizer was
 written. The first rule took PyTorch's `_save_to_state_dict` for the program's, so every save went in place, and the connectors' other tests all passed that way too.
 
-- A writer puts a mark in the folder, and takes it out after the stamp. A marked folder with no stamp is never loaded, and does not count for the limit.
-- Before a save over a checkpoint, the files that earlier saves wrote are copied inside the folder. Hard links would not do, since `torch.save` truncates. A reader takes the copy if there is a mark and the
-  files differ. Nothing is ever copied back, so no file of the program's is replaced.
-- Nothing can stop a paused writer from writing when it wakes. So a writer that finishes beside another's mark leaves a copy too, and one that sees a silent writer stir during its own save saves again.
-- A writer that has written, and was disturbed, has spoiled the folder, whatever the step or run. Its mark stays until a later whole save. Nobody takes out another's mark. The first version
-  trusted two saves of one step to have equal bytes, and a former run's writer to be dead. Both guesses were wrong.
-- A folder that `Trainer` has yet to make has no mark, so whoever takes over puts one there for the silent writer. One that has written over a checkpoint with no copy removes the stamp.
-- A woken writer whose claim was removed shows it again while it writes, and renews its mark at the end. Either makes another writer save again.
-- Writers of one name take turns, and the later step goes first.
+## Whose files they are
+
+The first design kept its marks and its copy inside the folder, and used file times for two decisions. `Trainer`'s draft displaced an earlier folder, and took along the files that had
+changed since the run began. A reader compared a mark's time with the stamp's to say whether a new file was a killed save's. Thirteen open bugs came of that. Exports, links and empty folders were
+deleted, a hook that cleared its folder cleared the marks and the copy, and `cp -r` changed what a resume read.
+
+| option | outcome |
+| --- | --- |
+| Displace the folder, and take along every file that no save has listed | A prototype mended four of the bugs. It copies all of the user's files at each such save, and loses any that is written meanwhile. |
+| Delete whatever the earlier save has listed | A hook that keeps a file for each step, or writes one only if it is missing, would lose it. The tools alone keep those. |
+| Check the hashes at every load | It refuses a checkpoint that somebody has edited on purpose. |
+| Every save over a checkpoint goes in place, with a copy | `save_state("latest")` would write twice as much, and show other programs a mix for the whole save. |
+| **The folder never moves, and the marks and the spare lie beside it** | Below. |
+
+There is now one way to write into a folder that exists. A plain save writes its draft first, and then only renames the files in, so its spare can be hard links. It replaced three ways: displacing, merging and writing in place.
+
+- The writer makes the spare and then its mark. It then removes the stamp and the file that the tool writes last, so that a copy of the folder alone is no checkpoint either.
+- `Trainer` loads weights under several names, and an optimizer if there is one. So those names are removed too. One that no manifest lists comes back under another name.
+- A reader doubts the folder only while there is a mark. The manifest's hashes then choose between the folder and the newest spare. Spares are numbered, since a stamp cannot order a save before the run.
+- Nothing can stop a paused writer from writing when it wakes. So only a writer itself takes its mark away, and one that finishes beside another's mark leaves a spare. A lock could tell a dead writer
+  from a paused one, but a file server also frees the locks of a suspended machine.
+- Whoever writes puts a file `disturbed` into every other writer's hidden folder: when it begins, at each beat and when it ends. A disturbed writer saves again, or puts the spare back if that is later. The first idea was to delete a token of
+  theirs. A hook that clears the folder around its own would then have disturbed itself for ever.
+- Putting back leaves a file alone that has only grown, since that may be an open log.
 - `Trainer` deletes older checkpoints inside its `_save_checkpoint`. That function is switched off for the call. To hide `save_total_limit` would break a subclass that reads it.
 
-Three workers saved to one name every four steps, with a hook that wrote three files, and a silence of 2 s. In three runs writers were paused in the hook for 2.2 to 7 s, and all were frozen for a look at 821 random moments.
-What a resume would read was of one step each time, and no older than the last save that had returned. It was the copy 513 times.
-The same with a `Trainer` subclass failed at 65 of 812 moments. Its folder is marked only after the weights, since a subclass may expect to make it, and a resume from `get_last_checkpoint` was refused
-until then. A last folder with no `trainer_state.json` now counts as unfinished too.
+Times are left in two places, and neither deletes a file of the user's. A writer's beat says whether to wait for it. And a file that was there before a save counts as written by it if its inode, size or time has changed, or if the last
+manifest lists it. To hash every other file instead would read the whole folder, which may hold a data set.
 
-**Costs.** A save over a checkpoint writes twice as much. After a kill or a takeover the folder keeps its copy, also in later runs. A save there takes room for a third for a moment, and on a full disk deletes the former copy first.
-A lock could have told a dead writer from a paused one, but a file server also frees the locks of a suspended machine, so it was not built. [Other readers may see a part or a mix](bugs/in-place-save-shows-a-mix.md), as with the tool alone.
-The program's code sees hidden entries in its folder and beside it, and one that calls `os.remove` on each raises. A checkpoint of 028297a has no list of its files, so the first save over it copies all of its folder.
+Two tests try each change of the file system in a save. One pauses the writer there while another saves an earlier, the same or a later step. The other copies the disk there, five saves in a row. The first found a fault that the old design had too: a writer that was
+taken for dead just after it made its claim raised `FileNotFoundError`. It also found one of the new design: a writer that was disturbed after it had finished began again, and could then fail. It now sees by the hashes that its save stands.
+
+**Costs.** Every save reads its files once more, to hash them. Own code that saves over a checkpoint writes twice as much. After a kill or a takeover the folder keeps a spare, also in later runs, and that outlasts the folder if the user deletes it. A save there
+takes room for a third copy for a moment, and on a full disk deletes the former spare first. A writer that wakes, writes and is killed before its next beat can spoil a save that is under way unseen.
+The code did not shrink: the reader of the old folders, the hashes and the putting back outweigh what went.

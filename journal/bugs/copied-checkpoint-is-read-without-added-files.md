@@ -1,6 +1,6 @@
 # A checkpoint that is copied without its file times can be read without the files that were added after its save
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Fixed.
 
 **Found by.** An independent test of the connectors, by a model. It came with 15b6992. 028297a did not have it.
 
@@ -11,4 +11,6 @@ A resume from there reads the hidden copy, with a warning, and fails for lack of
 
 **Tried.** Without `_has_grown` it is right, but a resume then loads the new files of a killed save.
 
-**Test.** `tests/known/test_saving.py::test_a_checkpoint_that_is_copied_without_its_times_keeps_an_added_file` is expected to fail.
+**Fix.** The manifest's hashes now say whether the folder is whole. See [the design](../tools-checkpoints.md#whose-files-they-are).
+
+**Test.** `tests/torch/test_integrations_writers.py::test_a_checkpoint_that_is_copied_without_its_times_keeps_an_added_file`

@@ -1,6 +1,6 @@
 # A hook that unlinks its folder's files takes a paused writer's mark, and that writer then spoils the checkpoint
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** An independent test of the connectors, by a model. In 028297a the woken writer silently replaced the last checkpoint by its own older one. 15b6992 did not change it.
 
@@ -11,4 +11,6 @@ Subject: Connectors. Rank 2. Open.
 
 **Tried.** Nothing. A writer could put back, after its save, the others' marks that it saw before.
 
-**Test.** `tests/known/test_saving.py::test_a_woken_writer_spoils_nothing_although_the_hook_unlinks_files` is expected to fail.
+**Fix.** The marks and the spare copy now lie beside the folder. See [the design](../tools-checkpoints.md#whose-files-they-are).
+
+**Test.** `tests/torch/test_integrations_writers.py::test_a_woken_writer_spoils_nothing_although_the_hook_unlinks_files`

@@ -1,6 +1,6 @@
 # Another program may read a part or a mix of a checkpoint that the program's own code helps to write
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Fixed.
 
 **Found by.** A model, as a cost of [giving that code the real folder](../tools-checkpoints.md#when-the-programs-own-code-is-given-the-folder). 028297a had it too, and so has the tool alone.
 
@@ -11,4 +11,6 @@ A resume reads the hidden copy, or refuses the folder. `from_pretrained` does ne
 
 **Tried.** A stand-in folder kept this from happening, and lost users' files in each of its forms. To copy the whole checkpoint back would replace files in a folder that the program also writes, so it was not built.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_another_program_reads_one_step_after_a_writer_has_woken` is expected to fail.
+**Fix.** A writer that wakes now puts the later checkpoint's files back from the spare copy. A mix still shows while a writer is at work or after it was killed, as with the tool alone.
+
+**Test.** `tests/torch/test_integrations_in_place.py::test_another_program_reads_one_step_after_a_writer_has_woken`

@@ -1,6 +1,6 @@
 # A callback cannot call off a checkpoint that is made up between evaluations
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Limit.
 
 **Found by.** A model that read [the fix for the veto](trainer-ignores-veto-of-save.md).
 
@@ -15,5 +15,6 @@ other programs, whose disks may have no room for it. The checkpoint is still wri
 **Why not in full.** Take two runs in which the writer dies just before its hook. In one the hook would have kept the checkpoint, and in the other called it off. The survivor sees the same in both, and
 no hook has run anywhere. To make none up would bring back the loss of a checkpoint whenever its writer dies.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluations` is expected to fail.
-`test_a_made_up_checkpoint_deletes_none_that_a_callback_has_chosen` shows the part that is fixed.
+**Outcome.** The checkpoint is still written, but its manifest now says that it was made up. It is deleted before any other, and its own save deletes no other kind. So no chosen checkpoint is lost, whatever the worker has seen before.
+
+**Test.** `tests/torch/test_integrations_together.py::test_a_made_up_checkpoint_does_not_count_for_the_limit`

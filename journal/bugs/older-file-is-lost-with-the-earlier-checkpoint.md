@@ -1,6 +1,6 @@
 # A file with an old time, a link to a folder or an empty folder is lost when `Trainer` saves over an earlier checkpoint
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** An independent test of the connectors, by a model. 028297a kept them. 15b6992 mended it for new files only.
 
@@ -11,4 +11,6 @@ The code is gone, with nothing logged. So are a link to a folder and an empty fo
 
 **Tried.** Files are mended: the rule now goes by the time of the last change of status, which a copy does not take along (`tests/torch/test_integrations_folders.py::test_files_that_are_copied_in_before_a_save_over_an_earlier_checkpoint_stay`). Links to folders and empty folders are still lost, for lack of time.
 
-**Test.** `tests/known/test_saving.py::test_a_link_to_a_folder_that_is_made_before_a_save_over_an_earlier_one_stays` is expected to fail.
+**Fix.** The earlier folder now stays where it is, and the new files move into it. See [the design](../tools-checkpoints.md#whose-files-they-are).
+
+**Test.** `tests/torch/test_integrations_folders.py::test_a_link_to_a_folder_that_is_made_before_a_save_over_an_earlier_one_stays`

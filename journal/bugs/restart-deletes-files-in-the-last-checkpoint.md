@@ -1,6 +1,6 @@
 # A finished `Trainer` run that is started again deletes the files that were added to its last checkpoint
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by** an independent test of the connectors, by a model. 028297a kept them.
 
@@ -15,5 +15,6 @@ whole folder with that stamp. That has not been through the suite, and was not k
 
 **Cost.** A finished run that is resumed into another `output_dir` writes no checkpoint there.
 
-**Tests.** `tests/torch/test_integrations_folders.py::test_a_finished_run_that_is_started_again_keeps_the_files_in_its_checkpoint` has the part that is mended, and
-`tests/known/test_saving.py::test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again` is expected to fail.
+**Fix.** The earlier folder now stays where it is, and the new files move into it. See [the design](../tools-checkpoints.md#whose-files-they-are).
+
+**Test.** `tests/torch/test_integrations_folders.py::test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again`

@@ -1,6 +1,6 @@
 # A `Trainer` checkpoint that a later run writes again loses the files that were added to it
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by** an independent test of the connectors, by a model. 028297a kept them.
 
@@ -12,4 +12,6 @@ before each save only if it is not there yet.
 **Tried.** 15b6992 kept the earlier run's later files too, which [brought back its weights](checkpoint-inherits-an-earlier-runs-files.md) in place of this run's adapter. That was undone.
 [A restart with no step left](restart-deletes-files-in-the-last-checkpoint.md) is mended only in part.
 
-**Test.** `tests/known/test_saving.py::test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one`
+**Fix.** The earlier folder now stays where it is, and the new files move into it. See [the design](../tools-checkpoints.md#whose-files-they-are).
+
+**Test.** `tests/torch/test_integrations_folders.py::test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one`

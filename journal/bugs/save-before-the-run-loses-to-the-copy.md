@@ -1,6 +1,6 @@
 # A `save_state` before the run is passed over for the hidden copy
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** An independent test of the connectors, by a model. 028297a did not have it. 15b6992 did not change it.
 
@@ -9,6 +9,8 @@ The next `load_state("latest")` gives the killed run's state from the hidden cop
 
 **Cause.** Before the run, `save_state` is Accelerate's own. The mark, the stamp and the copy stay, so its files look like those of a writer that has woken.
 
-**Tried.** Nothing. Such a save has no run and no step to stamp the folder with. Delete `.swarmfill-unfinished-*` and `.swarmfill-whole-*` before it.
+**Tried.** Nothing. Such a save has no run and no step to stamp the folder with.
 
-**Test.** `tests/known/test_saving.py::test_a_save_before_the_run_counts_in_a_folder_where_a_writer_was_killed` is expected to fail.
+**Fix.** A save to a named folder now takes the same path before the run as during it, with an empty stamp.
+
+**Test.** `tests/torch/test_integrations_folders.py::test_a_save_before_the_run_counts_in_a_folder_where_a_writer_was_killed`

@@ -1,6 +1,6 @@
 # A kill in a subclass's own part of `_save_checkpoint` leaves a part or a mix that is resumed from
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** An independent test of the connectors, by a model. 028297a had it too, and so has the tool alone.
 
@@ -11,4 +11,6 @@ One that writes it first, over an earlier checkpoint, and is killed before `supe
 
 **Tried.** Nothing. Such a subclass may rename or read the finished folder, so it must see it finished. A file that is written in `_save` or `save_model` is inside the mark.
 
-**Test.** `tests/known/test_saving.py::test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint` is expected to fail.
+**Fix.** Older checkpoints are now deleted only after the outermost `_save_checkpoint` has returned, so a whole one is left. The newest may still lack the subclass's file or have a later one, as under `Trainer` alone, and the manual says so.
+
+**Test.** `tests/torch/test_integrations_folders.py::test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint`

@@ -157,7 +157,7 @@ def save_in(home, act):
     """A save whose own code does `act` beside its folder."""
     target = home / "checkpoint-1"
     with folders.claim(home, folders.Stamp(1, 1, "a"), lambda: False) as claim:
-        in_place.write(target, claim, lambda: (target.mkdir(), act(claim)), "sign")
+        in_place.write(target, claim, lambda: (target.mkdir(), act(claim)), in_place.Layout("sign"))
 
 
 @pytest.mark.parametrize("hard_links", [True, False])
@@ -1185,48 +1185,24 @@ def test_a_stage_that_a_break_has_ended_is_noted(group, monkeypatch):
 
 def test_a_save_that_is_killed_while_it_replaces_another_loads_as_one_step(group, monkeypatch):
     def move(path, target):
-        if not moved:
-            moved.append(replace(path, target))
-            shutil.copytree("latest", "killed")
-        else:
-            replace(path, target)
+        replace(path, target)
+        if not Path("killed").exists():
+            shutil.copytree("out", "killed")
 
-    moved, replace = [], Path.replace
+    replace = Path.replace
     (first := Loop(group())).run(epochs=1)
-    first.accelerator.save_state("latest")
-    (second := Loop(group())).accelerator.load_state("latest")
+    first.accelerator.save_state("out/latest")
+    shutil.copytree("out/latest", "before")
+    (second := Loop(group())).accelerator.load_state("out/latest")
     second.run()
     with monkeypatch.context() as patch:
         patch.setattr(Path, "replace", move)
-        second.accelerator.save_state("latest")
+        second.accelerator.save_state("out/latest")
     loops = [Loop(group()) for _ in range(2)]
-    for loop, folder in zip(loops, ("killed", "latest"), strict=True):
+    for loop, folder in zip(loops, ("killed/latest", "before"), strict=True):
         loop.accelerator.load_state(folder)
         loop.run(epochs=3)
     assert_same(*(loop.models for loop in loops))
-
-
-@pytest.mark.parametrize("moves", [0, 1])
-def test_a_writer_that_is_paused_in_its_merge_leaves_a_later_checkpoint_whole(
-    tmp_path, monkeypatch, moves
-):
-    def save(step, before=lambda: None):
-        with folders.claim(tmp_path, folders.Stamp(1, step, "a"), lambda: False) as draft:
-            draft.folder.mkdir()
-            for name in "xy":
-                (draft.folder / name).write_text(str(step))
-            draft.finish()
-            before()
-            draft.merge(tmp_path)
-
-    def move(path, target):
-        monkeypatch.undo()
-        path.replace(target)
-        save(8)
-
-    save(4, lambda: monkeypatch.setattr(Path, "replace", move) if moves else save(8))
-    assert [(tmp_path / name).read_text() for name in "xy"] == ["8", "8"]
-    assert folders.stamp_of(tmp_path).step == 8
 
 
 @pytest.mark.parametrize("folder", ["saved", Path("saved")])

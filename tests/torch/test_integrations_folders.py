@@ -1,18 +1,20 @@
 """Saves to a folder that already holds something, or that is on another disk."""
 
+import contextlib
 import os
 import shutil
+import tarfile
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
+import torch
 
-from swarmfill import ConfigError
-from swarmfill.torch.integrations import folders, trainer_saving
+from swarmfill.torch.integrations import spares
 from tests.torch.test_integrations import (
     Trainer,
     alone,  # noqa: F401
+    assert_near,
     assert_same,
     trainer_of,
     transformers,
@@ -23,6 +25,8 @@ from tests.torch.test_integrations_alone import (
     numbering,
     saves,
 )
+from tests.torch.test_integrations_in_place import with_weights_by_hooks
+from tests.torch.test_integrations_writers import Killed, dead_writer_of, kill
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -39,10 +43,9 @@ def test_an_adapter_is_resumed_from_a_folder_that_has_a_hidden_copy(group):  # n
         model = peft.get_peft_model(plain.model, peft.LoraConfig(r=2, target_modules="all-linear"))
         return Own(model, plain.args, train_dataset=plain.train_dataset, group=group())
 
-    (folder := Path("out/checkpoint-2")).mkdir(parents=True)  # Its writer was killed.
-    (folder / ".swarmfill-unfinished-1-a").write_text(folder.name)
+    dead_writer_of(folder := Path("out/checkpoint-2"))
     (first := made()).train()
-    assert list(folder.glob(".swarmfill-whole-*"))
+    assert spares.newest_spare(folder)
     (second := made()).train(True)
     assert second._initial_global_step == 2
     assert_same(second.model, first.model)
@@ -82,13 +85,12 @@ def test_a_killed_save_is_passed_over_although_save_model_is_replaced(group):  #
         def save_model(self, output_dir, _internal_call=False):
             self._save(output_dir)
 
-    def kill():
-        if Path("out/checkpoint-2/trainer_state.json").exists() and not Path("killed").exists():
-            shutil.copytree("out", "killed")
-        return usual()
+        def _best(self, trial):
+            if Path("out/checkpoint-2/trainer_state.json").exists() and not Path("killed").exists():
+                shutil.copytree("out", "killed")
 
-    first = trainer_of(own := group(), max_steps=3, save_steps=1)
-    first.__class__, usual, own.save = Own, own.save, kill
+    first = trainer_of(group(), max_steps=3, save_steps=1)
+    first.__class__ = Own
     first.train()
     (resumed := trainer_of(group(), "killed", max_steps=3)).train(True)
     assert resumed._initial_global_step == 1
@@ -98,7 +100,6 @@ def test_a_killed_save_is_passed_over_although_save_model_is_replaced(group):  #
 def test_a_file_written_just_before_a_save_over_an_earlier_checkpoint_stays(group):  # noqa: F811
     class Own(Trainer):
         def _save_checkpoint(self, model, trial):
-            time.sleep(0.05)  # File times are coarse.
             Path("out/checkpoint-1").mkdir(parents=True, exist_ok=True)
             Path("out/checkpoint-1/head.pt").write_text(text)
             super()._save_checkpoint(model, trial)
@@ -110,33 +111,6 @@ def test_a_file_written_just_before_a_save_over_an_earlier_checkpoint_stays(grou
         assert Path("out/checkpoint-1/head.pt").read_text() == text
 
 
-def test_a_writer_that_is_paused_while_it_keeps_such_files_displaces_nothing(tmp_path, monkeypatch):
-    def save(writer):
-        with folders.claim(tmp_path, folders.Stamp(2, 1, writer), lambda: False, writer) as draft:
-            draft.folder.mkdir()
-            (draft.folder / "trainer_state.json").write_text(writer)
-            draft.finish()
-            trainer_saving._place(draft, target)
-
-    def pause(*paths):
-        monkeypatch.setattr(shutil, "copy2", usual)
-        usual(*paths)
-        (taken_for_dead,) = folders.claims_in(tmp_path)
-        save("b")
-        shutil.rmtree(taken_for_dead)
-
-    (target := tmp_path / "checkpoint-1").mkdir()
-    for name in ("trainer_state.json", "head", "tail"):
-        (target / name).write_text("own")
-        time.sleep(0.05)  # File times are coarse.
-    usual = shutil.copy2
-    monkeypatch.setattr(shutil, "copy2", pause)
-    save("a")
-    found = [(target / name).read_text() for name in ("trainer_state.json", "head", "tail")]
-    assert found == ["b", "own", "own"]
-
-
-@pytest.mark.xfail(reason="Swarmfill's files come later.", raises=ConfigError, strict=True)
 def test_a_copy_that_a_lower_class_makes_of_its_checkpoint_can_be_resumed(group):  # noqa: F811
     class Own(transformers.Trainer):
         def _save_checkpoint(self, model, trial):
@@ -150,16 +124,16 @@ def test_a_copy_that_a_lower_class_makes_of_its_checkpoint_can_be_resumed(group)
     assert_same(second.model, first.model)
 
 
-def train(own, kind=Trainer):
-    trainer = trainer_of(own, max_steps=1)
+def train(own, kind=Trainer, **options):
+    trainer = trainer_of(own, **{"max_steps": 1} | options)
     trainer.__class__ = kind
-    trainer.train()
+    with contextlib.suppress(Killed):
+        trainer.train()
 
 
 def test_files_that_are_copied_in_before_a_save_over_an_earlier_checkpoint_stay(group):  # noqa: F811
     class Own(Trainer):
         def _save_checkpoint(self, model, trial):
-            time.sleep(0.05)  # File times are coarse.
             shutil.copytree("code", "out/checkpoint-1/code")
             super()._save_checkpoint(model, trial)
 
@@ -175,8 +149,10 @@ def test_a_checkpoint_takes_over_no_weights_of_the_one_that_it_replaces(group): 
     train(group())
     os.utime("out/checkpoint-1/trainer_state.json", (1, 1))  # As after a download.
     Path("out/checkpoint-1/model.safetensors").rename("out/checkpoint-1/pytorch_model.bin")
+    own = Path("out/checkpoint-1/pytorch_model.bin").read_bytes()
     train(group())
     assert not Path("out/checkpoint-1/pytorch_model.bin").exists()
+    assert Path("out/checkpoint-1/pytorch_model.bin.replaced").read_bytes() == own
 
 
 def test_saving_code_may_use_what_its_save_model_returns(group):  # noqa: F811
@@ -197,3 +173,136 @@ def test_a_finished_run_that_is_started_again_keeps_the_files_in_its_checkpoint(
     Path("out/checkpoint-1/export.gguf").touch()
     trainer_of(group(), max_steps=1).train(True)
     assert Path("out/checkpoint-1/export.gguf").exists()
+
+
+def test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint(group):  # noqa: F811
+    class Own(Trainer):
+        def _save_checkpoint(self, model, trial):
+            super()._save_checkpoint(model, trial)
+            if self.state.global_step == 2:
+                kill()
+            Path(f"out/checkpoint-{self.state.global_step}/head.pt").touch()
+
+    train(group(), Own, max_steps=2, save_steps=1, save_total_limit=1)
+    assert list(Path("out").glob("checkpoint-*/head.pt"))
+
+
+def test_a_save_before_the_run_counts_in_a_folder_where_a_writer_was_killed(group):  # noqa: F811
+    def made():
+        (loop := Loop(group())).accelerator.register_save_state_pre_hook(lambda *_: None)
+        return loop
+
+    def saves(loop, batch):
+        loop.usual(batch)
+        loop.accelerator.save_state("latest")
+
+    dead_writer_of(Path("latest"))
+    made().run(saves, epochs=1)
+    (second := made()).accelerator.save_state("latest")
+    (third := made()).accelerator.load_state("latest")
+    assert torch.equal(third.models[0].weight, second.models[0].weight)
+
+
+def test_a_link_to_a_folder_that_is_made_before_a_save_over_an_earlier_one_stays(group):  # noqa: F811
+    class Own(Trainer):
+        def _save_checkpoint(self, model, trial):
+            Path("out/checkpoint-1/data").symlink_to(Path("data").resolve())
+            super()._save_checkpoint(model, trial)
+
+    os.mkdir("data")
+    train(group())
+    train(group(), Own)
+    assert Path("out/checkpoint-1/data").is_dir()
+
+
+def test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one(group):  # noqa: F811
+    train(group(), max_steps=2, save_steps=1)
+    Path("out/checkpoint-2/export.gguf").touch()
+    trainer_of(group(), max_steps=2, save_steps=1).train("out/checkpoint-1")
+    assert Path("out/checkpoint-2/export.gguf").exists()
+
+
+def test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again(group):  # noqa: F811
+    train(group(), save_strategy="epoch")
+    Path("out/checkpoint-1/export.gguf").touch()
+    trainer_of(group(), max_steps=1, save_strategy="epoch").train(True)
+    assert Path("out/checkpoint-1/export.gguf").exists()
+
+
+@pytest.mark.parametrize("own_code", [False, True])
+def test_a_checkpoint_keeps_no_optimizer_of_the_one_that_it_replaces(group, own_code):  # noqa: F811
+    class Own(Trainer):
+        def _save(self, output_dir, state_dict=None):
+            super()._save(output_dir, state_dict)
+
+    train(group())
+    train(group(), Own if own_code else Trainer, save_only_model=True)
+    assert not list(Path("out").glob("*/optimizer.pt*"))
+    assert os.listdir("out") == ["checkpoint-1"]
+
+
+def test_older_checkpoints_are_deleted_after_a_callback_has_saved_one(group):  # noqa: F811
+    class Saves(transformers.TrainerCallback):
+        def on_step_end(self, *_, **__):
+            trainer._save_checkpoint(trainer.model, None)
+
+    trainer = trainer_of(group(), max_steps=3, save_strategy="no", save_total_limit=1)
+    trainer.add_callback(Saves)
+    trainer.train()
+    assert os.listdir("out") == ["checkpoint-3"]
+
+
+def test_a_file_of_a_killed_save_stays_as_it_does_under_accelerate_alone(group):  # noqa: F811
+    """Nothing tells it from a file that the user has put there since."""
+
+    def files_after_a_kill(own, folder):
+        def hook(*_):
+            Path(folder, f"weights-{step}").touch()
+            if step == 8:
+                kill()
+
+        (loop := Loop(own)).run(epochs=1)
+        loop.accelerator.register_save_state_pre_hook(hook)
+        for step in (4, 8, 6):  # noqa: B007
+            with contextlib.suppress(Killed):
+                loop.accelerator.save_state(folder)
+        return sorted(each.name for each in Path(folder).glob("weights-*"))
+
+    ours, plain = files_after_a_kill(group(), "ours"), files_after_a_kill(None, "plain")
+    assert ours == plain == ["weights-4", "weights-6", "weights-8"]
+
+
+@pytest.fixture
+def recorded(group):  # noqa: F811
+    """Makes `out` one of the folders that 3bb0b7c has left."""
+    with tarfile.open(Path(__file__).with_name("data") / "3bb0b7c/tools-folders.tar.gz") as file:
+        file.extractall("recorded", filter="data")
+    return lambda name: os.rename(f"recorded/{name}", "out")
+
+
+@pytest.mark.parametrize(
+    ("name", "step"),
+    [("whole", 2), ("killed", 2), ("saved-after-a-kill", 4), ("killed-among-renames", 3)],
+)
+def test_an_accelerate_folder_of_3bb0b7c_resumes_and_is_saved_over(group, recorded, name, step):  # noqa: F811
+    def made():
+        return Loop(group()) if "renames" in name else with_weights_by_hooks(Loop(group()))
+
+    recorded(name)
+    (loop := made()).accelerator.load_state("out/latest")
+    assert loop.accelerator._progress.saved._counts().step == step
+    torch.testing.assert_close(loop.run(epochs=1).state_dict(), made().run(epochs=1).state_dict())
+    loop.accelerator.save_state("out/latest")
+    assert spares.whole(Path("out/latest")) == Path("out/latest")
+    assert not list(Path("out/latest").glob(".swarmfill-[uw]*"))
+    (again := made()).accelerator.load_state("out/latest")
+    assert_same(again.models, loop.models)
+
+
+def test_a_trainers_folder_of_3bb0b7c_resumes_from_before_its_killed_save(group, recorded):  # noqa: F811
+    recorded("trainer")
+    (resumed := trainer_of(group(), max_steps=3, save_steps=1)).train(True)
+    assert resumed._initial_global_step == 1
+    (whole := trainer_of(group(), "whole", max_steps=3)).train()
+    assert_near(resumed.model, whole.model)
+    assert spares.whole(Path("out/checkpoint-2")) == Path("out/checkpoint-2")

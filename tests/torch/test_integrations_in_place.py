@@ -11,7 +11,7 @@ import pytest
 import torch
 
 from swarmfill import ConfigError
-from swarmfill.torch.integrations import folders, in_place
+from swarmfill.torch.integrations import folders, in_place, spares
 from tests.torch.test_integrations import (
     Trainer,
     alone,  # noqa: F401
@@ -186,7 +186,7 @@ def with_weights_by_hooks(loop, then=lambda: None):
 
 
 @pytest.mark.parametrize("name", ["latest", None], ids=["one name", "automatic"])
-def test_a_save_that_is_killed_after_its_hook_leaves_the_one_before(make, name):
+def test_a_save_that_is_killed_after_its_hook_leaves_the_one_before(make, name, monkeypatch):
     def kill():
         if first.group.step == 3:
             shutil.copytree("out", "killed")
@@ -200,15 +200,16 @@ def test_a_save_that_is_killed_after_its_hook_leaves_the_one_before(make, name):
 
     first = with_weights_by_hooks(Loop(make(), **options()), kill)
     first.run(turn, epochs=1)
-    assert not list(Path("out").rglob(".swarmfill-[uw]*"))
+    assert not list(Path("out").rglob(".swarmfill-*@*"))
     shutil.rmtree("out")
     os.rename("killed", "out")
+    monkeypatch.setattr(folders, "SILENCE_S", 0.5)
     second = with_weights_by_hooks(Loop(make(), **options()))
     second.accelerator.load_state(name and f"out/{name}")
     assert second.accelerator._progress.saved._counts().step == 2
     assert_same(second.run(turn, epochs=1), first.models)
     # The former run's writer may only be paused.
-    assert len(list(Path("out").glob("*/**/.swarmfill-w*"))) == (1 if name else 0)
+    assert len(list(Path("out").glob(".swarmfill-*@spare-*"))) == (1 if name else 0)
 
 
 def test_an_unfinished_folder_is_refused_by_name(make):
@@ -237,11 +238,11 @@ def save(target, step, writer, between=lambda: None):
     stamp = folders.Stamp(1, step, writer)
     with folders.claim(target.parent, stamp, lambda: False, target.name) as claim:
         target.mkdir(exist_ok=True)
-        in_place.write(target, claim, files, "y")
+        in_place.write(target, claim, files, in_place.Layout("y"))
 
 
 def read(target):
-    return [(in_place.require_whole(target) / name).read_text() for name in "xy"]
+    return [(spares.require_whole(target) / name).read_text() for name in "xy"]
 
 
 @pytest.fixture
@@ -260,17 +261,17 @@ def overtaken(tmp_path, monkeypatch):
         return target
 
     monkeypatch.setattr(folders, "SILENCE_S", 0.1)
-    monkeypatch.setattr(folders, "beating", lambda *_: contextlib.nullcontext())
+    for module in (folders, in_place):
+        monkeypatch.setattr(module, "beating", lambda *_: contextlib.nullcontext())
     return run
 
 
 @pytest.mark.parametrize("later", [4, 8])
 def test_a_writer_that_wakes_spoils_no_later_checkpoint(overtaken, later):
     assert read(target := overtaken(later)) == [str(later)] * 2
-    assert (in_place.whole(target) == target) == (later == 4)
+    assert os.listdir(target.parent) == [target.name]
 
 
-@pytest.mark.xfail(reason="Only the hidden copy is whole.", raises=AssertionError, strict=True)
 def test_another_program_reads_one_step_after_a_writer_has_woken(overtaken):
     target = overtaken(8)
     assert [(target / name).read_text() for name in "xy"] == ["8", "8"]

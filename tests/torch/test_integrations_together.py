@@ -138,29 +138,25 @@ def test_a_checkpoint_that_was_called_off_is_not_made_up_when_its_writer_goes(al
     assert os.listdir("out") == ["checkpoint-2"]
 
 
-def left_by_a_made_up_checkpoint(group):
-    def decide(step, control):
-        control.should_save &= step == 2
+@pytest.mark.parametrize(
+    ("chosen", "limit", "kept"), [((2,), 1, (2, 7)), ((2, 8), 2, (2, 8)), ((2, 8), 1, (8,))]
+)
+def test_a_made_up_checkpoint_does_not_count_for_the_limit(alone, chosen, limit, kept):  # noqa: F811
+    """No hook runs before it, so a callback cannot call it off. It must cost no chosen one."""
 
-    def sit_out_step_4_and_lose_its_writer(step, _):
-        if step == 5:
-            trainer._due = trainer.group.stamp._replace(step=4, writer="another")
+    def decide(step, control):
+        control.should_save &= step in chosen
+
+    def lose_the_last_writer(step, _):
+        if step in (5, 7):
+            trainer._due = trainer.group.stamp._replace(step=step - 1, writer="another")
             trainer._orphaned = True
 
-    options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "save_total_limit": 1}
-    trainer = trainer_of(group(), max_steps=6, **options)
-    trainer.add_callback(hooks(on_evaluate=decide, on_step_end=sit_out_step_4_and_lose_its_writer))
+    options = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2}
+    trainer = trainer_of(alone(), max_steps=8, save_total_limit=limit, **options)
+    trainer.add_callback(hooks(on_evaluate=decide, on_step_end=lose_the_last_writer))
     trainer.train()
-    return os.listdir("out")
-
-
-@pytest.mark.xfail(reason="No hook runs before it.", raises=AssertionError, strict=True)
-def test_a_callback_may_call_off_a_checkpoint_that_is_made_up_between_evaluations(alone):  # noqa: F811
-    assert left_by_a_made_up_checkpoint(alone) == ["checkpoint-2"]
-
-
-def test_a_made_up_checkpoint_deletes_none_that_a_callback_has_chosen(alone):  # noqa: F811
-    assert "checkpoint-2" in left_by_a_made_up_checkpoint(alone)
+    assert sorted(os.listdir("out")) == [f"checkpoint-{step}" for step in kept]
 
 
 def saves_of_a_subclass_that_renames(group, index):
@@ -248,7 +244,7 @@ def test_another_worker_writes_the_last_checkpoint_if_its_writer_dies(together, 
         return trainer.train().global_step
 
     assert set(together(work)) == {None, 2}
-    assert os.listdir("out") == ["checkpoint-2"]
+    assert [each for each in os.listdir("out") if "@" not in each] == ["checkpoint-2"]
     assert Path("out/checkpoint-2/optimizer.pt").exists()
 
 

@@ -2,15 +2,19 @@
 
 import contextlib
 import errno
+import glob
 import os
+import random
 import shutil
+import subprocess
 import threading
 from pathlib import Path
 
 import pytest
 
 from swarmfill import ConfigError
-from swarmfill.torch.integrations import folders, in_place
+from swarmfill.checkpoint.writers import beating
+from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from tests.torch.test_integrations import (
     Trainer,
     alone,  # noqa: F401
@@ -34,7 +38,8 @@ def kill():
 def target(tmp_path, monkeypatch):
     """No claim is touched, so each writer that waits for another takes that for dead."""
     monkeypatch.setattr(folders, "SILENCE_S", 0.1)
-    monkeypatch.setattr(folders, "beating", lambda *_: contextlib.nullcontext())
+    for module in (folders, in_place):
+        monkeypatch.setattr(module, "beating", lambda *_: contextlib.nullcontext())
     return tmp_path / "latest"
 
 
@@ -55,11 +60,21 @@ def save(target, step, writer, *acts, run=1):
         contextlib.suppress(Killed),
         folders.claim(target.parent, stamp, lambda: False, target.name) as claim,
     ):
-        in_place.write(target, claim, files, "y")
+        in_place.write(target, claim, files, in_place.Layout("y"))
 
 
 def read(target):
-    return [(in_place.require_whole(target) / name).read_text() for name in "xy"]
+    return [(spares.require_whole(target) / name).read_text() for name in "xy"]
+
+
+def dead_writer_of(target):
+    """Leaves the mark of a former run's writer, which was killed before its first write."""
+    (own := spares.path_for(target, target.parent, f"{spares.WRITER}1-a")).mkdir(parents=True)
+    (own / spares.MARK).touch()
+
+
+def hidden_beside(target):
+    return sorted(each.name.partition("@")[2][:5] for each in target.parent.glob(".swarmfill-*"))
 
 
 def remove_claims(target):
@@ -98,15 +113,18 @@ def test_a_save_is_made_again_if_a_writer_with_no_claim_wrote_meanwhile(target):
     assert read(target) == ["b8"] * 2
 
 
-def test_a_writer_whose_claim_was_removed_shows_that_it_still_writes(target):
+def test_a_writer_that_was_taken_for_dead_shows_that_it_still_writes(target, monkeypatch):
     def look():
+        if not looked:
+            looked.append(in_place._take_for_dead(*spares.marked_writers(target)))
         for _ in range(3000):
-            if list(target.parent.glob(".swarmfill-draft-*/writes-latest")):
+            if list(target.parent.glob(".swarmfill-latest@writer-*/turn")):
                 return
             threading.Event().wait(0.01)
         pytest.fail("No other writer would wait for it.")
 
-    target.mkdir()
+    looked = []
+    monkeypatch.setattr(in_place, "beating", beating)
     save(target, 4, "a", "x", lambda: remove_claims(target), look, "y")
     assert read(target) == ["a4"] * 2
 
@@ -124,40 +142,44 @@ def test_a_checkpoint_that_was_written_over_with_no_copy_is_refused(target):
         read(target)
 
 
-def test_a_folder_that_was_rotated_away_under_its_writer_is_not_stamped(target):
+@pytest.mark.parametrize("end", [(), (kill,)], ids=["goes on", "is killed"])
+def test_no_part_of_a_folder_that_was_rotated_away_under_its_writer_is_read(target, end):
     def rotate():
-        remove_claims(target)
-        save(target.with_name("later"), 8, "b")
-        shutil.rmtree(target)
+        save(later := target.with_name("later"), 8, "b")
+        threading.Event().wait(2 * folders.SILENCE_S)
+        by = folders.Draft(target.with_name("claim"), folders.Stamp(1, 8, "b"))
+        rotation.rotate([target, later], 1, (), by, "y")
         target.mkdir()
-        mark.touch()  # As `Trainer` has it once its weights are written.
 
-    mark = in_place._mark_of(target, folders.Stamp(1, 4, "a"))
-    save(target, 4, "a", "x", rotate, "y")
-    assert not in_place.whole(target)
+    save(target, 4, "a", "x", rotate, "y", *end)
+    assert not spares.whole(target) if end else read(target) == ["a4"] * 2
 
 
-def test_no_save_begins_without_a_copy_because_another_writer_looked_in(target, monkeypatch):
-    def writers(*args):
-        return {Path("other"): 0.0} if looks and looks.pop() else usual(*args)
+def test_no_save_begins_without_a_spare_because_another_writer_looked_in(target, monkeypatch):
+    def copy(*arguments):
+        monkeypatch.setattr(spares, "copy", usual)
+        in_place.disturb_writers(target)
+        usual(*arguments)
 
     save(target, 2, "a")
-    looks, usual = [True, False], in_place._writers
-    monkeypatch.setattr(in_place, "_writers", writers)
+    usual = spares.copy
+    monkeypatch.setattr(spares, "copy", copy)
     save(target, 4, "a", "x", kill)
     assert read(target) == ["a2"] * 2
 
 
-def test_only_one_save_waits_for_a_dead_writer(target):
-    (dead := target.parent / ".swarmfill-draft-1-4-latest-0").mkdir()
-    (dead / "writes-latest").touch()
+def test_only_one_save_waits_for_a_dead_writer(target, monkeypatch):
+    dead_writer_of(target)
+    (spares.marked_writers(target)[0] / "turn").touch()
     save(target, 8, "b")
-    assert not folders.claims_in(target.parent)
+    monkeypatch.setattr(folders, "falls_silent", lambda _: pytest.fail("It waits again."))
+    save(target, 12, "b")
+    assert hidden_beside(target) == ["spare", "write"]
 
 
 def test_saves_after_a_kill_need_no_room_for_a_third_copy(target, monkeypatch):
     def copy(*paths):
-        if list(target.glob(".swarmfill-whole-*")):
+        if spares.beside(target, spares.SPARE):
             raise OSError(errno.ENOSPC, "No space left on device")
         usual(*paths)
 
@@ -177,7 +199,7 @@ def test_the_copy_leads_to_the_programs_other_files(target):
     (target / "base").symlink_to(base)
     (target / "config").write_text("own")
     save(target, 4, "a", "x", "new", kill)
-    copy = in_place.require_whole(target)
+    copy = spares.require_whole(target)
     assert [(copy / each).read_text() for each in ("config", "base/config")] == ["own", "linked"]
     assert not (copy / "new").exists()
     save(target, 4, "a")
@@ -189,12 +211,11 @@ def test_a_bind_mount_is_claimed_from_inside(target, monkeypatch):
         raise OSError(errno.EXDEV, "Invalid cross-device link")
 
     target.mkdir()
-    assert in_place.home_of(target) == target.parent
+    assert spares.home_of(target) == target.parent
     monkeypatch.setattr(os, "rename", refuse)
-    assert in_place.home_of(target) == target
+    assert spares.home_of(target) == target
 
 
-@pytest.mark.xfail(reason="The copy is inside the folder.", raises=ConfigError, strict=True)
 def test_a_hook_that_deletes_its_own_folder_leaves_the_checkpoint_before(target):
     save(target, 2, "a")
     save(target, 4, "a", lambda: shutil.rmtree(target), target.mkdir, "x", kill)
@@ -205,7 +226,7 @@ def test_a_resume_does_not_see_a_new_file_of_a_killed_save(target):
     save(target, 2, "a", "weights-2", "x", "y")
     os.utime(target / folders.STAMP, (1, 1))  # File times are coarse.
     save(target, 4, "a", "weights-4", kill)
-    assert [each.name for each in in_place.require_whole(target).glob("weights-*")] == ["weights-2"]
+    assert [each.name for each in spares.require_whole(target).glob("weights-*")] == ["weights-2"]
     assert read(target) == ["a2"] * 2
 
 
@@ -214,13 +235,20 @@ def test_a_hook_that_unlinks_its_folders_files_leaves_the_checkpoint_before(targ
         for each in filter(lambda each: each.is_file(), list(target.iterdir())):
             each.unlink()
 
-    killed = target.with_name("killed")
     save(target, 2, "a")
-    save(target, 4, "a", clear, "x", lambda: shutil.copytree(target, killed), "y")
-    assert (read(killed), read(target)) == (["a2"] * 2, ["a4"] * 2)
+    save(target, 4, "a", clear, "x", kill)
+    assert read(target) == ["a2"] * 2
+    save(target, 4, "a", clear, "x", "y")
+    assert (read(target), hidden_beside(target)) == (["a4"] * 2, [])
 
 
-@pytest.mark.xfail(reason="The copy is inside the folder.", raises=AssertionError, strict=True)
+def test_a_copy_of_an_unfinished_folder_alone_passes_for_no_checkpoint(target):
+    save(target, 2, "a")
+    save(target, 4, "a", "x", kill)
+    shutil.copytree(target, copy := target.with_name("copy"))
+    assert not spares.is_finished(copy, "y")
+
+
 def test_a_hook_that_deletes_by_a_recursive_pattern_leaves_the_checkpoint_before(target):
     def clear():
         for each in list(target.rglob("*.pt")):
@@ -228,7 +256,7 @@ def test_a_hook_that_deletes_by_a_recursive_pattern_leaves_the_checkpoint_before
 
     save(target, 2, "a", "2.pt", "x", "y")
     save(target, 4, "a", clear, "4.pt", kill)
-    found = in_place.require_whole(target).glob("*.pt")
+    found = spares.require_whole(target).glob("*.pt")
     assert ([each.read_text() for each in found], read(target)) == (["a2"], ["a2"] * 2)
 
 
@@ -238,20 +266,21 @@ def test_an_unfinished_folder_is_not_taken_for_the_best(group, marked):  # noqa:
         def evaluate(self, *_, **__):
             return {"eval_loss": {1: 0.2, 2: 0.1}.get(self.state.global_step, 1.0)}
 
-        def _write(self, model, trial):
+        def _write(self, model, trial, made_up):
             if self.state.global_step != 2:
-                super()._write(model, trial)
+                super()._write(model, trial, made_up)
                 return
             (folder := Path("out/checkpoint-2")).mkdir()  # Its writer was killed.
             if marked:
-                (folder / ".swarmfill-unfinished-1-a").write_text(folder.name)
+                dead_writer_of(folder)
+                (folder / "trainer_state.json").write_text("{}")
 
     options = {"eval_strategy": "steps", "eval_steps": 1, "metric_for_best_model": "loss"}
     trainer = trainer_of(group(), max_steps=5, save_steps=1, save_total_limit=2, **options)
     trainer.__class__ = Worker
     trainer.train()
     assert trainer.state.best_model_checkpoint == "out/checkpoint-1"
-    assert sorted(os.listdir("out")) == ["checkpoint-1", "checkpoint-5"]
+    assert sorted(glob.glob("*", root_dir="out")) == ["checkpoint-1", "checkpoint-5"]
 
 
 def test_a_save_that_a_subclass_skips_leaves_an_earlier_runs_checkpoint_alone(group):  # noqa: F811
@@ -269,3 +298,126 @@ def test_a_save_that_a_subclass_skips_leaves_an_earlier_runs_checkpoint_alone(gr
     trainer.train()
     assert look() == before
     assert Path("out/checkpoint-2/trainer_state.json").exists()
+
+
+def test_a_woken_writer_spoils_nothing_although_the_hook_unlinks_files(target):
+    def clear():
+        for each in filter(Path.is_file, list(target.iterdir())):
+            each.unlink()
+
+    def others():
+        for step in (8, 12):
+            save(target, step, "b", clear, "x", "y")
+
+    save(target, 4, "a", clear, others, "x", "y")
+    assert read(target) == ["b12"] * 2
+
+
+def test_a_checkpoint_that_is_copied_without_its_times_keeps_an_added_file(target):
+    save(target, 4, "a", "x", kill)
+    save(target, 4, "b", run=2)
+    (target / "head").write_text("own")
+    os.utime(target / folders.STAMP, (1, 1))  # It was copied before the mark.
+    assert (spares.require_whole(target) / "head").read_text() == "own"
+
+
+def test_a_woken_writer_puts_back_no_log_that_has_grown(target):
+    def overtake():
+        save(target, 8, "b", "log", "x", "y")
+        with (target / "log").open("a") as file:
+            file.write(" and more")
+
+    save(target, 4, "a", overtake, "x", "y")
+    assert [(target / name).read_text() for name in ("x", "log")] == ["b8", "b8 and more"]
+    assert read(target) == ["b8"] * 2
+
+
+def save_by_draft(target, step, writer):
+    def files(folder):
+        folder.mkdir(parents=True)
+        for name in "xy":
+            (folder / name).write_text(f"{writer}{step}")
+
+    stamp = folders.Stamp(1, step, writer)
+    with (
+        contextlib.suppress(Killed),
+        folders.claim(target.parent, stamp, lambda: False, target.name) as claim,
+    ):
+        in_place.write_by_draft(target, claim, files, in_place.Layout("y"))
+
+
+@contextlib.contextmanager
+def interrupted(monkeypatch, at, act):
+    """Calls `act` before that change of the file system, as a pause or a kill would come."""
+
+    def counting(usual):
+        def call(*arguments, **options):
+            calls.append(usual)
+            if len(calls) == at + 1:
+                with monkeypatch.context() as inner:
+                    for name, each in plain.items():
+                        inner.setattr(os, name, each)
+                    act()
+            return usual(*arguments, **options)
+
+        return call
+
+    changes = "mkdir", "rename", "replace", "unlink", "link", "utime", "fsync"
+    calls, plain = [], {name: getattr(os, name) for name in changes}
+    with monkeypatch.context() as patch:
+        for name, each in plain.items():
+            patch.setattr(os, name, counting(each))
+        yield calls
+
+
+@pytest.mark.parametrize("second", [save, save_by_draft])
+@pytest.mark.parametrize("first", [save, save_by_draft])
+@pytest.mark.parametrize("later", [3, 4, 8])
+def test_a_writer_may_be_paused_at_any_point_while_another_saves(
+    target, monkeypatch, first, second, later
+):
+    monkeypatch.setattr(folders, "SILENCE_S", 0.0)
+    for at in range(200):
+        (folder := target / str(at) / "latest").mkdir(parents=True)
+        (folder / "own").write_text("the user's")
+        first(folder, 2, "a")
+        with interrupted(monkeypatch, at, lambda f=folder: second(f, later, "b")) as calls:
+            first(folder, 4, "a")
+        if len(calls) <= at:
+            return
+        found = [(folder / name).read_text() for name in "xy"]
+        assert found == read(folder) and found[0] == found[1], at
+        assert found[0][1:] == str(max(later, 4)), at
+        assert (folder / "own").read_text() == "the user's"
+    pytest.fail("The save has more points than were tried.")
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_saves_that_are_killed_at_any_points_leave_the_last_whole_checkpoint(
+    target, monkeypatch, seed
+):
+    """A copy of the disk stands for the kill, after which nothing is tidied."""
+    monkeypatch.setattr(folders, "SILENCE_S", 0.0)
+    dice, whole = random.Random(seed), "a1"
+    (folder := target / "1" / "latest").mkdir(parents=True)
+    save(folder, 1, "a")
+    for step in range(2, 7):
+        writer, killed = dice.choice("abc"), target / str(step)
+
+        def copy_disk(home=folder.parent, killed=killed):
+            subprocess.run(["cp", "-a", home, killed], check=True)  # It keeps hard links.
+
+        with interrupted(monkeypatch, dice.randrange(70), copy_disk):
+            dice.choice([save, save_by_draft])(folder, step, writer)
+        folder = killed / "latest" if killed.exists() else folder
+        found = read(folder)
+        assert found == [f"{writer}{step}"] * 2 or (killed.exists() and found == [whole] * 2)
+        whole = found[0]
+
+
+def test_a_save_that_raises_leaves_the_folder_as_it_was(target):
+    save(target, 2, "a")
+    with pytest.raises(ZeroDivisionError):
+        save(target, 4, "a", "x", lambda: 1 / 0)
+    assert [(target / name).read_text() for name in "xy"] == read(target) == ["a2"] * 2
+    assert not hidden_beside(target)

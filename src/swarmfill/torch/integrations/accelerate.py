@@ -19,7 +19,7 @@ from accelerate.scheduler import AcceleratedScheduler
 from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.integrations import folders, in_place
+from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_values
 from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
@@ -31,6 +31,7 @@ __all__ = ["Accelerator", "Group"]
 require_names(accelerate, {accelerate.Accelerator: "_do_sync"})
 
 _NUMBERED, _SIGN = "checkpoint_", "custom_checkpoint_0.pkl"
+_LAYOUT = in_place.Layout(_SIGN)
 
 
 class Accelerator(accelerate.Accelerator):
@@ -178,10 +179,10 @@ class Accelerator(accelerate.Accelerator):
 
     def save_state(self, output_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
         """Of the workers that ask for one checkpoint, one writes it."""
-        if not self.group.began:
-            return super().save_state(output_dir, *args, **kwargs)
         project = self.project_configuration
         automatic = project.automatic_checkpoint_naming
+        if automatic and not self.group.began:
+            return super().save_state(output_dir, *args, **kwargs)
 
         def write(folder: Path, given: Any = None) -> None:
             project.automatic_checkpoint_naming = False
@@ -192,35 +193,28 @@ class Accelerator(accelerate.Accelerator):
 
         if automatic:
             return self._save_numbered(write)
-        target, stamp = Path(output_dir), self.group.stamp
-        home = target if target.is_dir() else target.parent
-        if hooked := bool(self._save_model_state_pre_hook):
-            home = in_place.home_of(target)
+        target = Path(output_dir)
+        stamp = self.group.stamp if self.group.began else folders.Stamp()
 
         def written() -> bool:
             return folders.stamp_of(target).replaces(stamp)
 
-        with folders.claim(home, stamp, written, target.name) as draft:
-            if draft and hooked:
-                target.mkdir(parents=True, exist_ok=True)
-                folders.finish_merge(target)
-                in_place.write(target, draft, lambda: write(target, output_dir), _SIGN)
+        with folders.claim(spares.home_of(target), stamp, written, target.name) as draft:
+            if draft and self._save_model_state_pre_hook:
+                in_place.write(target, draft, lambda: write(target, output_dir), _LAYOUT)
             elif draft:
-                write(draft.folder)
-                draft.finish()
-                if not written() and (home == target or not draft.rename(target)):
-                    draft.merge(target)
+                in_place.write_by_draft(target, draft, write, _LAYOUT)
         return target
 
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> Any:
         """The newest is the one with the latest step, whichever was written last."""
         if input_dir is None and self.project_configuration.automatic_checkpoint_naming:
             found = list(reversed(self._numbered()))
-            finished = (each for each in found if in_place.is_finished(each, _SIGN))
+            finished = (each for each in found if spares.is_finished(each, _SIGN))
             input_dir = next(itertools.chain(finished, found), None)
         if input_dir is not None:
-            folders.finish_merge(folder := Path(input_dir).expanduser())
-            if (whole := in_place.require_whole(folder)) != folder:
+            folder = Path(input_dir).expanduser()
+            if (whole := spares.require_whole(folder)) != folder:
                 input_dir = str(whole)
         return super().load_state(input_dir, *args, **kwargs)
 
@@ -296,20 +290,19 @@ class Accelerator(accelerate.Accelerator):
             return any(each.replaces(stamp) and each.step == stamp.step for each in stamps)
 
         # A link or a mount may lead to another disk, which no rename reaches.
-        apart = home.is_symlink() or in_place.home_of(home) == home.resolve()
+        apart = home.is_symlink() or spares.home_of(home) == home.resolve()
         with folders.claim(home if apart else home.parent, stamp, written) as draft:
             if draft:
                 home.mkdir(exist_ok=True)
                 if self._save_model_state_pre_hook:
                     number = self._take_number(first, _make)
                     target = home / f"{_NUMBERED}{number}"
-                    in_place.write(target, draft, lambda: write(target), _SIGN)
+                    in_place.write(target, draft, lambda: write(target), _LAYOUT)
                 else:
-                    write(draft.folder)
-                    draft.finish()
+                    in_place.draft(draft, write)
                     number = self._take_number(first, draft.rename)
                 project.iteration = number + 1
-                in_place.rotate(self._numbered(), project.total_limit, (), draft, _SIGN)
+                rotation.rotate(self._numbered(), project.total_limit, (), draft, _SIGN)
         found = (
             each for each in reversed(self._numbered()) if folders.stamp_of(each)[:2] == stamp[:2]
         )

@@ -9,6 +9,7 @@ import logging
 import re
 import shutil
 import time
+import uuid
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -22,7 +23,9 @@ STAMP = "swarmfill_stamp.json"
 SILENCE_S = 10.0
 """A writer that has not touched its draft for so long has died, or is paused."""
 _ABANDONED_S = 60.0
-_DRAFT, _HELD, _MERGING = ".swarmfill-draft", "held", "merging"
+HIDDEN = ".swarmfill-"
+"""How the names of Swarmfill's hidden files and folders begin."""
+_DRAFT, _REMOVED, _HELD = f"{HIDDEN}draft", f"{HIDDEN}removed", "held"
 
 
 class Stamp(NamedTuple):
@@ -71,19 +74,13 @@ class Draft:
         self.silent = list(silent)
         """The drafts of the writers that this one has taken over from."""
         self.folder = root / f"checkpoint-{stamp.step}"
+        self.made_up = False
+        """Whether it is written only because the checkpoint of an earlier step was missed."""
 
     @property
     def held(self) -> bool:
         """False once another worker has taken this one for dead, and has removed its files."""
         return (self.root / _HELD).exists()
-
-    def finish(self) -> None:
-        """It is on the disk before anything older is deleted."""
-        self.stamp.write_to(self.folder)
-        for path in (*self.folder.rglob("*"), self.folder):
-            files.sync(path)
-        if not self.held:
-            raise FileNotFoundError(self.root)
 
     def rename(self, target: Path) -> bool:
         """False if there is a folder with files under that name."""
@@ -95,28 +92,6 @@ class Draft:
             return False
         files.sync(target.parent)
         return True
-
-    def merge(self, target: Path, last: str = STAMP) -> None:
-        """Keeps the other files that `target` holds. After a kill, `finish_merge` does the rest."""
-        (self.root / _MERGING).touch()
-        files.sync(self.root)
-        # A writer that was paused must move nothing over a later step.
-        later = self.stamp._replace(step=self.stamp.step + 1)
-        if any(stamp_of(each).reaches(later) for each in (*_merging(target), target)):
-            return
-        earlier = [each for each in _merging(target) if stamp_of(each)[:2] < self.stamp[:2]]
-        remove([each.parent for each in earlier], self)
-        try:
-            _move(self.folder, target, last)
-        except (KeyboardInterrupt, SystemExit):  # The draft is about to be removed.
-            _move(self.folder, target, last)
-            raise
-
-    def displace(self, target: Path) -> None:
-        """Takes the place of another checkpoint, of which nothing stays."""
-        with contextlib.suppress(FileNotFoundError):
-            target.rename(self.root / "displaced")
-        self.rename(target)
 
 
 @contextlib.contextmanager
@@ -144,7 +119,7 @@ def claim(
             now_s = touched_s(root) or 0.0
             others = claims_in(home)
             old = [each for each in others if (touched_s(each) or now_s) < now_s - _ABANDONED_S]
-            remove([*draft.silent, *old], draft)
+            remove([*draft.silent, *old], home)
         return
     yield None
 
@@ -153,43 +128,44 @@ def claims_in(home: Path) -> list[Path]:
     return list(home.glob(f"{_DRAFT}-*"))
 
 
-def order_of(root: Path) -> tuple[int, int, str]:
-    """Claims go by their run, their step and then their attempt."""
-    founded_ns, step, rest = root.name.removeprefix(f"{_DRAFT}-").split("-", 2)
-    return int(founded_ns), int(step), rest
+def is_claimed(home: Path, stamp: Stamp) -> bool:
+    return any(map(is_alive, home.glob(f"{_name_of(stamp)}*")))
 
 
-def finish_merge(target: Path) -> None:
-    """A writer that was killed among its renames has left files of two steps in `target`."""
-    newest = max(_merging(target), key=stamp_of, default=None)
-    if newest and stamp_of(newest)[:2] > stamp_of(target)[:2]:
-        _move(newest, target)
+def is_alive(beat: Path) -> bool:
+    """Whether a writer has lately touched that path. A wrong answer must cost only time."""
+    return time.time() - (touched_s(beat) or 0.0) < SILENCE_S
 
 
-def is_being_written(home: Path, stamp: Stamp) -> bool:
-    drafts = home.glob(f"{_name_of(stamp)}*")
-    return any(time.time() - (touched_s(each) or 0.0) < SILENCE_S for each in drafts)
-
-
-def rotate(folders: Iterable[Path], limit: int, spared: Iterable[Path], by: Draft) -> None:
-    """Deletes the oldest down to `limit`, but not the newest of all, or of the draft's run."""
-    if not (ordered := list(folders)):
-        return
-    own = [each for each in ordered if stamp_of(each).founded_ns == by.stamp.founded_ns]
-    kept = {*spared, ordered[-1], *own[-1:]}
-    remove([each for each in ordered if each not in kept][: max(len(ordered) - limit, 0)], by)
-
-
-def remove(folders: Iterable[Path], by: Draft) -> None:
-    """Each loses its name first, so that a kill leaves no part of a checkpoint under that name."""
+def remove(folders: Iterable[Path], home: Path) -> None:
+    """Each moves to `home` first, so that a kill leaves no part of a checkpoint under its name."""
     for folder in folders:
         with contextlib.suppress(OSError):  # Another worker may be removing it too.
-            shutil.rmtree(folder.rename(by.root / f"removed-{folder.name}"))
+            folder.rename(home / f"{_REMOVED}-{uuid.uuid4().hex[:8]}-{folder.name[-100:]}")
+    for each in home.glob(f"{_REMOVED}-*"):
+        if each.is_symlink():
+            each.unlink(missing_ok=True)
+        shutil.rmtree(each, ignore_errors=True)
+
+
+def move_files(source: Path, target: Path, names: Iterable[str]) -> None:
+    for name in names:
+        (target / name).parent.mkdir(parents=True, exist_ok=True)
+        (source / name).replace(target / name)
+
+
+def sync(folder: Path, names: Iterable[str]) -> None:
+    """Puts those files on the disk, with the folders that hold them."""
+    paths = [folder / name for name in names]
+    for path in (*paths, *{folder, *(each.parent for each in paths)}, folder.parent):
+        with contextlib.suppress(FileNotFoundError, PermissionError):  # It is another program's.
+            files.sync(path)
 
 
 @contextlib.contextmanager
 def _holding(draft: Draft) -> Iterator[None]:
-    (draft.root / _HELD).touch()
+    with contextlib.suppress(FileNotFoundError):  # It may have been taken for dead already.
+        (draft.root / _HELD).touch()
     with beating(draft.root, SILENCE_S):
         try:
             yield
@@ -199,25 +175,6 @@ def _holding(draft: Draft) -> Iterator[None]:
             log.warning("Gave up the checkpoint of step %d, which was too late.", draft.stamp.step)
         finally:
             shutil.rmtree(draft.root, ignore_errors=True)
-
-
-def _merging(target: Path) -> list[Path]:
-    marks = target.glob(f"{_DRAFT}-*/{_MERGING}")
-    return [each for mark in marks for each in mark.parent.glob("checkpoint-*")]
-
-
-def _move(folder: Path, target: Path, last: str = STAMP) -> None:
-    for path in sorted(folder.rglob("*"), key=lambda path: path.name == last):
-        place = target / path.relative_to(folder)
-        if path.is_dir():
-            place.mkdir(exist_ok=True)
-            continue
-        try:
-            path.replace(place)
-        except FileNotFoundError:
-            if not place.exists():  # Otherwise a reader and the writer are both at it.
-                raise
-    files.sync(target)
 
 
 def _name_of(stamp: Stamp) -> str:
@@ -231,13 +188,13 @@ def touched_s(root: Path) -> float | None:
         return None
 
 
-def falls_silent(root: Path, holding: str = "") -> bool:
-    """Waits for that, or until the draft or its file `holding` is gone.
+def falls_silent(root: Path) -> bool:
+    """Waits until a path has not been touched for `SILENCE_S`, or is gone.
 
     It compares no clock with another machine's.
     """
     seen, since_s = None, time.monotonic()
-    while (root / holding).exists() and (at_s := touched_s(root)) is not None:
+    while (at_s := touched_s(root)) is not None:
         if at_s != seen:
             seen, since_s = at_s, time.monotonic()
         elif time.monotonic() - since_s > SILENCE_S:

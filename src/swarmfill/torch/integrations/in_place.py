@@ -1,362 +1,327 @@
-"""Checkpoints that the program's own code helps to write, and which so need their real name.
+"""Saves under a checkpoint's real name: over an earlier one, or with the program's own code.
 
-A writer marks the folder until it has finished. Where another save could spoil a whole checkpoint,
-the folder also holds a hidden copy of it. None of the program's files is moved or deleted.
-
-A dead writer cannot be told from a paused one. So a mark is taken out only by its own writer, and
-once that has written anything, only after a whole save that nobody disturbed.
+Writers of one folder take turns. A dead writer cannot be told from a paused one, which writes on
+when it wakes. So only a writer itself takes its mark away, and whoever writes to the folder tells
+all other writers that they were disturbed. A disturbed writer starts again, or puts the folder back
+if a later checkpoint has been saved there.
 """
 
 from __future__ import annotations
 
 import contextlib
 import errno
-import filecmp
-import json
 import logging
 import os
+import re
 import shutil
-import time
-from collections.abc import Callable, Iterable
+import uuid
+from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import quote
 
 from swarmfill.checkpoint.writers import beating
-from swarmfill.errors import ConfigError
-from swarmfill.net import files
-from swarmfill.torch.integrations import folders
+from swarmfill.torch.integrations import folders, old_folders, spares
 from swarmfill.torch.integrations.folders import STAMP, Draft, Stamp, stamp_of
+from swarmfill.torch.integrations.manifest import MANIFEST, Manifest, files_in, manifest_of
+from swarmfill.torch.integrations.spares import MARK, SPARE, WRITER
 
 log = logging.getLogger(__name__)
 
-_OURS = ".swarmfill-"
-_MARK, _COPY, _LIST = f"{_OURS}unfinished-", f"{_OURS}whole-", f"{_OURS}files.json"
-_INNER = "checkpoint"
-"""A copy is one level down, since `Trainer` takes each folder with an adapter for one to load."""
-_TURN = "writes-"
-"""With a folder's name, it is a file in the claim of a worker that is writing that folder."""
+_TURN, _DISTURBED, _PARTIAL = "turn", "disturbed", "partial"
+"""In a writer's folder. It touches the first while it lives, and makes a spare in the last."""
 
 
-def whole(folder: Path) -> Path | None:
-    """Where the folder's checkpoint can be read, or None if no save to it has finished."""
-    if not (copy := _copy_in(folder)):
-        return folder if not _marks(folder) or stamp_of(folder).founded_ns else None
-    same = (
-        (folder / name).is_file() and filecmp.cmp(copy / name, folder / name)
-        for name in files_in(copy)
-    )
-    return folder if all(same) and not _has_grown(folder, copy) else copy
+class Layout(NamedTuple):
+    """What a tool's checkpoints consist of."""
+
+    sign: str
+    """The file that the tool writes last, and without which it loads nothing."""
+    loaded: str = ""
+    """A pattern of the other files that it loads if they are there, whichever save left them."""
 
 
-def _has_grown(folder: Path, copy: Path) -> bool:
-    """By a save that began after the last whole one. The program may add files between saves."""
-    saved_s = folders.touched_s(folder / STAMP) or 0.0
-    begun = any((folders.touched_s(each) or 0.0) > saved_s for each in _marks(folder))
-    return begun and not all(os.path.lexists(copy / name) for name in files_in(folder))
+def write(target: Path, claim: Draft, save: Callable[[], object], layout: Layout) -> None:
+    """Runs `save`, which writes `target` or leaves it alone. It may run more than once."""
+    _Writer(target, claim, layout, None).run(save)
 
 
-def is_finished(folder: Path, sign: str) -> bool:
-    """A folder that has just been made has no mark yet. One with a checkpoint has a file `sign`."""
-    return bool((found := whole(folder)) and (found / sign).exists())
-
-
-def require_whole(folder: Path) -> Path:
-    if not (found := whole(folder)):
-        raise ConfigError(
-            f"The save to {folder} did not finish. Nothing was loaded. Resume from an earlier "
-            "checkpoint."
-        )
-    if found != folder:
-        log.warning(
-            "%s has changed since its last whole save. That is read from %s.", folder, found
-        )
-    return found
-
-
-def rotate(
-    found: Iterable[Path], limit: int | None, spared: Iterable[Path], by: Draft, sign: str
+def write_by_draft(
+    target: Path, claim: Draft, save: Callable[[Path], object], layout: Layout
 ) -> None:
-    """Only whole checkpoints count. One that nobody is going to finish is deleted."""
-    if not limit or limit <= 0:
-        return
-    idle = [each for each in found if _writers(each, by).keys() <= {*by.silent}]
-    broken = [each for each in idle if not whole(each) and _was_marked_as(each)]
-    rest = sorted(
-        (each for each in idle if each not in broken), key=lambda each: is_finished(each, sign)
-    )
-    folders.rotate(rest, limit, spared, by)
-    folders.remove(broken, by)
+    """`save` writes a hidden folder. That becomes `target`, or its files move into it."""
 
-
-def home_of(target: Path) -> Path:
-    """Where to claim it, which must not depend on whether a writer has made the folder yet."""
-    real = target.resolve()
-    shut = real.is_dir() and (_is_mount(real) or not os.access(real.parent, os.W_OK))
-    return real if shut else real.parent
-
-
-def _is_mount(folder: Path) -> bool:
-    """Only a rename shows a bind mount. Linux compares the mounts before it looks for the file."""
-    try:
-        (folder / f"{_OURS}none").rename(folder.parent / f"{_OURS}none")
-    except OSError as error:
-        return error.errno == errno.EXDEV or folder.is_mount()
-    return False
-
-
-def mark_written(target: Path, stamp: Stamp) -> None:
-    """A checkpoint that has been written over, and has no copy, is one no longer."""
-    _mark(target, stamp)
-    if target.is_dir() and not _copy_in(target):
-        (target / STAMP).unlink(missing_ok=True)
-
-
-def _mark(target: Path, stamp: Stamp) -> None:
-    """A folder that is not there yet is left for the program to make."""
-    with contextlib.suppress(FileNotFoundError):
-        _mark_of(target, stamp).write_bytes(os.fsencode(target.name))
-        files.sync(target)
-
-
-def write(target: Path, claim: Draft, save: Callable[[], object], sign: str) -> None:
-    """Runs `save`, which writes `target`. A folder with the file `sign` holds a checkpoint.
-
-    A writer that was taken for dead may wake meanwhile and write too. `save` then runs again.
-    It gives False if it has chosen to write nothing.
-    """
-    stamp, before, first = claim.stamp, files_in(target), stamp_of(target)
-    spoiled, left = _mark_of(target, stamp).exists(), None
-    silent = {each: folders.touched_s(each) for each in claim.silent}
-    turn = claim.root / f"{_TURN}{target.resolve().name}"
-
-    def overtaken(by: Stamp) -> bool:
-        return by.replaces(stamp) or (by != first and by.founded_ns > stamp.founded_ns)
-
-    def undisturbed() -> bool:
-        return (
-            all(folders.touched_s(each) == at_s for each, at_s in silent.items())
-            and _writers(target, claim).keys() <= silent.keys()
-            and _others_marks(target, stamp).items() <= marks.items()
-            and stamp_of(target) in (found, stamp, Stamp())
-        )
-
-    def show_again(root: Path) -> None:
-        """One that wakes to find its claim removed is still writing, and others must wait."""
-        root.mkdir()
-        turn.touch()
-
-    while claim.held:
-        _await_turn(target, claim, turn, silent)
-        marks = _others_marks(target, stamp)
-        if overtaken(found := stamp_of(target)):
-            if left not in (None, found):  # That save began after this one had ended.
-                spoiled = False
-            break
-        if not _protect(target, claim, sign, undisturbed):
-            continue
-        _mark(target, stamp)
-        if not (claim.held and undisturbed()):
-            continue
+    def move_in() -> None:
+        if not claim.folder.exists():  # An attempt that was disturbed has used it up.
+            writer.drafted = draft(claim, save)
         try:
-            with beating(claim.root, folders.SILENCE_S, show_again):
-                skipped = save() is False
-            intact = claim.held or not _may_have_been_deleted(target, stamp)
+            names = sorted(files_in(claim.folder), key=layout.sign.__eq__)
+            folders.move_files(claim.folder, target, names)
         finally:
-            mark_written(target, stamp)
-        if skipped:
-            if not spoiled:
-                _unmark(target, claim)
+            shutil.rmtree(claim.folder, ignore_errors=True)
+
+    drafted = draft(claim, save)
+    if target.exists() or spares.beside(target, WRITER) or not claim.rename(target):
+        (writer := _Writer(target, claim, layout, drafted)).run(move_in)
+
+
+def draft(claim: Draft, save: Callable[[Path], object]) -> Manifest:
+    """Writes a whole checkpoint to the claim's folder and to the disk."""
+    save(claim.folder)
+    manifest = Manifest.of(claim.folder, files_in(claim.folder), claim.stamp, claim.made_up)
+    manifest.write_to(claim.folder)
+    folders.sync(claim.folder, [*manifest.hashes, MANIFEST, STAMP])
+    if not claim.held:  # Some of its files may have been removed.
+        raise FileNotFoundError(claim.root)
+    return manifest
+
+
+def is_being_written(folder: Path) -> bool:
+    return any(folders.is_alive(each / _TURN) for each in spares.beside(folder, WRITER))
+
+
+def disturb_writers(folder: Path, but: Path | None = None) -> None:
+    """For whoever changes the folder."""
+    for each in spares.beside(folder, WRITER):
+        if each != but:
+            with contextlib.suppress(FileNotFoundError):
+                (each / _DISTURBED).touch()
+
+
+class _Disturbed(Exception):
+    pass
+
+
+class _Writer:
+    def __init__(
+        self, target: Path, claim: Draft, layout: Layout, drafted: Manifest | None
+    ) -> None:
+        self._target, self._claim, self._layout = target, claim, layout
+        self.drafted = drafted
+        """The files of a save that only renames them into the folder, and so writes into none."""
+        self._saved: Manifest | None = None
+        self._home = claim.root.parent.resolve()
+        name = f"{WRITER}{claim.stamp.founded_ns}-{quote(claim.stamp.writer, safe='')}"
+        self._own = spares.path_for(target, self._home, name)
+        self._marked = (self._own / MARK).exists()
+        self._first_stamp = stamp_of(spares.whole(target) or target)
+        self._first_files = files_in(target)
+        earlier = manifest_of(target)
+        self._listed = set(earlier.hashes if earlier else old_folders.listed_in(target))
+
+    def run(self, save: Callable[[], object]) -> None:
+        if self._claim.silent:  # It has waited for their silence already.
+            for each in self._others():
+                _take_for_dead(each)
+        try:
+            while True:
+                self._await_turn()
+                try:
+                    with beating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                        self._attempt(save)
+                    return
+                except Exception:
+                    if not self._is_disturbed():
+                        self._undo()
+                        raise
+                finally:
+                    if self._marked:  # It may have woken since its last beat.
+                        disturb_writers(self._target, but=self._own)
+        finally:
+            (self._own / _TURN).unlink(missing_ok=True)
+            if not self._marked:
+                shutil.rmtree(self._own, ignore_errors=True)
+
+    def _await_turn(self) -> None:
+        """Until each other writer has ended or is silent. Of two that wait, one steps back."""
+        while True:
+            self._own.mkdir(exist_ok=True)
+            (self._own / _TURN).touch()
+            (self._own / _DISTURBED).unlink(missing_ok=True)
+            if not (busy := [each for each in self._others() if (each / _TURN).exists()]):
+                self._show()
+                return
+            if (other := max(busy)) > self._own:
+                (self._own / _TURN).unlink(missing_ok=True)
+            if folders.falls_silent(other / _TURN):
+                _take_for_dead(other)
+
+    def _attempt(self, save: Callable[[], object]) -> None:
+        target, earlier = self._target, spares.whole(self._target)
+        if earlier and self._is_overtaken_by(stamp_of(earlier)):
+            self._give_way(earlier)
             return
-        spoiled, left = True, stamp_of(target)
-        if _writers(target, claim).keys() & silent.keys() and not _others_marks(target, stamp):
-            _mark(target, stamp._replace(writer=""))  # It fell silent before it could put its own.
-        if intact and _finish(target, claim, before, undisturbed):
-            earlier = folders.order_of(claim.root)
-            claim.silent += [each for each in silent if folders.order_of(each) < earlier]
+        if earlier == target and self._saved and self._saved == manifest_of(target):
+            self._finish(self._saved)  # Whoever disturbed the last attempt has changed nothing.
             return
-    if not overtaken(stamp_of(target)):
-        log.warning("Gave up the checkpoint of step %d, which was too late.", stamp.step)
-    if not spoiled:
-        _unmark(target, claim)
+        has_checkpoint = earlier and (earlier / self._layout.sign).exists()
+        spare = self._spare_of(earlier) if earlier and has_checkpoint else None
+        self._marked = True
+        self._show()
+        folders.sync(self._own, [MARK])
+        self._require_undisturbed()
+        removed = self._remove_loaded_files() if spare else []
+        (target / STAMP).unlink(missing_ok=True)
+        before = files_in(target)
+        save()
+        self._show()
+        if not target.is_dir():  # The program has moved it away, or has written none.
+            self._leave(self._spares())
+        elif (now := files_in(target)) == before:
+            self._give_way(spare)
+        else:
+            if spare:
+                self._keep_unlisted(spare, [name for name in removed if name not in now])
+            self._finish(self.drafted or self._manifest_of(now))
+
+    def _manifest_of(self, files: dict[str, tuple[int, ...]]) -> Manifest:
+        """Of the files that this save or an earlier one has written. The others are the user's."""
+        first, claim = self._first_files, self._claim
+        names = [name for name in files if name in self._listed or files[name] != first.get(name)]
+        return Manifest.of(self._target, names, claim.stamp, claim.made_up)
+
+    def _finish(self, manifest: Manifest) -> None:
+        target, older = self._target, self._spares()
+        folders.sync(target, manifest.hashes)
+        if self._is_overtaken_by(stamp_of(target)):  # A hook may delete `_DISTURBED`.
+            (self._own / _DISTURBED).touch()
+        self._require_undisturbed()
+        self._saved = manifest
+        manifest.write_to(target)
+        folders.sync(target, [MANIFEST, STAMP])
+        old_folders.clear(target)
+        if self._others_are_unfinished():
+            try:
+                self._make_spare(target, manifest)
+            except OSError as error:
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
+                self._require_undisturbed()
+                folders.remove(older, self._home)
+                try:
+                    self._make_spare(target, manifest)
+                except OSError as again:
+                    log.warning(
+                        "%s has no spare copy in case a paused writer wakes: %s", target, again
+                    )
+        self._leave(older)
+
+    def _undo(self) -> None:
+        """After an error. Whatever fails here leaves the mark, and so costs nothing."""
+        with contextlib.suppress(OSError, _Disturbed):
+            earlier = spares.whole(self._target) if self._marked else None
+            if earlier and earlier != self._target:
+                with beating(self._own, folders.SILENCE_S, lambda _: self._show()):
+                    self._give_way(earlier)
+
+    def _give_way(self, earlier: Path | None) -> None:
+        """Leaves the folder with the checkpoint that it had, as far as this writer changed it."""
+        older = self._spares()
+        if self._marked and earlier and earlier != self._target:
+            if not spares.put_back(earlier, self._target, self._layout.sign):
+                self._require_undisturbed()
+                return
+            old_folders.clear(self._target)
+        elif self._marked and not earlier and (self._target / self._layout.sign).exists():
+            return  # An earlier attempt has left files that look like a checkpoint.
+        self._leave([] if self._others_are_unfinished() else older)
+
+    def _leave(self, needless: list[Path]) -> None:
+        """Takes the mark away, and then the `needless` spares."""
+        self._require_undisturbed()
+        self._marked = False
+        (self._own / MARK).unlink(missing_ok=True)
+        folders.sync(self._own, [])
+        folders.remove(needless, self._home)
+
+    def _remove_loaded_files(self) -> list[str]:
+        """The tool would take any that the save does not write again for a part of the new one.
+
+        Without the sign, not even a copy of the unfinished folder passes for a checkpoint.
+        """
+        names = self._loaded_files(self._target)
+        for name in sorted(names, key=self._layout.sign.__ne__):
+            (self._target / name).unlink(missing_ok=True)
+        return names
+
+    def _keep_unlisted(self, spare: Path, removed: list[str]) -> None:
+        """Those that no save has listed are the user's, and so come back under another name."""
+        for name in removed:
+            if name not in self._listed and (spare / name).exists():
+                shutil.copy2(spare / name, self._target / f"{name}.replaced")
+
+    def _loaded_files(self, folder: Path) -> list[str]:
+        sign, pattern = self._layout
+        names = os.listdir(folder) if folder.is_dir() else ()
+        loaded = (name for name in names if name == sign or re.fullmatch(pattern, name))
+        return [name for name in loaded if (folder / name).is_file()]
+
+    def _spare_of(self, earlier: Path) -> Path:
+        """Sees that the last whole checkpoint, which is read at `earlier`, has a spare."""
+        spare, manifest = spares.newest_spare(self._target), manifest_of(earlier)
+        if spare and manifest and spares.marked_writers(self._target):
+            names = manifest.hashes
+            is_current = manifest_of(spare) == manifest
+            if is_current and all((spare / name).stat().st_nlink == 1 for name in names):
+                if earlier == self._target:
+                    spares.link_other_files(earlier, spare)
+                return spare
+        known, present = manifest.hashes if manifest else {}, files_in(earlier).keys()
+        listed = known.keys() or old_folders.listed_in(earlier) or present
+        hashes = {n: known.get(n, "") for n in present & {*listed, *self._loaded_files(earlier)}}
+        made_up = bool(manifest and manifest.made_up)
+        link = self.drafted is not None and not self._others_are_unfinished()
+        return self._make_spare(earlier, Manifest(stamp_of(earlier), hashes, made_up), link)
+
+    def _make_spare(self, source: Path, manifest: Manifest, link: bool = False) -> Path:
+        number = max(map(spares.number_of, self._spares()), default=0) + 1
+        spare = spares.path_for(self._target, self._home, f"{SPARE}{number}-{uuid.uuid4().hex[:8]}")
+        shutil.rmtree(partial := self._own / _PARTIAL, ignore_errors=True)
+        try:
+            spares.copy(source, manifest, partial, link)
+            self._require_undisturbed()
+            partial.rename(spare)
+        finally:
+            shutil.rmtree(partial, ignore_errors=True)
+        if self._target.is_dir():
+            spares.link_other_files(self._target, spare)
+        folders.sync(self._home, [])
+        return spare
+
+    def _show(self) -> None:
+        """Says that this writer is at work, also if a hook has deleted its folder."""
+        self._own.mkdir(exist_ok=True)
+        (self._own / _TURN).touch()
+        if self._marked:
+            (self._own / MARK).touch()
+        disturb_writers(self._target, but=self._own)
+
+    def _is_overtaken_by(self, other: Stamp) -> bool:
+        """By another worker of this run, or by a later run that has saved since this one began."""
+        own = self._claim.stamp
+        is_later_run = other != self._first_stamp and other.founded_ns > own.founded_ns
+        return other.replaces(own) or is_later_run
+
+    def _is_disturbed(self) -> bool:
+        return (self._own / _DISTURBED).exists()
+
+    def _require_undisturbed(self) -> None:
+        if self._is_disturbed():
+            raise _Disturbed
+
+    def _others(self) -> list[Path]:
+        return [each for each in spares.beside(self._target, WRITER) if each != self._own]
+
+    def _others_are_unfinished(self) -> bool:
+        return any(each != self._own for each in spares.marked_writers(self._target))
+
+    def _spares(self) -> list[Path]:
+        return spares.beside(self._target, SPARE)
 
 
-def _protect(target: Path, claim: Draft, sign: str, undisturbed: Callable[[], bool]) -> bool:
-    """Sees that the folder's checkpoint has a copy. False if another writer came between."""
-    if copy := _copy_in(target):
-        if whole(target) == target:
-            _link_the_rest(target, copy)
-    elif is_finished(target, sign):
-        names = _listed(target) or files_in(target)
-        return _keep_copy(target, names, stamp_of(target), claim, undisturbed)
-    return True
-
-
-def _may_have_been_deleted(target: Path, stamp: Stamp) -> bool:
-    """By the rotation of a later checkpoint. The rest of the save would have made it again."""
-    beside = (stamp_of(each.parent) for each in target.parent.glob(f"*/{STAMP}"))
-    return not _mark_of(target, stamp).exists() or any(each[:2] > stamp[:2] for each in beside)
-
-
-def _await_turn(target: Path, claim: Draft, turn: Path, silent: dict[Path, float | None]) -> None:
-    """Until each other writer of the folder has ended or is `silent`. The later step goes first."""
-    while True:
-        for each in [each for each, at in silent.items() if folders.touched_s(each) != at]:
-            del silent[each]
-        turn.touch()
-        if not (live := [each for each in _writers(target, claim) if each not in silent]):
-            return
-        other = max(live, key=folders.order_of)
-        if folders.order_of(other) > folders.order_of(claim.root):
-            turn.unlink()
-        if folders.falls_silent(other, turn.name):
-            silent[other] = folders.touched_s(other)
-
-
-def _finish(
-    target: Path, claim: Draft, before: dict[str, tuple[int, int]], undisturbed: Callable[[], bool]
-) -> bool:
-    if not target.is_dir():  # The program has moved it away, or has written none.
-        return True
-    listed, stamp = set(_listed(target)), claim.stamp
-    names = [
-        name for name, now in files_in(target).items() if before.get(name) != now or name in listed
-    ]
-    _sync(target, names)
-
-    def copy() -> bool:
-        alone = _marks(target) <= {_mark_of(target, stamp)}
-        return alone or _keep_copy(target, names, stamp, claim, undisturbed)
-
-    try:
-        copied = copy()
-    except OSError as error:
-        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
-            raise
-        copied = None  # The former copy must make room first.
-    if copied is False or not undisturbed():
-        return False
-    (target / _LIST).write_text(json.dumps(names))
-    stamp.write_to(target)
-    _sync(target, [_LIST, STAMP])
-    if not undisturbed():
-        mark_written(target, stamp)
-        return False
-    _unmark(target, claim)
-    try:
-        return copied or copy()
-    except OSError as error:
-        log.warning("%s is whole, but has no copy in case a paused writer wakes: %s", target, error)
-        return True
-
-
-def _unmark(target: Path, claim: Draft) -> None:
-    copies = list(target.glob(f"{_COPY}*"))
-    _mark_of(target, claim.stamp).unlink(missing_ok=True)
-    _sync(target, [])
-    needed = _copy_in(target)
-    claim.root.mkdir(exist_ok=True)
-    folders.remove([each for each in copies if each / _INNER != needed], claim)
-
-
-def _keep_copy(
-    target: Path, names: Iterable[str], stamp: Stamp, claim: Draft, undisturbed: Callable[[], bool]
-) -> bool:
-    """A hard link would not do, since programs write over their files."""
-    (new := claim.folder / _INNER).mkdir(parents=True)
-    copied = [name for name in names if (target / name).is_file()]
-    try:
-        for name in copied:
-            (new / name).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copy2(target / name, new / name)
-        stamp.write_to(new)
-        _sync(new, [*copied, STAMP])
-        if kept := undisturbed():
-            claim.rename(copy := target / f"{_COPY}{time.time_ns()}")
-            _link_the_rest(target, copy / _INNER)
-        return kept
-    finally:
-        shutil.rmtree(claim.folder, ignore_errors=True)
-
-
-def _link_the_rest(folder: Path, copy: Path) -> None:
-    """The program's code that loads a checkpoint may also read files that no save has written."""
-    for path in folder.iterdir():
-        if path.name.startswith(_OURS) or os.path.exists(path / STAMP):
-            continue
-        with contextlib.suppress(OSError):  # Not every file system has links.
-            if (place := copy / path.name).is_dir() and not place.is_symlink():
-                _link_the_rest(path, place)
-            elif not os.path.lexists(place):
-                place.symlink_to(os.path.relpath(path, copy))
-
-
-def _copy_in(folder: Path) -> Path | None:
-    """That of its latest checkpoint, if a writer that has not finished may have spoiled it."""
-    own = stamp_of(folder)
-    copies = {each: stamp_of(each) for each in folder.glob(f"{_COPY}*/{_INNER}")}
-    if not _marks(folder):  # A hook that clears the folder's files takes the mark and the stamp.
-        copies = {each: its for each, its in copies.items() if its.founded_ns and own == Stamp()}
-    newest = max(
-        copies, key=lambda each: (copies[each] == own, copies[each][:2], each), default=None
-    )
-    return newest if newest and copies[newest][:2] >= own[:2] else None
-
-
-def _writers(target: Path, but: Draft) -> dict[Path, float | None]:
-    """The other claims that are writing the folder, and when each was last touched."""
-    turn = f"{_TURN}{target.resolve().name}"
-    others = (each for each in folders.claims_in(but.root.parent) if each != but.root)
-    return {each: folders.touched_s(each) for each in others if (each / turn).exists()}
-
-
-def _marks(folder: Path) -> set[Path]:
-    return set(folder.glob(f"{_MARK}*"))
-
-
-def _others_marks(folder: Path, stamp: Stamp) -> dict[Path, float | None]:
-    """When each was put there. A writer does that again when it has written."""
-    own = {_mark_of(folder, stamp), _mark_of(folder, stamp._replace(writer=""))}
-    return {each: folders.touched_s(each) for each in _marks(folder) - own}
-
-
-def _was_marked_as(folder: Path) -> bool:
-    """False for a folder that the program has made from its checkpoint, by a rename or a copy."""
+def _take_for_dead(writer: Path) -> None:
+    """Nobody waits for it again, unless it wakes and shows itself."""
     with contextlib.suppress(FileNotFoundError):
-        return any(each.read_bytes() == os.fsencode(folder.name) for each in _marks(folder))
-    return False
-
-
-def _mark_of(target: Path, stamp: Stamp) -> Path:
-    return target / f"{_MARK}{stamp.founded_ns}-{quote(stamp.writer, safe='')}"
-
-
-def _listed(folder: Path) -> list[str]:
-    """The files that saves have written there. The folder may hold any number of others."""
-    try:
-        return list(json.loads((folder / _LIST).read_bytes()))
-    except (FileNotFoundError, ValueError):
-        return []
-
-
-def files_in(folder: Path) -> dict[str, tuple[int, int]]:
-    """The size and time of each, without Swarmfill's own and those of other checkpoints."""
-    found = {}
-    for home, inner, names in os.walk(folder):
-        inner[:] = [
-            each
-            for each in inner
-            if not (each.startswith(_OURS) or os.path.exists(Path(home, each, STAMP)))
-        ]
-        for path in (Path(home, name) for name in names):
-            with contextlib.suppress(OSError):
-                if not path.name.startswith((_OURS, STAMP)) and path.is_file():
-                    status = path.stat()
-                    found[str(path.relative_to(folder))] = status.st_size, status.st_mtime_ns
-    return found
-
-
-def _sync(folder: Path, names: list[str]) -> None:
-    paths = [folder / name for name in names]
-    for path in (*paths, *{folder, *(each.parent for each in paths)}, folder.parent):
-        with contextlib.suppress(FileNotFoundError, PermissionError):  # It is another program's.
-            files.sync(path)
+        (writer / _DISTURBED).touch()
+    (writer / _TURN).unlink(missing_ok=True)
+    shutil.rmtree(writer / _PARTIAL, ignore_errors=True)

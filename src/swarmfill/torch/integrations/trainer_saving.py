@@ -6,7 +6,6 @@ import contextlib
 import functools
 import json
 import logging
-import shutil
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -15,8 +14,9 @@ from unittest import mock
 import torch
 import transformers
 
-from swarmfill.torch.integrations import folders, in_place
+from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from swarmfill.torch.integrations.group import Group
+from swarmfill.torch.integrations.manifest import files_in
 from swarmfill.torch.integrations.saved import Saved, require_saved
 from swarmfill.worker.results import Update
 
@@ -25,6 +25,11 @@ log = logging.getLogger(__name__)
 SAVED, OBJECTS = "swarmfill_state.txt", "swarmfill_objects.pt"
 """In each checkpoint's folder."""
 _PREFIX, _STATE = "checkpoint-", "trainer_state.json"
+_LAYOUT = in_place.Layout(
+    _STATE,
+    r"(pytorch_|adapter_)?model(-\d+-of-\d+)?\.(bin|safetensors)(\.index\.json)?"
+    rf"|adapter_config\.json|(optimizer|scheduler|scaler)\.pt|rng_state\.pth|{SAVED}|{OBJECTS}",
+)
 _MOVED = ".swarmfill-moved"
 """Beside the checkpoints, it has the stamp of the last one that the program has moved away."""
 _LIBRARIES = "transformers", "peft", "huggingface_hub", "torch", "swarmfill"
@@ -46,7 +51,7 @@ def whole_for(checkpoint: str) -> str:
     if is_last and not _is_finished(folder) and (last := last_in(str(folder.parent))):
         log.warning("The save to %s did not finish. The run resumes from %s.", folder, last)
         folder = Path(last)
-    whole = in_place.require_whole(folder)
+    whole = spares.require_whole(folder)
     return checkpoint if whole == Path(checkpoint) else str(whole)
 
 
@@ -71,8 +76,8 @@ class Saving(transformers.Trainer):
     _folder: Path | None = None
     """Where a checkpoint is being written."""
     _holding = _asked = _drafted = _placed = False
-    _choosy = _made_up = False
-    """Whether a callback has ever called a checkpoint off, and whether this one is for another."""
+    _unrotated: folders.Draft | None = None
+    """The last save, until older checkpoints have been deleted for it."""
 
     def begin_saving(self) -> None:
         self._due: folders.Stamp | None = None
@@ -108,40 +113,45 @@ class Saving(transformers.Trainer):
     def _maybe_log_save_evaluate(
         self, tr_loss: Any, grad_norm: Any, model: Any, trial: Any, *args: Any, **kwargs: Any
     ) -> None:
-        owed = self._owes(self._home(trial))
-        self.control.should_save = was_asked = self.control.should_save or owed
+        self._rotate(trial)  # A callback may have called `_save_checkpoint`.
+        owed, planned = self._owes(self._home(trial)), self.control.should_save
+        self.control.should_save = planned or owed
         try:
             self._hold_back()
             super()._maybe_log_save_evaluate(tr_loss, grad_norm, model, trial, *args, **kwargs)
         finally:
             self._holding = False
-        if was_asked and not self._asked:
-            self._due, self._choosy = None, True
+        if (planned or owed) and not self._asked:  # A callback has called it off.
+            self._due = None
         stops = self.control.should_training_stop or not self.group.replica.steps_left()
         late = self._owes(self._home(trial))
         if late or (self._asked and (owed or self.group.leads or stops)):
-            self._made_up = owed or late
-            try:
-                self._write(model, trial)
-            finally:
-                self._made_up = False
+            self._write(model, trial, made_up=not self._asked or (owed and not planned))
 
-    def _write(self, model: Any, trial: Any) -> None:
+    def _write(self, model: Any, trial: Any, made_up: bool) -> None:
         """A subclass may write the whole checkpoint by itself, with no draft."""
         target, self._drafted, by_itself = self._target(trial), False, False
         self._placed = False
-        with self._claim(trial) as claimed:
-            if claimed:
-                before = in_place.files_in(target)
+        with self._claim(trial) as draft:
+            if draft:
+                draft.made_up, before = made_up, files_in(target)
                 self._save_checkpoint(model, trial)
-                skipped = before and before == in_place.files_in(target)  # It is an earlier run's.
+                skipped = before and before == files_in(target)  # It is an earlier run's.
                 if (by_itself := not self._drafted) and target.is_dir() and not skipped:
                     self.group.stamp.write_to(target)
                 if self._placed and not target.is_dir():
                     (moved := target.with_name(_MOVED)).mkdir(exist_ok=True)
                     self.group.stamp.write_to(moved)
+                self._rotate(trial)
         if by_itself or self._placed:
             self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+
+    def _rotate(self, trial: Any) -> None:
+        """It waits for the outermost `_save_checkpoint`, since a subclass may add its own files."""
+        if draft := self._unrotated:
+            self._unrotated, found = None, folders.numbered(self._home(trial), _PREFIX)
+            kept = filter(None, self._best_ones(list(found)))
+            rotation.rotate(found, self.args.save_total_limit, kept, draft, _STATE)
 
     def _note_update(self, update: Update) -> None:
         replica, every, strategy = (
@@ -163,16 +173,16 @@ class Saving(transformers.Trainer):
             if due.step == self.group.step:  # The loop asks for it, unless a callback objects.
                 self._due = None
                 return False
-        elif not (self._orphaned and self.group.leads) or folders.is_being_written(home, due):
+        elif not (self._orphaned and self.group.leads) or folders.is_claimed(home, due):
             return False
         self._due = None
         written = map(folders.stamp_of, (*folders.numbered(home, _PREFIX), home / _MOVED))
         return not any(each.reaches(due) for each in written)
 
     @contextlib.contextmanager
-    def _claim(self, trial: Any) -> Iterator[bool]:
+    def _claim(self, trial: Any) -> Iterator[folders.Draft | None]:
         if self._draft:
-            yield True
+            yield self._draft
             return
         stamp, target = self.group.stamp, self._target(trial)
 
@@ -183,7 +193,7 @@ class Saving(transformers.Trainer):
 
         try:
             with folders.claim(target.parent, stamp, written) as self._draft:
-                yield self._draft is not None
+                yield self._draft
         finally:
             self._draft = None
 
@@ -192,50 +202,50 @@ class Saving(transformers.Trainer):
         if not self.group.began:
             super()._save_checkpoint(model, trial, *args, **kwargs)
             return
-        with self._claim(trial):
-            if not (draft := self._draft):
+        with self._claim(trial) as draft:
+            if not draft:
                 return
             self.group.follow_tally()
             target, self._drafted = self._target(trial), True
             save = functools.partial(super()._save_checkpoint, model, trial, *args, **kwargs)
+            fill = functools.partial(self._fill, save=save, trial=trial)
             if self._shows_folder():
                 # `Trainer` would delete older checkpoints before this one is whole.
                 with mock.patch.object(transformers.trainer, "rotate_checkpoints"):
-                    in_place.write(target, draft, lambda: self._fill(target, save, trial), _STATE)
-                moved = draft.held and not target.is_dir()
+                    in_place.write(target, draft, lambda: fill(target), _LAYOUT)
+                self._placed |= draft.held and not target.is_dir()  # A subclass has renamed it.
             else:
-                self._fill(draft.folder, save, trial)
-                draft.finish()
-                _place(draft, target)
-                moved = False
-            if self.args.push_to_hub and folders.stamp_of(target) == draft.stamp:
-                self._push_from_checkpoint(str(target))
-            found = folders.numbered(target.parent, _PREFIX)
-            if not (self._made_up and self._choosy):  # The callback may not have been asked.
-                spared = filter(None, self._spared(list(found)))
-                in_place.rotate(found, self.args.save_total_limit, spared, draft, _STATE)
-            # A subclass may now rename it.
-            self._placed |= moved or folders.stamp_of(target) == draft.stamp
+                in_place.write_by_draft(target, draft, fill, _LAYOUT)
+            if folders.stamp_of(target) == draft.stamp:
+                self._placed = True
+                if self.args.push_to_hub:
+                    self._push_from_checkpoint(str(target))
+            self._unrotated = draft
 
-    def _spared(self, found: list[Path]) -> Iterator[Path | None]:
+    def _best_ones(self, found: list[Path]) -> Iterator[Path | None]:
         """They are looked for last, since another worker may just be finishing the best."""
         if best := self.state.best_model_checkpoint:
             yield Path(best)
         yield _best_by_last(found)
 
-    def _fill(self, folder: Path, save: Callable[[], object], trial: Any) -> bool:
-        """Has `Trainer` write the folder, and adds Swarmfill's part. False if it is as it was."""
+    def _fill(self, folder: Path, save: Callable[[], object], trial: Any) -> None:
+        """Has `Trainer` write the folder, and adds Swarmfill's part."""
         self._folder, state = folder, self.state
-        named, before = state.best_model_checkpoint, in_place.files_in(folder)
-        save_model: Callable[..., Any] = self.save_model  # A subclass's may not call this class's.
+        named, before = state.best_model_checkpoint, files_in(folder)
+        save_model: Callable[..., Any] = self.save_model
+        added = False
 
-        def marking(*args: Any, **kwargs: Any) -> Any:
+        def save_model_and_ours(*args: Any, **kwargs: Any) -> Any:
+            """This makes the folder, which a subclass may copy or rename before it returns."""
+            nonlocal added
             result = save_model(*args, **kwargs)
-            self._mark_folder()
+            if not added and folder.is_dir():
+                self._add_own_files(folder)
+                added = True
             return result
 
         try:
-            with mock.patch.object(self, "save_model", marking):
+            with mock.patch.object(self, "save_model", save_model_and_ours):
                 save()
         finally:
             self._folder = None
@@ -245,18 +255,21 @@ class Saving(transformers.Trainer):
         best = self._target(trial) if is_best else self._best(trial)
         state.best_model_checkpoint = str(best) if best else None
         if not folder.is_dir():  # A subclass has renamed it, or has written none.
-            return True
-        if before and before == in_place.files_in(folder):  # It is an earlier run's.
+            return
+        if before == files_in(folder):  # A subclass has skipped it, and `Trainer` announces that.
             self._placed = True
-            return False
+            return
+        if not (added and (folder / SAVED).exists()):
+            self._add_own_files(folder)
         state.save_to_json(folder / _STATE)
+
+    def _add_own_files(self, folder: Path) -> None:
         saved = self.group.save()
         if saved.objects:
             torch.save(saved.objects, folder / OBJECTS)
         else:
             (folder / OBJECTS).unlink(missing_ok=True)
         (folder / SAVED).write_text(saved.text)
-        return True
 
     def _shows_folder(self) -> bool:
         """Whether the program's own code runs in the save, and so must be given the real folder."""
@@ -273,15 +286,6 @@ class Saving(transformers.Trainer):
         below = super()._save_checkpoint  # One that is above this class sees it finished.
         return any(callable(each) and not _is_a_librarys(each) for each in (*methods, below))
 
-    def save_model(self, *args: Any, **kwargs: Any) -> None:
-        """In a checkpoint, it is what makes the folder."""
-        super().save_model(*args, **kwargs)
-        self._mark_folder()
-
-    def _mark_folder(self) -> None:
-        if self._draft and self._folder and self._folder != self._draft.folder:
-            in_place.mark_written(self._folder, self._draft.stamp)
-
     def _best(self, trial: Any) -> Path | None:
         """Not every evaluation has a checkpoint. The best is then the one that was so before."""
         state, home = self.state, self._home(trial)
@@ -297,6 +301,7 @@ class Saving(transformers.Trainer):
 
     def _finalize_training(self, trial: Any, *args: Any, **kwargs: Any) -> Any:
         """With a limit of 1, each worker that ends would delete all but its own best checkpoint."""
+        self._rotate(trial)
         best, limit = self._best(trial), self.args.save_total_limit
         self.state.best_model_checkpoint = str(best) if best else None
         self.args.save_total_limit = None if limit == 1 else limit
@@ -320,7 +325,7 @@ class Saving(transformers.Trainer):
 
 
 def _is_finished(folder: Path) -> bool:
-    return in_place.is_finished(folder, _STATE)
+    return spares.is_finished(folder, _STATE)
 
 
 def _may_be_best(folder: Path) -> bool:
@@ -334,38 +339,12 @@ def _is_a_librarys(method: object) -> bool:
     return module.partition(".")[0] in _LIBRARIES
 
 
-def _place(draft: folders.Draft, target: Path) -> None:
-    if folders.stamp_of(target).replaces(draft.stamp) or draft.rename(target):
-        return
-    if (target / _STATE).exists():
-        _keep_additions(target, draft)
-        draft.finish()  # It raises if this writer was taken for dead meanwhile.
-        draft.displace(target)
-    else:
-        draft.merge(target, last=_STATE)
-
-
-def _keep_additions(earlier: Path, draft: folders.Draft) -> None:
-    """The program may have written its part of this checkpoint before it had it saved.
-
-    It goes by the time of a file's last change of status, which a copy does not take along.
-    """
-    with contextlib.suppress(FileNotFoundError):  # Another writer has displaced it.
-        since_ns = max(draft.stamp.founded_ns, (earlier / _STATE).stat().st_ctime_ns)
-        for name in in_place.files_in(earlier).keys() - {OBJECTS}:
-            new = draft.folder / name
-            with contextlib.suppress(FileNotFoundError):
-                if (earlier / name).lstat().st_ctime_ns > since_ns and not new.exists():
-                    new.parent.mkdir(parents=True, exist_ok=True)
-                    shutil.copy2(earlier / name, new)
-
-
 def _best_by_last(found: list[Path]) -> Path | None:
     """What the last finished one calls the best. Workers may reach its folder by other paths."""
     if not (folder := next(filter(_is_finished, reversed(found)), None)):
         return None
     try:
-        state = json.loads(((in_place.whole(folder) or folder) / _STATE).read_bytes())
+        state = json.loads(((spares.whole(folder) or folder) / _STATE).read_bytes())
     except (FileNotFoundError, ValueError):
         return None
     names = (
