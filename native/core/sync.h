@@ -17,7 +17,7 @@ typedef struct {
 } Offer;
 
 typedef struct {
-    double squares;         /* The sum of the squares of the values that the rows stand for. */
+    double squares;         /* The sum of the squares of the scales. */
     uint32_t largest_scale; /* As the bits of a bfloat16, among which a NaN's come last. */
 } Size;
 

@@ -25,11 +25,5 @@ INLINE int32_t greatest(Ints values) {
     return _mm_cvtsi128_si32(_mm_max_epi32(most, _mm_shuffle_epi32(most, 1)));
 }
 
-INLINE float total_of(Floats values) {
-    __m128 total = (__m128)low((Words)values) + (__m128)high((Words)values);
-    total += _mm_movehl_ps(total, total);
-    return total[0] + total[1];
-}
-
 VARIANT(avx2);
 #endif

@@ -15,7 +15,6 @@ INLINE void finish_stores(void) { _mm_sfence(); }
 INLINE Ints lesser(Ints a, Ints b) { return (Ints)_mm512_min_epi32((__m512i)a, (__m512i)b); }
 INLINE Ints greater(Ints a, Ints b) { return (Ints)_mm512_max_epi32((__m512i)a, (__m512i)b); }
 INLINE int32_t greatest(Ints values) { return _mm512_reduce_max_epi32((__m512i)values); }
-INLINE float total_of(Floats values) { return _mm512_reduce_add_ps(values); }
 
 VARIANT(avx512);
 #endif

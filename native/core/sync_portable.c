@@ -32,6 +32,4 @@ INLINE int32_t greatest(Ints values) {
     return values[0] > values[1] ? values[0] : values[1];
 }
 
-INLINE float total_of(Floats values) { return (values[0] + values[2]) + (values[1] + values[3]); }
-
 VARIANT(portable);

@@ -27,7 +27,6 @@ INLINE void finish_stores(void);
 INLINE Ints greater(Ints a, Ints b);
 INLINE Ints lesser(Ints a, Ints b);
 INLINE int32_t greatest(Ints values);
-INLINE float total_of(Floats values);
 
 enum {
     MAGNITUDE = INT32_MAX, INFINITE = 0x7f800000, QUIET_NAN = 0x7fc00000, LINE_BYTES = 64,
@@ -86,23 +85,18 @@ INLINE uint32_t subtract_row(Offer offer, Floats *moved, const int synced_width,
     return largest.bits > INFINITE ? QUIET_NAN : ROUNDED(scale.bits) & 0xffff0000;
 }
 
-/* Gives the sum of the squares of the levels. */
-INLINE float encode_row(uint8_t *row, const Floats *moved, Word scale, const int bits) {
+INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, const int bits) {
     const int bytes = ROW_VALUES * bits / 8, top = (1 << bits) - 1;
     Words packed[ROW_VALUES / LANES] = {0};
-    Floats squares = {0};
     EACH_VECTOR(at) {
         Floats level = moved[at / LANES] / scale.value;
         level = (Floats)((Words)level & (Words)(level == level)) + (top + 1) / 2.0f;
         Ints clamped = lesser(greater((Ints)level, (Ints){0}), (Ints)((Floats){0} + (float)top));
         Ints codes = __builtin_convertvector((Floats)clamped, Ints);
         packed[at % bytes / LANES] |= (Words)codes << at / bytes * bits;
-        level = __builtin_convertvector(codes, Floats) - top / 2.0f;
-        squares += level * level;
     }
     row[0] = scale.bits >> 16, row[1] = scale.bits >> 24;
     EACH_VECTOR(at) if (at < bytes) store_bytes(row + SCALE_BYTES + at, packed[at / LANES]);
-    return total_of(squares);
 }
 
 /* A row's codes must wait for its scale, so they are worked out some rows later. */
@@ -114,7 +108,8 @@ INLINE void offer_rows(Offer offer, size_t rows, Size *size, const int synced_wi
     for (size_t row = 0; row < rows + LAG; row++) {
         if (row >= LAG) {
             Word scale = scales[row % LAG];
-            found.squares += (double)scale.value * scale.value * encode_row(offer.rows, moved[row % LAG], scale, bits);
+            encode_row(offer.rows, moved[row % LAG], scale, bits);
+            found.squares += (double)scale.value * scale.value;
             found.largest_scale = found.largest_scale > scale.bits >> 16 ? found.largest_scale : scale.bits >> 16;
             offer.rows += row_bytes(bits);
         }

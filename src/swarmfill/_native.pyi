@@ -39,8 +39,8 @@ def sync_offer(
     bits: int,
     /,
 ) -> tuple[bytes, float]:
-    """Writes `rows`. Returns the hashes of the blocks that hold the part's weights, and the offer's
-    norm, which is infinite if it must not be sent. A value has `width` bytes: 2 for bfloat16."""
+    """Writes `rows`. Returns the hashes of the blocks that hold the part's weights, and the norm of
+    the scales, which is infinite if they must not be sent. A value has `width` bytes."""
 
 def sync_step(
     variant: str,

@@ -96,19 +96,6 @@ def test_a_transposed_state_is_hashed_about_as_fast_as_any_other():
     assert min(cost_s(array.T) for _ in range(3)) < 2 * min(cost_s(array) for _ in range(3))
 
 
-@known("on one thread a sync of 7B parameters in 25 parts takes over its 1.6 s", strict=False)
-def test_a_sync_of_a_7b_model_keeps_pace_on_the_one_thread_that_torchrun_gives():
-    torch = pytest.importorskip("torch")
-    from swarmfill.torch.streaming import rule
-
-    torch.set_num_threads(1)
-    synced, momentum, base = torch.randn(3, 7_000_000_000 // 25 // 100)
-    outer, began = rule.Rule(4, 0.7, 0.9), time.thread_time()
-    outer.apply(synced, momentum, outer.offer(synced, base), 1.0, 0)
-    rule.shift(synced, base)
-    assert 100 * (time.thread_time() - began) < 1.6
-
-
 @known("the donors stay at the step when their budgets cannot hold it", strict=False)
 def test_training_does_not_wait_for_a_checkpoint_under_a_small_budget(rig, caplog):  # noqa: F811
     members = rig.start(stays.STATE, budget_bytes=stays.SIZE // 10)

@@ -82,8 +82,7 @@ def test_a_whole_sync_has_the_tensor_codes_bits(variant, precision, bits):
         random, theirs, base = case.random, case.part.clone(), case.live.float().clone()
         offer, (read, norm) = case.rule.offer(theirs[0], base), case.offer()
         assert case.rows.tobytes() == offer.numpy().tobytes()
-        decoded = case.rule.quantizer.decode(offer).double()
-        assert math.isclose(norm, decoded.norm().item(), rel_tol=1e-9)
+        assert math.isclose(norm, scales(offer).double().norm().item(), rel_tol=1e-9)
         assert read == hashes_of(theirs)[: 16 * -(-theirs[0].nbytes // BLOCK_BYTES)]
 
         still, own_still = ranges(random, case.count), ranges(random, case.count)

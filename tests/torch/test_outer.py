@@ -5,8 +5,8 @@ import torch
 from torch import nn
 
 import swarmfill
+from swarmfill.outer.momentum import for_group
 from swarmfill.torch import DiLoCo, Quantized, Replica, StreamingDiLoCo, optim
-from swarmfill.torch.local.momentum import for_group
 from tests.torch import programs
 from tests.torch.runs import DATA, Run
 from tests.torch.support import send

@@ -23,6 +23,7 @@ from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
 from swarmfill.outer.header import Header
+from swarmfill.outer.passes import Passes
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, last_word
 from swarmfill.torch.local import delegate
 from swarmfill.torch.streaming import diloco, syncer
@@ -195,8 +196,8 @@ def test_a_sync_changes_one_part(configs):
 
 
 def test_the_trainer_goes_on_during_a_sync_for_as_long_as_the_overlap(configs, monkeypatch):
-    trainer, release, apply = Trainer(overlap=3), threading.Event(), Rule.apply
-    monkeypatch.setattr(Rule, "apply", lambda *args: (release.wait(PATIENCE_S), apply(*args)))
+    trainer, release, apply = Trainer(overlap=3), threading.Event(), Passes.step
+    monkeypatch.setattr(Passes, "step", lambda *args: (release.wait(PATIENCE_S), apply(*args))[1])
     with trainer.replica.found(configs[0]) as worker, ThreadPoolExecutor(1) as pool:
         assert not any(commit.contributors for commit in trainer.run(worker, 3))
         fourth = pool.submit(trainer.step, worker)
@@ -207,9 +208,9 @@ def test_the_trainer_goes_on_during_a_sync_for_as_long_as_the_overlap(configs, m
 
 
 def test_a_trainer_that_mostly_waits_for_syncs_is_told_the_remedy(configs, monkeypatch, caplog):
-    trainer, apply = Trainer(overlap=0), Rule.apply
+    trainer, apply = Trainer(overlap=0), Passes.step
     monkeypatch.setattr(diloco, "_NOTABLE_WAIT_S", 0.1)
-    monkeypatch.setattr(Rule, "apply", lambda *args: (time.sleep(0.2), apply(*args)))
+    monkeypatch.setattr(Passes, "step", lambda *args: (time.sleep(0.2), apply(*args))[1])
     with trainer.replica.found(configs[0]) as worker:
         trainer.run(worker, 12)
     assert "raise inner_steps" in caplog.text
@@ -443,7 +444,7 @@ def test_a_worker_leaves_a_group_that_has_stopped(configs, monkeypatch):
 
 def test_a_failure_of_the_sync_thread_is_raised_by_commit(configs, monkeypatch):
     trainer = Trainer()
-    monkeypatch.setattr(Rule, "apply", lambda *_: 1 / 0)
+    monkeypatch.setattr(Passes, "step", lambda *_: 1 / 0)
     with trainer.replica.found(configs[0]) as worker, pytest.raises(ZeroDivisionError):
         trainer.run(worker, 12)
 

@@ -17,6 +17,8 @@ class Outcome(NamedTuple):
     """None if no trainer had reached the coming sync or it was put off, so no weight changed."""
     headers: Mapping[str, Header]
     verdict: Verdict = Verdict(Memory.of(1))
+    finished: bool = False
+    """The sampler has nothing left, and every part has carried all that was trained."""
 
     @property
     def contributors(self) -> tuple[str, ...]:

@@ -59,8 +59,8 @@ class Passes(NamedTuple):
     def offer(self, part: Values, live: Values, rows: Rows, bits: int) -> tuple[bytes, float]:
         """Quantizes how far `live` has moved, into `rows`.
 
-        Gives the hashes of the blocks that hold the weights, and the offer's norm. That is infinite
-        if the offer could spoil the group's weights.
+        Gives the hashes of the blocks that hold the weights, and the norm of the rows' scales. That
+        is infinite if the offer could spoil the group's weights.
         """
         return _native.sync_offer(
             *self._for(part), part.data, part.itemsize, live.data, rows.data, bits

@@ -17,6 +17,8 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config, require_whole
+from swarmfill.outer import momentum
+from swarmfill.outer.notes import notes_of
 from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, judge
 from swarmfill.torch import optim, stepping
 from swarmfill.torch.caller import Caller, Offer, Round
@@ -24,8 +26,6 @@ from swarmfill.torch.components import Stateful
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
-from swarmfill.torch.local import momentum
-from swarmfill.torch.local.delegate import notes_of
 from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries

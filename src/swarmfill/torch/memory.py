@@ -21,6 +21,7 @@ import torch
 from numpy.typing import NDArray
 
 from swarmfill.errors import UnsupportedValue
+from swarmfill.state import pages
 from swarmfill.state.placement import c_strides
 
 _BATCH = 1024
@@ -62,10 +63,7 @@ def zeros(
     size = math.prod(shape) * dtype.itemsize
     if torch.device(device).type != "cpu" or size < _LAZY_BYTES:
         return torch.zeros(tuple(shape), dtype=dtype, device=device)
-    pages = mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
-    with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
-        pages.madvise(mmap.MADV_HUGEPAGE)
-    storage = torch.frombuffer(pages, dtype=torch.uint8).untyped_storage()
+    storage = torch.frombuffer(pages.zeroed(size), dtype=torch.uint8).untyped_storage()
     return view_of(storage, dtype, 0, shape, c_strides(tuple(shape)))
 
 

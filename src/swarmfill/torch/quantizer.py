@@ -14,7 +14,6 @@ import torch
 from swarmfill.errors import ConfigError, ProtocolError
 from swarmfill.group.events import Reduction
 from swarmfill.outer.passes import BLOCK_VALUES, SCALE_BYTES, row_bytes
-from swarmfill.outer.passes import blocks_in as blocks_in
 
 _CPU_PIECE_BLOCKS, _GPU_PIECE_BLOCKS = 1 << 13, 1 << 18
 

@@ -12,20 +12,14 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from typing import TypeVar
-
-import msgspec
 
 from swarmfill import shortage
-from swarmfill.errors import ProtocolError, WorkerClosed
+from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
 from swarmfill.torch.member import GaveUp
 from swarmfill.worker import api, notice
-from swarmfill.worker.results import Update
 
 log = logging.getLogger(__name__)
-
-T = TypeVar("T")
 
 HUNG_S = 600.0
 """After so long in one step, and a whole round missed, a trainer gives up its place."""
@@ -206,17 +200,3 @@ class Delegate(ABC):
 
     @abstractmethod
     def _reloaded(self) -> None: ...
-
-
-def notes_of(update: Update, kind: type[T]) -> dict[str, T]:
-    """By name, what the delegates said in this step."""
-    names = (*update.contributors, *update.nonfinite)
-    ranks = (*update.ranks, *update.nonfinite_ranks)
-    try:
-        return {
-            name: msgspec.msgpack.decode(update.notes[rank], type=kind)
-            for name, rank in zip(names, ranks, strict=False)
-            if rank in update.notes
-        }
-    except msgspec.DecodeError as error:
-        raise ProtocolError(f"a member's note is not this adapter's: {error}") from None

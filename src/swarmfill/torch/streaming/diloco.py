@@ -104,12 +104,13 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         cut = params.values(), schedule.parts, self._inner.copies
         self._live = SpreadLive(team, *cut) if team else Live(*cut)
         place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
-        self._synced = Synced(self._live.lengths, precision, rule, place)
-        self._synced.outer = dict(self._named)
-        rows = padding.laid_out(padding.padding_in(weights.source), params)
-        self._synced.padding = [padding.within(rows, *each) for each in self._live.ranges]
         lender = self._lender
         self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
+        self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
+        self._synced.outer = dict(self._named)
+        rows = padding.laid_out(padding.padding_in(weights.source), params)
+        self._padding = [padding.within(rows, *each) for each in self._live.ranges]
+        self._synced.padding = self._padding
         self.reduction = rule.quantizer.reduction
         frozen = copy.copy(weights)
         frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in params}
@@ -133,6 +134,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             probe=False,
         )
         self.division = Division(self.state, {}, probe=False)
+        self.division.declare(self._synced.touches)
         self.seeded = SeededGuard(weights)
         self._group_is_idle = self._fell_short = False
         self._life: forks.Owner | None = None
@@ -149,6 +151,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """`step` is the group's, as `swarmfill.restore` gives it."""
         self.state.require_values()
+        self._synced.padding = self._padding
         self._take_model()
         self._restart()
         self._synced.memory = self._synced.memory.among(())
@@ -166,7 +169,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._fell_short = False
 
     def update_bytes(self) -> int:
-        return self._synced.rows * self._synced.rule.quantizer.row_bytes
+        return self._synced.update_bytes
 
     def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
         """A copy of the group's trained parameters, for `load_state_dict(..., strict=False)`.
@@ -207,7 +210,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 yield
         finally:
             self._life, self._fell_short = None, bool(syncer and syncer.fell_short)
-            self._late = syncer.uncollected if syncer else {}
+            self._late, self._synced.trainer = syncer.uncollected if syncer else {}, None
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits only when a sync is more than `overlap` steps late."""
@@ -233,20 +236,15 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()
-        outcome = self._synced.apply(
-            update,
-            lambda name: bool(self.division.names(update, [name])),
-            self._core.name if self._dealer and self._delegate else None,
-        )
-        finished = self._dealer is not None and self._dealer.deal(update, outcome)
+        outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
         if self._delegate:
-            self._delegate.applied(outcome, finished)
+            self._delegate.applied(outcome)
         elif outcome.sync is not None and not (update.partial or self._joining):
             self._reset(self._schedule.part(outcome.sync))  # A standby is ready at any moment.
             self._wind(self._group_steps())
 
     def _new_delegate(self, core: api.Worker) -> Syncer:
-        dealer = self._dealer
+        dealer, self._synced.trainer = self._dealer, core.name
         self._synced.meet()
         return Syncer(
             *(core, self.state.complete, self._synced, self._schedule),
@@ -309,17 +307,12 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         for sync in syncer.wanted(self._step, self._syncs):
             part = self._schedule.part(sync)
             if (work := self._work[part]).steps:
-                base = self._spares.pop() if self._spares else self._new_copy()
-                self._live.read(part, base.resize_(self._live.lengths[part]))
+                spare = self._spares.pop() if self._spares else self._synced.new_spare()
+                copy = self._synced.copy_in(spare, part, self._live.dtype_of(part))
+                self._live.read(part, copy)
                 self._synced.meet()
-                if syncer.stage(sync, base, work):
+                if syncer.stage(sync, copy, spare, work):
                     self._work[part] = Work()
-
-    def _new_copy(self) -> torch.Tensor:
-        with torch.inference_mode(False):  # Another thread will write it.
-            return torch.empty(
-                max(self._live.lengths), dtype=torch.float32, device=self._synced.device
-            )
 
     def _merge(self, syncer: Syncer) -> News:
         news = syncer.collect()

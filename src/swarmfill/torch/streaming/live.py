@@ -55,9 +55,11 @@ class Live:
         self._edges = [self._starts[-1] * part // parts for part in range(parts + 1)]
         self.ranges = list(itertools.pairwise(self._edges))
         self.lengths = [end - start for start, end in self.ranges]
-        narrow = all(param.dtype is torch.bfloat16 for param in self._params)
-        self.dtype = torch.bfloat16 if narrow else torch.float32
-        """Of a copy that an offer is made from."""
+
+    def dtype_of(self, part: int) -> torch.dtype:
+        """Of a copy that holds the part exactly, and that an offer can be made from."""
+        narrow = all(self._params[at].dtype is torch.bfloat16 for at in self._places(part))
+        return torch.bfloat16 if narrow else torch.float32
 
     def read(self, part: int, out: torch.Tensor) -> None:
         for _, param, own, flat in self._pieces(part) if self._reads else ():
@@ -94,11 +96,15 @@ class Live:
         covered = (list(parts) for is_set, parts in runs if is_set)
         return [(self._edges[parts[0]], self._edges[parts[-1] + 1]) for parts in covered]
 
+    def _places(self, part: int) -> range:
+        """Of the parameters that the part has values of."""
+        start, end = self.ranges[part]
+        return range(bisect.bisect(self._starts, start) - 1, bisect.bisect_left(self._starts, end))
+
     def _pieces(self, part: int) -> Iterator[tuple[torch.Tensor, torch.Tensor, slice, slice]]:
         """Each parameter in the part, its rows, and the shared range as each counts it."""
-        start, end = self._edges[part : part + 2]
-        first = bisect.bisect(self._starts, start) - 1
-        for at in range(first, bisect.bisect_left(self._starts, end)):
+        start, end = self.ranges[part]
+        for at in self._places(part):
             rows, begins = local(self._params[at]), self._starts[at] + self._firsts[at]
             low, high = max(start, begins), min(end, begins + rows.numel())
             if low < high:

@@ -1,31 +1,43 @@
-"""The replicated state: each part's synced weights and outer momentum, and whose turn it is."""
+"""The outer state as a trainer holds it: as tensors, with its offers and the shifts that follow.
+
+On the host the native passes do the arithmetic, and on a device the tensor code of `rule`.
+"""
 
 from __future__ import annotations
 
-import logging
-import threading
-from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
 
+import numpy as np
 import torch
 
-from swarmfill.outer.header import Header
+from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.outcome import Outcome
-from swarmfill.outer.verdict import Memory, Verdict, announce, judge
+from swarmfill.outer.passes import Own, Rows, Step, blocks_in
+from swarmfill.outer.state import OuterState
 from swarmfill.torch import memory
 from swarmfill.torch.device import devices
-from swarmfill.torch.local.delegate import notes_of
-from swarmfill.torch.local.momentum import for_group
-from swarmfill.torch.quantizer import blocks_in
+from swarmfill.torch.quantizer import scales
+from swarmfill.torch.streaming import rule
 from swarmfill.torch.streaming.rule import Rule
-from swarmfill.worker.lending import staying
-from swarmfill.worker.results import Update
-
-log = logging.getLogger(__name__)
 
 
-class Synced:
-    """A part is one tensor of two rows: the weights, and their momentum."""
+@dataclass
+class Offer:
+    sync: int
+    rows: Rows
+    size: float
+    """The norm of its scales. It is infinite if the offer could spoil the group's weights."""
+    still: bool
+    """This worker has not moved the part's rows for padding."""
+    spare: torch.Tensor
+    shift: torch.Tensor | None = None
+    """Once the offer has counted, what to add to the live weights. It takes `spare`'s memory."""
+
+
+class Synced(OuterState):
+    """Checkpoints hold this class's name."""
 
     def __init__(
         self,
@@ -33,71 +45,50 @@ class Synced:
         precision: torch.dtype,
         rule: Rule,
         device: torch.device | str = "cpu",
+        dealer: Dealer | None = None,
     ) -> None:
+        on_host = torch.device(device).type == "cpu"
+        name = str(precision).removeprefix("torch.")
+        super().__init__(lengths, name if on_host else None, rule.quantizer.bits, dealer)
         self.rule = rule
-        self.tensors = {
-            f"synced.{part}": memory.zeros((2, length), precision, device)
-            for part, length in enumerate(lengths)
-        }
-        self._names = list(self.tensors)
-        self.device = self.weights(0).device
-        self._devices = devices.among([self.weights(0)])
-        self.rows = blocks_in(max(lengths))
-        """Of every offer, since the group's gradients have one length."""
-        self.syncs = 0
-        """How many have been applied."""
-        self.outer: dict[str, float] = {}
-        """The `outer_rate` and `outer_momentum` that the run was given, if any."""
-        self.memory = Memory.of(len(lengths))
-        """What the verdicts on the offers' sizes go by."""
-        self.padding: list[list[slice]] = [[] for _ in lengths]
-        """Each part's pieces of the embeddings' rows for padding."""
-        self.lock = threading.Lock()
-        """Held while a part changes."""
+        if on_host:
+            parts = [torch.from_numpy(each).view(precision) for each in self.arrays]
+        else:
+            parts = [torch.zeros((2, each), dtype=precision, device=device) for each in lengths]
+        self.tensors = dict(zip(self.names, parts, strict=True))
+        self.device = parts[0].device
+        self._devices = devices.among(parts[:1])
+        self._longest = max(lengths)
+        self.trainer: str | None = None
+        """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
         """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
-        self._spoiled: set[str] = set()
+        self._offer: Offer | None = None
 
     def weights(self, part: int) -> torch.Tensor:
-        return self.tensors[self._names[part]][0]
+        return self.tensors[self.names[part]][0]
+
+    # The training thread.
 
     def meet(self) -> None:
         """Comes whenever the trainer hands tensors to the thread that syncs, or takes them back."""
         for device in self._devices:
             device.meet()
 
-    def apply(
-        self, update: Update, in_scope: Callable[[str], bool], keeper: str | None = None
-    ) -> Outcome:
-        """`keeper` is this worker's name, if it keeps its own work through a sync it misses."""
-        turn, part = divmod(self.syncs, len(self._names))
-        headers = {
-            name: header if name in update.contributors else header._replace(weight=0.0)
-            for name, header in notes_of(update, Header).items()
-        }
-        claims = {name: header.claim for name, header in headers.items()}
-        self.memory = self.memory.heard(claims)
-        if not any(header.due for header in headers.values()):
-            return Outcome(None, headers, Verdict(self.memory))
-        verdict = judge(self.memory, part, claims, update.absent)
-        announce(verdict, f"Sync {self.syncs}")
-        self.memory = verdict.memory.among(staying(update))
-        if verdict.put_off:
-            return Outcome(None, headers, verdict)
-        self._name_spoiled({name for name, header in headers.items() if header.spoiled})
-        outcome = Outcome(self.syncs, headers, verdict)
-        if outcome.contributors and in_scope(self._names[part]):
-            total = self.rule.quantizer.rows_of(update.payload, self.rows).to(self.device)
-            synced, momentum = self.tensors[self._names[part]]
-            self.rule.rate = self.outer.get("outer_rate", 1.0)
-            self.rule.momentum = self.outer.get("outer_momentum", for_group(update.size))
-            still = self.padding[part] * all(headers[n].still for n in outcome.contributors)
-            with self.lock:
-                if keeper and keeper not in outcome.contributors and part not in self.missed:
-                    self.missed[part] = synced.to("cpu", copy=True)
-                self.rule.apply(synced, momentum, total, update.weight, turn, still)
-        self.syncs += 1
-        return outcome
+    def new_spare(self) -> torch.Tensor:
+        """Memory for a copy of any part's live weights, and later for their shift."""
+        with torch.inference_mode(False):  # Another thread will write it.
+            return memory.zeros([self._longest], torch.float32, self.device)
+
+    def copy_in(self, spare: torch.Tensor, part: int, dtype: torch.dtype) -> torch.Tensor:
+        """Where to copy the part's live weights, which `dtype` holds exactly."""
+        length = len(self.weights(part))
+        return spare.resize_(length).view(dtype if self.arrays else spare.dtype)[:length]
+
+    def check(self, part: int) -> bool:
+        """Whether what has been read of the part so far was sound. If not, a repair follows."""
+        with self.lock:
+            return self.seals.check(self.names[part])
 
     def take_missed(self, part: int) -> torch.Tensor:
         """How far the syncs that this worker missed have moved a part."""
@@ -114,16 +105,57 @@ class Synced:
             self.missed.pop(part, None)
             return self.weights(part).clone()
 
-    def state_dict(self) -> dict[str, Any]:
-        return {"syncs": self.syncs, "outer": dict(self.outer), "sizes": self.memory.plain()}
+    # The thread that syncs.
 
-    def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
-        self.syncs = state_dict["syncs"]
-        self.outer = dict(state_dict.get("outer", {}))
-        self.memory = Memory.of(len(self._names), state_dict.get("sizes"))
+    def offer(self, copy: torch.Tensor, spare: torch.Tensor) -> Offer | None:
+        """For the coming sync, from a `copy_in` that spare. None if the part is damaged."""
+        part = self.syncs % len(self.names)
+        weights, padding = self.weights(part), self.padding[part]
+        still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
+        if self.arrays:
+            rows = np.empty((self.rows, self.rule.quantizer.row_bytes), np.uint8)
+            rows[blocks_in(len(copy)) :] = 0
+            live = memory.array_of(copy)
+            _, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
+        else:
+            rows, size = self._offer_on_device(weights, copy, padding * still)
+        sound = self.seals.check(self.names[part])
+        self._offer = Offer(self.syncs, rows, size, still, spare) if sound else None
+        return self._offer
 
-    def _name_spoiled(self, names: set[str]) -> None:
-        """Once for a spell of such syncs."""
-        if new := ", ".join(sorted(names - self._spoiled)):
-            log.warning("Sync %d left out %s: the training was not finite.", self.syncs, new)
-        self._spoiled = names
+    def _offer_on_device(
+        self, weights: torch.Tensor, copy: torch.Tensor, still: list[slice]
+    ) -> tuple[Rows, float]:
+        """`copy` becomes the weights that the offer stands for."""
+        if (rows := self.rule.offer(weights, copy, self.rows)) is None:
+            return np.empty(0, np.uint8), math.inf
+        for each in still:
+            copy[each] = weights[each]
+        rows = rows.cpu()
+        return rows.numpy(), float(scales(rows).double().norm())
+
+    def _step(self, part: int, step: Step, outcome: Outcome) -> None:
+        """With a sampler, a trainer keeps its own work through a sync that it misses."""
+        counted = self.trainer in outcome.contributors
+        offer = self._offer if counted and self._offer and self._offer.sync == self.syncs else None
+        self._offer = None
+        if self.dealer and self.trainer and not counted and part not in self.missed:
+            self.missed[part] = self.weights(part).to("cpu", copy=True)
+        if not self.arrays:
+            sound = self._step_on_device(part, step, offer)
+        elif offer:
+            own = Own(offer.rows, self.padding[part] * offer.still, offer.spare.numpy())
+            sound = self._step_array(part, step, own)
+        else:
+            sound = self._step_array(part, step, None)
+        if offer and sound:
+            offer.shift = offer.spare
+
+    def _step_on_device(self, part: int, step: Step, offer: Offer | None) -> bool:
+        name, outer = self.names[part], Rule(step.bits, step.rate, step.momentum)
+        total = outer.quantizer.rows_of(step.total, self.rows).to(self.device)
+        sound, (weights, momentum) = self.seals.check(name), self.tensors[name]
+        outer.apply(weights, momentum, total, step.weight, step.turn, list(step.still))
+        if offer:
+            rule.shift(weights, offer.spare)
+        return sound

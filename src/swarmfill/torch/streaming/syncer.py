@@ -23,9 +23,8 @@ from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.verdict import History, Offered
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.streaming import rule
 from swarmfill.torch.streaming.pace import Pace
-from swarmfill.torch.streaming.synced import Synced
+from swarmfill.torch.streaming.synced import Offer, Synced
 from swarmfill.worker import api, blame
 from swarmfill.worker.leases import Lease
 
@@ -52,14 +51,13 @@ class Work(NamedTuple):
 
 @dataclass
 class _Staged:
-    base: torch.Tensor
+    copy: torch.Tensor
+    spare: torch.Tensor
     work: Work
     reached: int
     """How many batches of the lease the trainer had been through."""
-    offer: torch.Tensor | None = None
+    offer: Offer | None = None
     encoded: bool = False
-    still: bool = False
-    size: float = 0.0
 
 
 @dataclass
@@ -136,6 +134,11 @@ class Syncer(Delegate):
                 self._pace.stepped(time.monotonic(), timed=False)
                 self._wait(lambda: self.lease != Lease())
 
+    def await_sound(self) -> None:
+        """Until the parts that were found damaged have been repaired."""
+        with self._changed:
+            self._wait(lambda: not self._synced.seals.broken)
+
     def tell(self, header: Header, resting: bool) -> None:
         """Comes before `stage`, so that no offer holds a batch that has yet to be reported."""
         with self._changed:
@@ -153,11 +156,11 @@ class Syncer(Delegate):
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
             return [sync for sync in range(coming, end) if sync not in self._staged]
 
-    def stage(self, sync: int, base: torch.Tensor, work: Work) -> bool:
-        """`base` is a float32 copy of the part, and comes back as its shift. False if too late."""
+    def stage(self, sync: int, copy: torch.Tensor, spare: torch.Tensor, work: Work) -> bool:
+        """The part's `copy` lies in `spare`, which comes back as its shift. False if too late."""
         with self._changed:
             if in_time := sync >= self._news.syncs and not self._outsized:
-                self._staged[sync] = _Staged(base, work, self._header.report.reached)
+                self._staged[sync] = _Staged(copy, spare, work, self._header.report.reached)
             return in_time
 
     def give_up_lease(self, ruined: bool) -> None:
@@ -202,16 +205,15 @@ class Syncer(Delegate):
 
     # Its own thread.
 
-    def applied(self, outcome: Outcome, finished: bool) -> None:
+    def applied(self, outcome: Outcome) -> None:
         """Comes at the end of `apply`."""
         shift, verdict, name = None, outcome.verdict, self._core.name
         if (sync := outcome.sync) is not None:
             with self._changed:
                 staged = self._staged.get(sync)
-            if staged and staged.offer is not None and name in outcome.contributors:
-                part = self._schedule.part(sync)
-                shift = rule.shift(self._synced.weights(part), staged.base)
-                self._history.counted(part, staged.size, name in verdict.vouched)
+            if staged and (offer := staged.offer) and name in outcome.contributors:
+                shift, part = offer.shift, self._schedule.part(sync)
+                self._history.counted(part, offer.size, name in verdict.vouched)
         self._core._tell_overdue(other for other, each in outcome.headers.items() if each.hung)
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
@@ -229,7 +231,7 @@ class Syncer(Delegate):
                 self._staged.clear()
                 self._outsized = self._news.held = True
             self._take_hand()
-            self._news.finished |= finished
+            self._news.finished |= outcome.finished
             self._changed.notify_all()
 
     def _take_hand(self) -> None:
@@ -282,18 +284,18 @@ class Syncer(Delegate):
             last = self._resting
         offer, part = None, self._schedule.part(sync)
         claim = self._history.claim(part, None)
-        if staged and self._core.ranked:
-            offer = self._offer(sync, staged)
+        if staged and self._core.ranked and (made := self._offer(staged)):
+            offer = made.rows if math.isfinite(made.size) else None
             header = header._replace(spoiled=offer is None)
             if offer is None:
                 self.give_up_lease(ruined=True)
             else:
                 work = staged.work
-                claim = self._history.claim(part, Offered(staged.size, work.moves), work.mark)
-                if staged.size and self._synced.memory.holds(self._core.name):
+                claim = self._history.claim(part, Offered(made.size, work.moves), work.mark)
+                if made.size and self._synced.memory.holds(self._core.name):
                     offer = None  # With it, each sum would have to be made twice.
                 else:
-                    header = header._replace(weight=self._weight(work), still=staged.still)
+                    header = header._replace(weight=self._weight(work), still=made.still)
         header = header._replace(
             claim=claim._replace(
                 sent=offer is not None,
@@ -306,10 +308,9 @@ class Syncer(Delegate):
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
         if offer is None and self._sets_length:
-            shape = self._synced.rows, self._synced.rule.quantizer.row_bytes
-            offer = torch.zeros(shape, dtype=torch.uint8, device="cpu")
-        rows, note = None if offer is None else offer.numpy(), msgspec.msgpack.encode(header)
-        if self._core.commit(rows, header.weight or NO_WEIGHT, note=note).used:
+            offer = np.zeros(self._synced.update_bytes, np.uint8)
+        note = msgspec.msgpack.encode(header)
+        if self._core.commit(offer, header.weight or NO_WEIGHT, note=note).used:
             self._sets_length = False
 
     def _weight(self, work: Work) -> float:
@@ -317,18 +318,12 @@ class Syncer(Delegate):
         count for less than a fast one's. With a sampler, each counts the same."""
         return work.weight * (self._schedule.inner_steps / work.steps if self.lease else 1)
 
-    def _offer(self, sync: int, staged: _Staged) -> torch.Tensor | None:
-        """Made once, since it changes the copy, and sent until the sync has happened."""
+    def _offer(self, staged: _Staged) -> Offer | None:
+        """Made once, and sent until the sync has happened. None while any part is damaged, since
+        the model may have been trained with that."""
         if not staged.encoded:
-            part, base = self._schedule.part(sync), staged.base
-            weights, rows = self._synced.weights(part), self._synced.padding[part]
-            staged.still = all(torch.equal(base[each], weights[each].float()) for each in rows)
-            offer = self._synced.rule.offer(weights, base, self._synced.rows)
-            for each in rows * staged.still:
-                base[each] = weights[each]
-            staged.offer, staged.encoded = None if offer is None else offer.cpu(), True
-            staged.size = 0.0 if staged.offer is None else _size_of(staged.offer.numpy())
-        return staged.offer
+            staged.offer, staged.encoded = self._synced.offer(staged.copy, staged.spare), True
+        return None if self._synced.seals.broken else staged.offer
 
     def _steps_left(self) -> int:
         """A trainer that is behind skips ahead to the last sync with its present step."""
@@ -338,10 +333,3 @@ class Syncer(Delegate):
     def _absent_s(self, now: float) -> float:
         missed = self._schedule.step_after(self._news.syncs) - self._step
         return self._pace.busy_s(now) if missed >= self._schedule.inner_steps else 0.0
-
-
-def _size_of(rows: np.ndarray) -> float:
-    """The norm of an offer's scales. It follows the offer's own, and reads a value in 64."""
-    bfloat16 = np.ndarray(len(rows), np.uint16, rows, strides=rows.strides[:1])
-    scales = np.left_shift(bfloat16, 16, dtype=np.uint32).view(np.float32)
-    return math.sqrt(np.einsum("i,i", scales, scales, dtype=np.float64))

@@ -1,0 +1,26 @@
+"""Reads what the workers said in a step of the group, under either DiLoCo."""
+
+from __future__ import annotations
+
+from typing import TypeVar
+
+import msgspec
+
+from swarmfill.errors import ProtocolError
+from swarmfill.worker.results import Update
+
+T = TypeVar("T")
+
+
+def notes_of(update: Update, kind: type[T]) -> dict[str, T]:
+    """By name, what the delegates said in this step."""
+    names = (*update.contributors, *update.nonfinite)
+    ranks = (*update.ranks, *update.nonfinite_ranks)
+    try:
+        return {
+            name: msgspec.msgpack.decode(update.notes[rank], type=kind)
+            for name, rank in zip(names, ranks, strict=False)
+            if rank in update.notes
+        }
+    except msgspec.DecodeError as error:
+        raise ProtocolError(f"a member's note is not this adapter's: {error}") from None

@@ -1,0 +1,14 @@
+"""Memory for the large arrays that the library itself keeps."""
+
+from __future__ import annotations
+
+import contextlib
+import mmap
+
+
+def zeroed(size_bytes: int) -> mmap.mmap:
+    """Private pages, which take neither time nor memory until they are written."""
+    pages = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
+        pages.madvise(mmap.MADV_HUGEPAGE)
+    return pages
