@@ -46,14 +46,6 @@ def trust_the_claim(join, touches, advance=Rolling.advance):
     return (yield from advance(join, touches))
 
 
-def hash_as_it_lands(join, check=Rolling.check):
-    """What makes a kept root tempting."""
-    ledger = join._ledger
-    current = [bundle for bundle, step in ledger.held.items() if step <= ledger.step]
-    join._ours |= join._target.roots(None, [each for each in current if each not in join._ours])
-    return (yield from check(join))
-
-
 RULES = {
     "a joiner waits for a part that the update touches": (
         steps_overtake_a_join,
@@ -67,7 +59,7 @@ RULES = {
     ),
     "a program's own claim keeps no root": (
         the_claim_is_wrong_while_workers_join,
-        [(Rolling, "advance", trust_the_claim), (Rolling, "check", hash_as_it_lands)],
+        [(Rolling, "advance", trust_the_claim)],
         "promise [13]",
     ),
 }

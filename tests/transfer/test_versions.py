@@ -1,4 +1,4 @@
-"""A bundle keeps its version until an update touches it, and so do its locks, copies and hashes."""
+"""A bundle keeps its version until an update touches it, and so do its locks and copies."""
 
 import socket
 import threading
@@ -9,7 +9,6 @@ import pytest
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper
-from swarmfill.transfer.digests import Digests
 from swarmfill.transfer.division import COMMON, Shape, divided
 from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.serve import ipc, shared
@@ -23,15 +22,15 @@ PARTS = 3
 class Bench:
     """A keeper at step 5 of three parts. It is also their capture, and their store."""
 
-    def __init__(self, digests=None):
+    def __init__(self):
         state = {f"p{n}": np.full(1 << 18, n, np.float32) for n in range(PARTS)}
         tree = Tree(state, parts={name: name for name in state})
         self.describe, self._store = tree.capture().describe, HostStore(tree.capture().buffers())
         self.shape = divided(self.describe().tensors, tree.parts).shape
         self.channel, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.channel.settimeout(30)
-        self.keeper = Keeper(theirs, parts=tree.parts, digests=digests)
-        self.reading, self.free, self.scanned = threading.Event(), threading.Event(), []
+        self.keeper = Keeper(theirs, parts=tree.parts)
+        self.reading, self.free = threading.Event(), threading.Event()
         self.free.set()
         self.step, self.versions = 5, Versions(self.shape.layout, (5, 2, 3, 5))
         self.keeper.publish(5, self, versions=self.versions)
@@ -43,7 +42,6 @@ class Bench:
     def scan(self, ranges, copies=None):
         self.reading.set()
         assert self.free.wait(30)
-        self.scanned += (each.places for each in ranges if each.size and not copies)
         return self._store.scan(ranges, copies)
 
     def hear(self, *kinds):
@@ -66,15 +64,10 @@ class Bench:
         self.step, self.versions = self.step + 1, self.versions.after(self.step + 1, touched)
         self.keeper.publish(self.step, self, versions=self.versions)
 
-    def roots(self, serial):
-        watch = ipc.Watch(serial, b"j", 0, False, self.shape.layout, tuple(range(PARTS + 1)))
-        shared.send(self.channel, ipc.Reads((watch,)))
-        return self.hear(ipc.Rooted)
-
 
 @pytest.fixture
 def bench():
-    yield (bench := Bench(Digests()))
+    yield (bench := Bench())
     bench.free.set()
     bench.keeper.close()
     bench.channel.close()
@@ -135,14 +128,6 @@ def test_a_step_that_has_passed_is_served_until_its_part_is_touched(bench):
 def test_shards_of_another_bundle_than_the_order_names_are_refused(bench):
     bench.order(3, 4, claimed=1)
     assert bench.copied_at() is None
-
-
-def test_a_witness_hashes_a_part_once_in_each_version(bench):
-    first = bench.roots(1)
-    assert len(bench.scanned) == PARTS
-    bench.take_step(2)
-    second = bench.hear(ipc.Rooted)
-    assert (second.step, second.roots) == (6, first.roots) and bench.scanned[PARTS:] == [(1,)]
 
 
 def test_a_joiner_waits_only_for_a_part_that_the_update_touches():

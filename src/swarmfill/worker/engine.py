@@ -28,7 +28,6 @@ from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
-from swarmfill.transfer.digests import Digests
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.versions import UNVERSIONED
@@ -89,7 +88,7 @@ class Engine:
         self._wall = Wall()
         if unparted := getattr(state, "unparted", ""):
             log.info(_ONE_PART, unparted)
-        self._versioning, self._digests = Versioning(state), Digests()
+        self._versioning = Versioning(state)
         self._kept_versions = UNVERSIONED
         self._pulls = Pulls(unparted, self._account, self._versioning)
         self._sources: tuple[str, ...] = ()
@@ -127,7 +126,6 @@ class Engine:
                 config.snapshot_budget_bytes,
                 lambda active: self.sidecar.tell(events.Freezing(active)),
                 self._parts,
-                self._digests if self._versioning.exact else None,
             )
             stack.callback(self._keeper.close)
             self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
@@ -383,7 +381,6 @@ class Engine:
         self._torn &= not whole
         if whole:
             self._versioning.loaded(self._kept_step, self._kept_versions)
-            self._digests.clear()
         return whole
 
     def _undo_repair(self, error: BaseException) -> None:
@@ -469,7 +466,6 @@ class Engine:
         self._follow(run, step, sources, state_bytes)
         self._backup.before_write(self._state)
         self._versioning.unloaded()
-        self._digests.clear()
         self._torn = self._repairing = True
 
     def _follow(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:

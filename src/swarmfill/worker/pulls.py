@@ -25,6 +25,8 @@ class Pulls:
         self._account, self._setbacks = account, Setbacks(unparted)
         self.parts = 1
         """How many the last pull rolled."""
+        self.hashes: dict[int, bytes] = {}
+        """By bundle: the block hashes that the last pull verified, so that none is taken twice."""
         self._rolling: Drive[Rolling] | None = None
 
     @property
@@ -47,6 +49,7 @@ class Pulls:
             on_progress(progress)
 
         parts, self.parts, intact = parts_of(state) if may_roll else None, 1, pull.intact
+        self.hashes = {}
         own = self._versioning.at(pull.min_step)
         while parts and (shunned := self._setbacks.begin()) is not None:
             self._rolling = drive = puller.roll(
@@ -84,12 +87,13 @@ class Pulls:
                 return drive.run(drive.join.advance(touches))
             if isinstance(effect, effects.Fetch):
                 drive.run(drive.join.fetch())
-            elif passed := drive.run(drive.join.check()):
-                self._account.pulled = passed.pulled
+            elif passed := drive.run(drive.join.check(effect.table)):
+                self._account.pulled, self.hashes = passed.pulled, drive.join.hashes
                 self._versioning.loaded(passed.step, passed.pulled.versions)
                 self._setbacks.passed()
                 self.end()
-                return effects.Checked(passed.applied, passed.pulled.witnesses, passed.alone)
+                witnesses = passed.pulled.witnesses
+                return effects.Checked(passed.applied, witnesses, passed.alone, passed.logged)
         except Restart as restart:
             return self._spoiled(restart)
         return None

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import mmap
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, NamedTuple, cast
 
 from swarmfill.group.events import Freezing, Stepped
@@ -12,7 +12,7 @@ from swarmfill.lab.simulator.shards import Cut, cut_of
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.agenda import Agenda, Window
-from swarmfill.transfer.serve.reader import Reader
+from swarmfill.transfer.serve.reader import Damaged, Reader
 from swarmfill.transfer.versions import Tracker, Versions
 
 if TYPE_CHECKING:
@@ -203,12 +203,18 @@ class Keeper:
 
     def _root(self, serial: int, step: int, cut: Cut, bundles: list[int]) -> _Reading:
         state = self._worker.state
-        roots = cut.roots(state, bundles)
+        roots, seals = cut.roots(state, bundles), self._worker.seals
+        if seals and cut is not self._whole and (sealed := seals.roots):
+            roots = {bundle: sealed[bundle] for bundle in bundles}
+        if refusal := self._refusal(serial, None if cut is self._whole else ()):
+            return refusal
         if cut is self._whole and len(roots) > 1:
             self._world.roots[whole_root(roots)] = model.root_of(state)
         return _Reading(_READ_S, ipc.Rooted(serial, step, cut.shape.layout, roots))
 
     def _describe(self, read: ipc.Describe, window: Window) -> _Reading:
+        if refusal := self._refusal(read.serial, [COMMON]):
+            return refusal
         description = model.root_of((self._worker.state[COMMON], self._worker.step))
         layout = (self._whole if read.whole else self._own).shape.layout
         described = ipc.Described(
@@ -220,12 +226,21 @@ class Keeper:
         """A slot gets the shard's bits and a receipt, which are checked as it is sent."""
         cut, shard, step = self._cut(copy.layout), copy.shards[at], window.version(copy)
         shape, bits = cut.shape, cut.read(self._worker.state, shard)
+        if refusal := self._refusal(copy.serial, [copy.bundle] * (cut is not self._whole)):
+            return refusal
         receipt = self._world.checker.parts.given(self._worker, shape, shard, step)
         content, start = bits + receipt, copy.slots[at] * shape.shard_bytes
         cast(memoryview, self._memory)[start : start + len(content)] = content
         copied = ipc.Copied(step, ((copy.serial, shard, shape.sizes[shard], bits),))
         took_s = self._world.job.freeze_s / len(shape.sizes) if cut is self._whole else _READ_S
         return _Reading(took_s, copied, None, copy)
+
+    def _refusal(self, serial: int, bundles: Sequence[int] | None) -> _Reading | None:
+        """Unless these, or all, are as they were sealed."""
+        if not (seals := self._worker.seals) or (not seals.broken and seals.verify(bundles)):
+            return None
+        self._send(ipc.Unreadable(str(Damaged())))
+        return _Reading(_READ_S, ipc.Missed(serial))
 
     def _cut(self, layout: bytes) -> Cut:
         return self._whole if layout == self._whole.shape.layout else self._own

@@ -10,6 +10,7 @@ from swarmfill.group import events
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.puller import Puller
 from swarmfill.lab.simulator.target import Target
+from swarmfill.roots import Table
 from swarmfill.transfer.fetch.join import Calls, Restart, Task
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import Terms
@@ -45,6 +46,7 @@ class Pulls:
         self.rolling: Rolling | None = None
         self.pulled: Pulled | None = None
         """The last that ended well."""
+        self.hashes: dict[int, bytes] = {}
         self.target: Target | None = None
         """Of the pull under way."""
 
@@ -68,8 +70,8 @@ class Pulls:
                 case effects.Scope(stepped=stepped), Rolling() as rolling:
                     touched = model.claimed(self._world.job, stepped.payload)
                     return (yield from rolling.advance(map(str, touched) if touched else None))
-                case effects.Check(), Rolling() as rolling:
-                    return (yield from self._check(rolling))
+                case effects.Check(table=table), Rolling() as rolling:
+                    return (yield from self._check(rolling, table))
             return effects.Spoiled("the pull has ended")
         except Restart as restart:
             return self._spoiled(restart)
@@ -84,6 +86,7 @@ class Pulls:
         world.trace(worker.name, "pulls")
         self.release()
         terms, reuse = self._open(pull.run, pull.sources, pull.min_step), bool(worker.state)
+        self.hashes = {}
         own = worker.keeper.tracker.at(pull.min_step)
         while world.job.part_bytes and (shunned := self.setbacks.begin()) is not None:
             self.target = Target(world, worker, whole=False)
@@ -100,13 +103,14 @@ class Pulls:
         self._loaded(pulled, pulled.step)
         return effects.Loaded(pulled.run, pulled.step, world.roots[pulled.root], pulled.witnesses)
 
-    def _check(self, rolling: Rolling) -> Task[effects.Checked | None]:
-        if not (passed := (yield from rolling.check())):
+    def _check(self, rolling: Rolling, table: Table) -> Task[effects.Checked | None]:
+        if not (passed := (yield from rolling.check(table))):
             return None
+        self.hashes = rolling.hashes
         self.setbacks.passed()
         self._world.checker.parts.checked(self._worker)
         self._loaded(passed.pulled, self._worker.life.step)
-        return effects.Checked(passed.applied, passed.pulled.witnesses, passed.alone)
+        return effects.Checked(passed.applied, passed.pulled.witnesses, passed.alone, passed.logged)
 
     def _loaded(self, pulled: Pulled, step: int) -> None:
         worker, target, self.pulled = self._worker, self.target, pulled

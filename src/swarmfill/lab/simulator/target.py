@@ -81,6 +81,7 @@ class Target:
         self._opened: Outline | None = None
         """Until its first sink is made."""
         self._begun = False
+        self.hashes: dict[int, bytes] = {}
         self.hashed: model.Blocks = ()
         """What was compared with the group's state. A bit may have flipped since."""
 
@@ -123,7 +124,8 @@ class Target:
         state = self._with_common(outline) if outline else self._holder.state
         earlier = enumerate(state if self._whole else self.hashed or state)
         self.hashed = tuple(state[at] if at in of else each for at, each in earlier)
-        return self._cut.roots(state, of)
+        self.hashes |= (roots := self._cut.roots(state, of))
+        return roots
 
     def is_ruined(self, outline: Outline) -> bool:
         return False

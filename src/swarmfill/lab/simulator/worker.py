@@ -15,6 +15,7 @@ from swarmfill.lab.simulator.model import PIPE_S
 from swarmfill.lab.simulator.pulls import Pulls
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.lab.simulator.timeline import Lane
+from swarmfill.roots import Seals
 from swarmfill.transfer.division import COMMON
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
@@ -49,6 +50,7 @@ class Worker:
         self.sidecar = Sidecar(
             world, host, neighbors, self._noticed, lambda each: self.keeper.tell(each)
         )
+        self.seals: Seals | None = None
         self.keeper: Keeper = Keeper(world, self)
         self.life = Life(host.wanted_size, host.name, host.stable)
         self.state: model.Blocks = world.job.first_state if founding_size else ()

@@ -73,6 +73,9 @@ class Outline(NamedTuple):
 class Target(Protocol):
     """The state that is being loaded. Its methods may take long."""
 
+    hashes: dict[int, bytes]
+    """Of each bundle's blocks, when its root was last taken."""
+
     def guess(self, whole: bool) -> Shape | None:
         """Its own, which is likely to be the group's."""
 

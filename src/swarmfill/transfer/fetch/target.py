@@ -66,6 +66,7 @@ class StateTarget:
         self._state = state
         self._uploader: Uploader | None = None
         self._parts = parts_of(state)
+        self.hashes: dict[int, bytes] = {}
 
     def guess(self, whole: bool) -> Shape | None:
         prepare = getattr(self._state, "prepare", None)
@@ -144,7 +145,9 @@ class StateTarget:
         description = self._described(outline) if outline else capture.describe()
         if description.tensors != division.tensors:
             raise Restart("the layout has changed")
-        return Hashing(division, store_of(capture), description.values, of).run()
+        hashing = Hashing(division, store_of(capture), description.values, of)
+        self.hashes |= (hashes := hashing.hashes())
+        return {bundle: hashing.root(bundle, each) for bundle, each in hashes.items()}
 
     def arrangement(self) -> bytes:
         return arrangement_of(self._state.capture())

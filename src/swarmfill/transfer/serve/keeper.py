@@ -19,10 +19,9 @@ from typing import NamedTuple
 from swarmfill import shortage
 from swarmfill.state.layout import Capture
 from swarmfill.state.parts import Parts
-from swarmfill.transfer.digests import Digests
 from swarmfill.transfer.serve import ipc, shared
 from swarmfill.transfer.serve.agenda import Agenda, Window
-from swarmfill.transfer.serve.reader import Layouts, Reader
+from swarmfill.transfer.serve.reader import Damaged, Guard, Layouts, Reader
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 log = logging.getLogger(__name__)
@@ -59,14 +58,13 @@ class Keeper:
         budget_bytes: int | None = None,
         on_freezing: Callable[[bool], None] = lambda _: None,
         parts: Parts | None = None,
-        digests: Digests | None = None,
+        guard: Guard | None = None,
     ) -> None:
-        """With `digests`, a bundle is hashed for witnesses only once in each version."""
         self.max_pause_s = 0.0
         """The longest total time for which serving one join blocked `changing`."""
         self._channel, self._on_freezing = channel, on_freezing
         self._layouts = Layouts(channel, parts, budget_bytes)
-        self._digests = digests
+        self._guard = guard
         self._lock, self._agenda = threading.Condition(), Agenda()
         self.watches_size = True
         """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
@@ -106,7 +104,9 @@ class Keeper:
             self._publications += 1
             looks = self.watches_size and self._publications.bit_count() == 1
             self._sized = bool(self._layouts.latest) and not looks
-            agenda.open(Window(Reader(step, capture, self._layouts, versions), versions))
+            agenda.open(
+                Window(Reader(step, capture, self._layouts, versions, self._guard), versions)
+            )
             self._lock.notify_all()
 
     @contextlib.contextmanager
@@ -243,7 +243,8 @@ class Keeper:
             try:
                 ended = job.work() or ()
             except Exception as error:
-                log.exception("Could not read the state")
+                if not isinstance(error, Damaged):  # The trainer reports that, and repairs it.
+                    log.exception("Could not read the state")
                 shared.send(self._channel, ipc.Unreadable(str(error)[:400]))
                 ended = self._miss(job.serials)
             with self._lock:
@@ -288,7 +289,7 @@ class Keeper:
         yields = (
             self._interruptions < _INTERRUPTIONS and window.reader.step not in self._agenda.stay
         )
-        done = window.reader.witness(wanted, yields, self._digests)
+        done = window.reader.witness(wanted, yields)
         self._interruptions = self._interruptions * yields + (not done)
 
 

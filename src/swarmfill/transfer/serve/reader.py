@@ -10,15 +10,14 @@ import threading
 import time
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 
 from swarmfill.bulk import blocks
 from swarmfill.state.layout import Capture, Tensor, arrangement_of, is_swapped
 from swarmfill.state.parts import Parts
-from swarmfill.state.store import Scan, Store, own_store
-from swarmfill.transfer.digests import Digests
+from swarmfill.state.store import Range, Scan, Store, own_store
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
 from swarmfill.transfer.serve import ipc, pool, shared
 from swarmfill.transfer.store import store_of
@@ -30,6 +29,22 @@ _ROOT_BYTES = 24
 _LOOK_AGAIN_S = 0.01
 
 T = TypeVar("T")
+
+
+class Guard(Protocol):
+    """What a worker's `Seals` are to a donor: each bundle's hashes from when it was written."""
+
+    @property
+    def roots(self) -> dict[int, bytes]: ...
+    @property
+    def broken(self) -> frozenset[int]: ...
+    def verify(self, bundles: Iterable[int] | None = None) -> bool: ...
+    def check_shard(self, bundle: int, block: int, hashes: bytes) -> bool: ...
+
+
+class Damaged(Exception):
+    def __str__(self) -> str:
+        return "a part of it has changed with no update"
 
 
 class Layout:
@@ -110,8 +125,14 @@ class Reader:
     """
 
     def __init__(
-        self, step: int, capture: Capture, layouts: Layouts, versions: Versions = UNVERSIONED
+        self,
+        step: int,
+        capture: Capture,
+        layouts: Layouts,
+        versions: Versions = UNVERSIONED,
+        guard: Guard | None = None,
     ) -> None:
+        self._guard = guard
         self.step, self.capture, self._layouts, self._versions = step, capture, layouts, versions
         self._lock = threading.Lock()
         self._store: Store | None = None
@@ -175,6 +196,7 @@ class Reader:
             return []
         by_version: dict[int, list[tuple[int, int, int, bytes]]] = {}
         for (copy, at), span, own in zip(places, spans, hashes, strict=True):
+            self._require_sealed(copy, span, own)
             version = self._versions.of(copy.layout, copy.bundle, self.step)
             by_version.setdefault(version, []).append((copy.serial, copy.shards[at], span[2], own))
         for version, shards in by_version.items():
@@ -186,6 +208,7 @@ class Reader:
         whole = self.layout.whole
         if not isinstance(read, ipc.Describe):
             roots = self._unswapped(lambda: self._hashing(whole, (COMMON, WHOLE)).run())
+            self._require_sound(None)
             self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots))
         elif division := whole if read.whole else self.layout.parted:
             encoded = msgspec.msgpack.encode(self.capture.describe())
@@ -193,23 +216,30 @@ class Reader:
             packed = zlib.compress(encoded, 1 if len(encoded) < 16 << 20 else 0)
             if common := memoryview(bytearray(division.bundles[COMMON].nbytes)):
                 self.store.scan([division.whole(COMMON)], [common]).run(1)
+            self._require_sound([COMMON])
             found = division.shape.layout, len(packed), self._versions
             described = ipc.Described(read.serial, self.step, *found)
             shared.share(self._layouts.channel, described, 0, b"".join([packed, common]))
         else:
             self._send(ipc.Missed(read.serial))
 
-    def witness(
-        self, wanted: Mapping[ipc.Watch, list[int]], yields: bool, digests: Digests | None
-    ) -> bool:
+    def witness(self, wanted: Mapping[ipc.Watch, list[int]], yields: bool) -> bool:
         """The watches are of one layout. False if it gave way."""
-        layout, roots = next(iter(wanted)).layout, dict[int, bytes]()
-        if division := self.layout.divisions.get(layout):
-            bundles = {each for own in wanted.values() for each in own}
-            digests = digests if layout == self._versions.layout else None
-            roots = self._roots(division, bundles, next(iter(wanted)), yields, digests or Digests())
-            if not roots:
+        first, roots = next(iter(wanted)), dict[int, bytes]()
+        layout = first.layout
+        if self._guard and layout == self._versions.layout and (sealed := self._guard.roots):
+            self._require_sound(())
+            roots = sealed
+        elif division := self.layout.divisions.get(layout):
+
+            def read() -> dict[int, bytes]:
+                hashing = self._hashing(division, set().union(*wanted.values()))
+                with self._scanning(hashing.scan, first, yields):
+                    return hashing.run()
+
+            if not (roots := self._unswapped(read)):
                 return False
+            self._require_sound(None)
         arrangement = arrangement_of(self.capture)
         for watch, asked in wanted.items():
             for batch in ipc.batches(asked, [_ROOT_BYTES] * len(asked)):
@@ -217,26 +247,20 @@ class Reader:
                 self._send(ipc.Rooted(watch.serial, self.step, layout, own, arrangement))
         return True
 
-    def _roots(
-        self, division: Division, of: set[int], read: ipc.Read, yields: bool, digests: Digests
-    ) -> dict[int, bytes]:
-        """It hashes only the bundles that `digests` lacks. Empty if it gave way."""
-        layout, known = division.shape.layout, (b for b in of if b < len(division.bundles))
-        versions = {bundle: self._versions.of(layout, bundle, self.step) for bundle in known}
-        hashes = {bundle: digests.get(layout, bundle, at) for bundle, at in versions.items()}
-        lacking = [bundle for bundle, own in hashes.items() if own is None]
+    def _require_sound(self, bundles: Iterable[int] | None) -> None:
+        """Checks these, or all, against their seals. Call it after the read that it vouches for."""
+        if (guard := self._guard) and (
+            guard.broken or (bundles != () and not guard.verify(bundles))
+        ):
+            raise Damaged
 
-        def scan() -> tuple[Hashing, dict[int, bytes]]:
-            hashing = self._hashing(division, lacking)
-            with self._scanning(hashing.scan, read, yields):
-                return hashing, hashing.hashes()
-
-        hashing, fresh = self._unswapped(scan)
-        if len(fresh) < len(lacking):
-            return {}
-        for bundle, own in fresh.items():
-            digests.put(layout, bundle, versions[bundle], own)
-        return {b: hashing.root(b, fresh[b] if own is None else own) for b, own in hashes.items()}
+    def _require_sealed(self, copy: ipc.Copy, span: Range, hashes: bytes) -> None:
+        """The copy was hashed as it was made, so this reads nothing. A shard of the state taken
+        whole has other blocks, and its puller compares them with a root that has been checked."""
+        guard, block = self._guard, span.start // blocks.BLOCK_BYTES
+        if guard and copy.layout == self._versions.layout and not is_swapped(self.capture):
+            guard.check_shard(copy.bundle, block, hashes)
+        self._require_sound(())
 
     def _unswapped(self, read: Callable[[], T]) -> T:
         """A loop that has swapped other values in will have undone that when the step ends."""

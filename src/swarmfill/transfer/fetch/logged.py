@@ -1,0 +1,48 @@
+"""Checks each bundle against the root that the log holds for it, as soon as both are there. Pure.
+
+The log's roots were computed by the members when they wrote those bundles. So one donor is enough,
+and nobody hashes anything for the joiner.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+
+from swarmfill.roots import Table
+from swarmfill.transfer.division import COMMON
+from swarmfill.transfer.fetch.check import Faults, Remedies
+from swarmfill.transfer.fetch.ledger import Ledger
+
+
+class LogCheck:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger, self._remedies = ledger, Remedies()
+        self.wrong: set[int] = set()
+        """The bundles that the log has contradicted, and that have yet to be fetched again."""
+        self._matched: set[int] = set()
+        """Those that have had their logged root since they came."""
+        self._own: set[int] = set()
+        """Those that have gone wrong after that, which no donor can be blamed for."""
+
+    def judge(self, table: Table, ours: Mapping[int, bytes], complete: bool) -> Faults | None:
+        """`ours` are roots at the joiner's step. Wrong parts are given only once the state is
+        `complete`, since a second sink would cut off the bundles that are on their way."""
+        ledger, step = self._ledger, min(table.step, self._ledger.step)
+        logged = {
+            bundle: root
+            for bundle in ours
+            if ledger.versions[bundle] <= step and (root := table.root_at(bundle, step))
+        }
+        found = {bundle for bundle, root in logged.items() if root != ours[bundle]}
+        self._own |= found & self._matched
+        self.wrong |= found
+        self._matched = (self._matched | logged.keys()) - self.wrong
+        if not (self.wrong and (complete or COMMON in self.wrong)):
+            return None
+        wrong, self.wrong = self.wrong, set()
+        donors = {name for bundle in wrong - self._own for name in ledger.sources[bundle]}
+        return Faults(wrong, donors, wrong & self._own, self._remedies.choose(wrong, self._own))
+
+    def has_passed(self, table: Table, ours: Mapping[int, bytes]) -> bool:
+        """Every bundle has the root that the log holds for the joiner's step."""
+        return self._ledger.landed and table.differing(self._ledger.step, ours) == set()
