@@ -204,9 +204,11 @@ class Puller:
         finally:
             self.end()
 
-    def describe(self, min_step: int) -> Describing:
+    def describe(self, min_step: int, describer: str | None = None) -> Describing:
         """Does not wait. Its `outline` comes by itself, until `end`."""
-        return self._start(Describing, None, Calls(), min_step).join
+        asking = self._start(Describing, None, Calls(), min_step).join
+        asking.describer = describer
+        return asking
 
     def _dial(self, address: str) -> Line:
         return self._dialer.dial(address, single=address == self._terms.authority)

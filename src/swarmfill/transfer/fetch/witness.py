@@ -60,6 +60,9 @@ class Witnessing(Join):
 class Describing(Join):
     """Asks a juror for its description. It needs only ticks, so that nobody waits for it."""
 
+    describer: str | None = None
+    """The name of the only member to ask, if a juror will not do."""
+
     def __init__(
         self, terms: Terms, dial: Callable[[str], Line], target: Target, calls: Calls, now: float
     ) -> None:
@@ -78,4 +81,4 @@ class Describing(Join):
             super().tick(now)
 
     def _may_describe(self, member: Member) -> bool:
-        return member.name in self.roster.jurors
+        return member.name in ((self.describer,) if self.describer else self.roster.jurors)

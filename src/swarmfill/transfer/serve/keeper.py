@@ -124,6 +124,11 @@ class Keeper:
         yield
         self._apply_s = time.monotonic() - began
 
+    def pause(self) -> None:
+        """Like `changing`, for a state that will be published again unchanged, at the same step."""
+        if window := self._agenda.window:
+            self._end_window(window.reader.step)
+
     def withdraw(self) -> None:
         """The state is suspect: gives up every copy, and serves nothing until `publish`."""
         shared.send(self._channel, ipc.Withdrawn())
