@@ -62,8 +62,9 @@ def test_one_donor_and_the_log_are_enough(rig, donors):
     assert passed.logged and passed.pulled.witnesses == ("w8", "w9") and same(ours, state_at())
 
 
-def test_a_part_that_the_log_contradicts_comes_from_another_donor(rig, donors):
-    members = donors(flipped(state_at(), *range(len(PARTS))), state_at())
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_part_that_the_log_contradicts_comes_from_another_donor(rig, donors, order):
+    members = donors(*[flipped(state_at(), *range(len(PARTS))), state_at()][::order])
     passed = roll(rig, members, ours := blank(state_at()), table_of(state_at()))
     assert passed.logged and same(ours, state_at())
 

@@ -23,6 +23,8 @@ class LogCheck:
         """Those that have had their logged root since they came."""
         self._own: set[int] = set()
         """Those that have gone wrong after that, which no donor can be blamed for."""
+        self.avoided: set[str] = set()
+        """The donors that the wrong bundles should not come from again."""
 
     def judge(self, table: Table, ours: Mapping[int, bytes], complete: bool) -> Faults | None:
         """`ours` are roots at the joiner's step. Wrong parts are given only once the state is
@@ -40,8 +42,19 @@ class LogCheck:
         if not (self.wrong and (complete or COMMON in self.wrong)):
             return None
         wrong, self.wrong = self.wrong, set()
-        donors = {name for bundle in wrong - self._own for name in ledger.sources[bundle]}
-        return Faults(wrong, donors, wrong & self._own, self._remedies.choose(wrong, self._own))
+        return Faults(wrong, set(), wrong & self._own, self._remedies.choose(wrong, self._own))
+
+    def blame(self, faults: Faults, donors: set[str]) -> Faults:
+        """Avoids as many of the wrong bundles' sources as it can, and always leaves a donor.
+
+        A bit may have flipped on this side, so nothing proves a donor wrong.
+        """
+        sources = [self._ledger.sources[bundle] for bundle in faults.wrong - faults.own]
+        suspects = set[str]().union(*sources)
+        alone = set[str]().union(*(each for each in sources if len(each) == 1))
+        choices = self.avoided | suspects, alone or {*sorted(suspects)[1:]}
+        self.avoided = next((each for each in choices if donors - each), set())
+        return faults._replace(corrupt=self.avoided)
 
     def has_passed(self, table: Table, ours: Mapping[int, bytes]) -> bool:
         """Every bundle has the root that the log holds for the joiner's step."""
