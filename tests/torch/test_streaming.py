@@ -22,6 +22,7 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
+from swarmfill.outer import progress
 from swarmfill.outer.header import Header
 from swarmfill.outer.passes import Passes
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, last_word
@@ -612,6 +613,30 @@ def test_status_calls_a_hung_trainer_lagging_until_it_is_back(configs, scheme):
             hung.until(worker, counts("w1"))
             wait_for(lambda: all(lagging() == ["w1"] for _ in range(20)))
             hung.until(worker, lambda _: not lagging())
+
+
+@pytest.mark.parametrize("scheme", [StreamingDiLoCo, DiLoCo])
+def test_status_says_that_training_has_stopped_while_every_trainer_hangs(
+    configs, monkeypatch, caplog, scheme
+):
+    monkeypatch.setattr(progress, "overdue_s", lambda _: 0.0)
+    trainer = Trainer()
+    trainer.replica = scheme(trainer.model, trainer.optimizer, inner_steps=6)
+
+    def status():
+        keys = Credentials.load(configs[2].credentials)
+        return asyncio.run(wire.ask(configs[0].listen, keys, wire.AskStatus(), wire.Status))
+
+    with trainer.replica.found(configs[0]) as worker:
+        trainer.run(worker, 8)
+        wait_for(lambda: status().group.stall_cause == "waiting")
+        before = status()
+        wait_for(lambda: status().group.step > before.group.step + 1)
+        assert status().trainer["step"] == before.trainer["step"] > 0
+        assert "every trainer hangs" in status().group.stalled
+        assert caplog.text.count("Training has stopped") == 1
+        trainer.until(worker, lambda _: status().trainer["step"] > before.trainer["step"])
+        assert not status().group.stalled
 
 
 @pytest.mark.parametrize(("parts", "rows"), [(1, 3), (2, 3), (4, 3), (4, slice(None))])

@@ -31,6 +31,11 @@ def stranded(context: Context) -> Stalled:
     )
 
 
+def overdue_s(usual_s: float | None) -> float:
+    """After how long a step counts as a stall, given the usual one if that is known."""
+    return max(_OVERDUE_S, _OVERDUE_STEPS * usual_s) if usual_s else _FIRST_STEP_S
+
+
 class Stalls:
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -127,7 +132,7 @@ class Stalls:
         """The median of the last steps, since a stall is among them too."""
         gaps_s = sorted(self._gaps_s)
         usual_s = gaps_s[len(gaps_s) // 2] if gaps_s else replica.round.pace_s
-        return max(_OVERDUE_S, _OVERDUE_STEPS * usual_s) if usual_s else _FIRST_STEP_S
+        return overdue_s(usual_s)
 
     def _stopped(self, cause: Cause, reason: str) -> Stalled:
         if self.ahead_of_successor:

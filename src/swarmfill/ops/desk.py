@@ -57,10 +57,10 @@ class Admin:
         config: Config,
         group: GroupService,
         donor: Donor,
-        trainer: Callable[[], tuple[dict[str, float], tuple[str, ...]]],
+        trainer: Callable[[], tuple[dict[str, float], tuple[str, ...], str]],
         unit: str,
     ) -> None:
-        """`trainer` gives its latest figures, and the members that it knows to be overdue."""
+        """`trainer` gives its latest figures, the overdue members, and any stall that it sees."""
         self._credentials, self._config, self._port = credentials, config, listener.port
         self._group, self._donor, self._trainer = group, donor, trainer
         self._unit = unit
@@ -75,8 +75,10 @@ class Admin:
                 tasks.create_task(self._serve_metrics(address))
 
     def status(self) -> wire.Status:
-        figures, overdue = self._trainer()
+        figures, overdue, stalled = self._trainer()
         group, donor = self._group.status().with_lagging(overdue), self._donor.statistics()
+        if stalled and not group.stalled:
+            group = msgspec.structs.replace(group, stalled=stalled, stall_cause="waiting")
         ready = {each.name for each in group.learners if each.unready_s is None}
         return wire.Status(
             self._credentials.name,

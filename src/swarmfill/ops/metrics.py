@@ -120,7 +120,7 @@ def families(status: Status) -> Iterator[Metric]:
     unready_s = (each.unready_s or 0 for each in group.learners)
     gauges: list[tuple[str, float | None, str]] = [
         ("step", group.step, "The last step decided, as far as this worker knows."),
-        ("trainer_step", figure("step"), "The step that this worker's state is at."),
+        ("trainer_step", figure("step"), "The step that this worker's weights are of."),
         ("member", group.member, "1 if this worker is a member."),
         ("members", len(group.members), "Members of the group."),
         ("voters", sum(each.voter for each in group.members), "Members that vote."),

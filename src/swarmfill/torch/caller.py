@@ -135,7 +135,6 @@ class Caller(Delegate):
 
     def called(self, answers: Mapping[str, Answer]) -> None:
         """Comes at the end of a roll call's `apply`."""
-        self._core._tell_overdue(name for name, each in answers.items() if each.hung)
         with self._changed:
             before, self._round = self._round, self._standing()
             self._timetable.heard(time.monotonic(), answers, self._core.name, self._round.closing)

@@ -187,10 +187,12 @@ class DiLoCo(LocalTraining[Caller]):
         self._memory = self._memory.heard(claims)
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)
+            self._tell_progress(update.step, False, answers)
             return
         verdict = judge(self._memory, 0, claims, update.absent)
         announce(verdict, f"Round {self._tally.rounds + 1}")
         self._memory = verdict.memory.among(staying(update))
+        self._tell_progress(update.step, bool(update.contributors) and not verdict.put_off, answers)
         if verdict.put_off:
             self._put_off(update, answers, verdict)
             return

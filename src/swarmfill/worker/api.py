@@ -6,7 +6,7 @@ import contextlib
 import logging
 import numbers
 import time
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
@@ -79,6 +79,10 @@ class _Peer:
     def interrupt(self) -> None:
         """Leaves the group, and makes a waiting call raise `WorkerClosed`. Safe from any thread."""
         self._engine.sidecar.interrupt()
+
+    def _tell_trainers(self, trainers: pipe.Trainers) -> None:
+        """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
+        self._engine.sidecar.tell(trainers)
 
     def __enter__(self) -> Self:
         return self
@@ -189,10 +193,6 @@ class Worker(_Peer):
     def _review_rescue(self) -> None:
         if self._reviews_rescue:
             self._engine.rescue.review()
-
-    def _tell_overdue(self, names: Iterable[str]) -> None:
-        """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
-        self._engine.sidecar.tell(pipe.Overdue(tuple(names)))
 
     def _trains_on(self) -> None:
         """For an adapter. A program that does so after its save has outlived that notice."""

@@ -7,15 +7,16 @@ import contextlib
 import math
 import time
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 import torch
 from torch.utils import _pytree as pytree
 
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
+from swarmfill.outer.progress import Progress, Timing
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
@@ -32,6 +33,7 @@ from swarmfill.worker.results import Commit
 from swarmfill.worker.sampler import Sampler
 
 D = TypeVar("D", bound=Delegate)
+T = TypeVar("T")
 
 
 class LocalState(TorchState):
@@ -76,6 +78,8 @@ class LocalTraining(Training, Generic[D]):
         self._borrower = Borrower(sampler)
         self._core: api.Worker
         self._delegate: D | None = None
+        self._peer: api.Worker | api.Standby | None = None
+        self._progress = Progress()
         self._joining = self._outdated = self._finished = False
         self._step = 0
         self._share = 0, 1
@@ -117,6 +121,19 @@ class LocalTraining(Training, Generic[D]):
             return super()._join(config, on_progress)
         finally:
             self._joining = False
+
+    def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
+        self._peer, self._progress = None, Progress()
+        peer = super()._enter(how, config, **options)
+        self._peer = cast(api.Worker | api.Standby, peer)
+        return peer
+
+    def _tell_progress(self, step: int, trained: bool, timings: Mapping[str, Timing]) -> None:
+        """Comes in each `apply`, a standby's too."""
+        if self._peer:
+            self._peer._tell_trainers(
+                self._progress.heard(time.monotonic(), step, trained, timings)
+            )
 
     def worker(self, core: api.Worker) -> Worker:
         self._core, began = core, time.monotonic()

@@ -237,6 +237,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if not update.partial:
             self.state.complete()
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
+        trained = outcome.sync is not None and bool(outcome.contributors)
+        self._tell_progress(update.step, trained, outcome.headers)
         if self._delegate:
             self._delegate.applied(outcome)
         elif outcome.sync is not None and not (update.partial or self._joining):

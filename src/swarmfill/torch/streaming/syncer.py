@@ -214,7 +214,6 @@ class Syncer(Delegate):
             if staged and (offer := staged.offer) and name in outcome.contributors:
                 shift, part = offer.shift, self._schedule.part(sync)
                 self._history.counted(part, offer.size, name in verdict.vouched)
-        self._core._tell_overdue(other for other, each in outcome.headers.items() if each.hung)
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=sync is not None)

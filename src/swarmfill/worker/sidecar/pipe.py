@@ -47,10 +47,14 @@ class Figures(events.Event, frozen=True):
     values: dict[str, float]
 
 
-class Overdue(events.Event, frozen=True):
-    """The members that take part in the steps while their trainers hang, as under DiLoCo."""
+class Trainers(events.Event, frozen=True):
+    """What the group cannot see under DiLoCo, where threads take its steps for the trainers."""
 
-    names: tuple[str, ...]
+    overdue: tuple[str, ...] = ()
+    """The members whose trainers hang."""
+    trained_step: int | None = None
+    """The last step that applied an offer."""
+    stalled: str = ""
 
 
 class AskAddresses(events.Event, frozen=True):
@@ -98,7 +102,7 @@ class Long(events.Event, frozen=True):
     size_bytes: int
 
 
-ToSidecar = events.Command | Figures | Overdue | Fingerprints | AskAddresses | Lent | Long
+ToSidecar = events.Command | Figures | Trainers | Fingerprints | AskAddresses | Lent | Long
 ToTrainer = events.Notice | Addresses | Fingerprints | Following | Revoked | Logged | Lent | Long
 
 _LARGE_BYTES, _PIECE_BYTES = 1 << 20, 1 << 30

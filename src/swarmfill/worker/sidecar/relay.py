@@ -48,7 +48,7 @@ class Relay:
         self._trainer = trainer
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._figures: dict[str, float] = {}
-        self._overdue: tuple[str, ...] = ()
+        self._trainers = pipe.Trainers()
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
         self._admitted = asyncio.Event()
@@ -103,8 +103,13 @@ class Relay:
             self._credentials,
             self._group,
             *ends,
-            lambda: (self._figures, self._overdue),
+            self._of_trainer,
         )
+
+    def _of_trainer(self) -> tuple[dict[str, float], tuple[str, ...], str]:
+        trainers = self._trainers
+        step = {} if trainers.trained_step is None else {"step": trainers.trained_step}
+        return self._figures | step, trainers.overdue, trainers.stalled
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:
         """On a thread, so that a large gradient is copied once, and not on the event loop."""
@@ -137,15 +142,15 @@ class Relay:
         self,
         message: events.Command
         | pipe.Figures
-        | pipe.Overdue
+        | pipe.Trainers
         | pipe.Fingerprints
         | pipe.AskAddresses,
     ) -> None:
         match message:
             case pipe.Figures(values=values):
                 self._figures = values
-            case pipe.Overdue(names=names):
-                self._overdue = names
+            case pipe.Trainers():
+                self._trainers = message
             case pipe.Fingerprints(step=step, digests=digests, peers=names):
                 self._group.show(Fingerprints(step, digests), names)
             case pipe.AskAddresses():

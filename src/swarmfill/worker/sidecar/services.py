@@ -23,7 +23,7 @@ async def run(
     group: GroupService,
     listener: Listener,
     keeper: socket.socket,
-    figures: Callable[[], tuple[dict[str, float], tuple[str, ...]]],
+    figures: Callable[[], tuple[dict[str, float], tuple[str, ...], str]],
 ) -> None:
     donor = Donor(keeper, listener, group, headroom.free_memory_bytes)
     group.examine = donor.examine_then

@@ -1,0 +1,53 @@
+"""Whether anybody trains. Under DiLoCo, the group's steps go on although every trainer hangs."""
+
+from __future__ import annotations
+
+import logging
+import statistics
+from collections.abc import Mapping
+from typing import Protocol
+
+from swarmfill.group.stalls import overdue_s
+from swarmfill.worker.sidecar.pipe import Trainers
+
+log = logging.getLogger(__name__)
+
+
+class Timing(Protocol):
+    """What a member says of its trainer in each of the group's steps."""
+
+    @property
+    def step_s(self) -> float: ...
+
+    @property
+    def hung(self) -> bool: ...
+
+
+class Progress:
+    """For `status` and the metrics. It is not replicated, and is given the time."""
+
+    def __init__(self) -> None:
+        self._trained_step: int | None = None
+        self._step_s = 0.0
+        self._hung_since: float | None = None
+        self._stalled = ""
+
+    def heard(
+        self, now: float, step: int, trained: bool, timings: Mapping[str, Timing]
+    ) -> Trainers:
+        """A step has `trained` if it has applied any offer."""
+        if trained or self._trained_step is None:
+            self._trained_step = step
+        if known := [each.step_s for each in timings.values() if each.step_s]:
+            self._step_s = statistics.median_low(known)
+        if trained or not (timings and all(each.hung for each in timings.values())):
+            if self._stalled:
+                log.info("Training goes on.")
+            self._hung_since, self._stalled = None, ""
+        elif self._hung_since is None:
+            self._hung_since = now
+        elif now - self._hung_since > overdue_s(self._step_s) and not self._stalled:
+            self._stalled = "every trainer hangs or pauses, and none calls `commit`"
+            log.warning("Training has stopped: %s.", self._stalled)
+        overdue = tuple(name for name, each in timings.items() if each.hung)
+        return Trainers(overdue, self._trained_step, self._stalled)

@@ -1,0 +1,20 @@
+"""When a DiLoCo run counts as stalled."""
+
+from swarmfill.outer.header import Header
+from swarmfill.outer.progress import Progress
+
+
+def stalls_at(step_s, others_hang=True):
+    progress, hung = Progress(), Header(hung=True)
+    progress.heard(0, 1, True, {"a": Header(step_s=step_s)})
+    timings = {"a": hung, "b": hung if others_hang else Header()}
+    seen = (progress.heard(now, now + 1, False, timings) for now in range(1, 2000))
+    return next((now for now, each in enumerate(seen) if each.stalled), None)
+
+
+def test_it_takes_ten_seconds_and_five_usual_steps_and_longer_for_a_first_step():
+    assert [stalls_at(step_s) for step_s in (0.4, 60, 0)] == [11, 301, 901]
+
+
+def test_one_trainer_that_works_is_enough():
+    assert stalls_at(0.4, others_hang=False) is None
