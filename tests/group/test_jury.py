@@ -11,11 +11,12 @@ import pytest
 
 from swarmfill.group import bits
 from swarmfill.group.context import Context
-from swarmfill.group.events import Contribute, Flaw, Found, Lineage, Verdict
+from swarmfill.group.events import Contribute, Flaw, Found, Verdict
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Remark
-from swarmfill.group.reduce import camps, jury, sums
+from swarmfill.group.reduce import jury, sums
 from swarmfill.group.reduce.sums import Sum
+from swarmfill.roots import Claim, Lineage, Table
 
 LENGTHS = {"a": 8, "b": 12, "c": 16}
 STEP = 9
@@ -102,7 +103,8 @@ def verdict(root, sole=None, against=(), outvoted=()):
 )
 def test_a_verdict_is_given_only_once_the_unheard_could_not_change_it(round, used, expected):
     ruling = ruled(round, with_root, audited=True, length=8)
-    assert (letters(round, ruling.used), ruling.verdict) == (used, expected)
+    found = ruling.verdict and msgspec.structs.replace(ruling.verdict, by=())
+    assert (letters(round, ruling.used), found) == (used, expected)
     outvoted = "".join(each for each in round if each not in f"{used}.-") if expected else ""
     assert letters(round, ruling.outvoted) == outvoted
 
@@ -121,7 +123,7 @@ def test_a_newcomer_whose_apply_has_matched_has_its_say_before_it_has_a_seat(rou
     [("AB", "b", b"b", ""), ("A", "bb", b"b", ""), ("A", "b", b"a", "w0"), ("ABB", "a", b"a", "")],
 )
 def test_standbys_count_but_one_alone_does_not_stop_the_run(round, standbys, root, sole):
-    others = [camps.Holder(f"s{n}", x.encode(), True, Lineage()) for n, x in enumerate(standbys)]
+    others = [Claim(f"s{n}", x.encode(), True, Lineage()) for n, x in enumerate(standbys)]
     found = ruled(round, with_root, others=others, audited=True, length=8).verdict
     assert (found.root, found.sole) == (root, sole)
 
@@ -280,15 +282,15 @@ def test_a_copy_seconds_a_donor_that_has_matched_the_rival_since(matched, root):
 @pytest.mark.parametrize("first_root", [b"", b"a"])
 @pytest.mark.parametrize("round", ["AA", "AAAAA"])
 def test_an_evicted_members_later_flip_does_not_spoil_the_root_of_its_gradient(round, first_root):
-    others = [camps.Holder("w1", b"b", True, Lineage(former=b"a"))]
-    view = {"audited": True, "length": 8, "first_root": first_root}
+    others = [Claim("w1", b"b", True, Lineage(changed=True, seal=b"a"))]
+    view = {"audited": True, "length": 8, "roots": Table(STEP, first_root)}
     verdict = ruled(round, with_root, others=others, left=["w1"], **view).verdict
     assert (verdict.root, verdict.outvoted, verdict.against) == (b"a", ("w1",), ())
 
 
 def test_a_flip_that_is_heard_twice_from_one_worker_does_not_second_itself():
-    lineage = Lineage(former=b"a")
-    remarks, others = {1: Remark(0.0, lineage)}, [camps.Holder("w1", b"b", True, lineage)]
+    lineage = Lineage(changed=True, seal=b"a")
+    remarks, others = {1: Remark(0.0, lineage)}, [Claim("w1", b"b", True, lineage)]
     view = {"audited": True, "length": 8}
     verdict = ruled("AB", with_root, remarks=remarks, others=others, left=["w1"], **view).verdict
     assert (verdict.root, verdict.outvoted) == (b"a", ("w1",))

@@ -12,6 +12,7 @@ from swarmfill.group.io import dialing
 from swarmfill.group.io.dialing import NEAR_SOURCES
 from swarmfill.group.io.links import Hello
 from swarmfill.net.link import Service, connect
+from swarmfill.roots import Lineage
 from tests.group.rig import Group
 
 
@@ -172,7 +173,7 @@ def test_a_repaired_member_that_trails_the_head_is_waited_for_again(play):
         for _ in range(5):
             await group.train(others)
         assert watch.repairing
-        submit(events.Testimony(slow.step, b"", True, events.Lineage()))
+        submit(events.Testimony(slow.step, b"", True, Lineage()))
         await group.until(lambda: not watch.repairing)
 
     play(story)

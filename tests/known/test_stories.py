@@ -4,11 +4,9 @@ import dataclasses
 
 import pytest
 
-from swarmfill.group.context import Context
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from tests.simulator.staging import (
-    contributors,
     flip,
     group,
     next_step,
@@ -151,21 +149,3 @@ def test_a_member_stays_hidden_while_later_joiners_cannot_dial_it():
 @known("A restarted worker's copy of the wrong survivor is named as its second witness.")
 def test_a_restarted_voters_copy_does_not_confirm_a_checkpoint():
     play(940005456)
-
-
-@known("It takes the time for hashing from the last step, which it saw take none.")
-def test_a_new_proposer_that_has_just_caught_up_skips_no_audit(monkeypatch):
-    world = group("aaaa")
-    take_steps(world, 8)
-    next_step(world)
-    world.timeline.run(0.05)
-    # A worker that has learned two steps at once has timed the last one so.
-    instant = property(lambda _: 0.0, lambda *_: None)
-    monkeypatch.setattr(Context, "last_step_s", instant, raising=False)
-    world.kill(view(world).proposer, silent=True)
-    next_step(world)
-    step = view(world).step
-    world.timeline.run(0.05)
-    flip(world, "w3")
-    take_steps(world, 3)
-    assert "w3" not in contributors(world, step + 1)

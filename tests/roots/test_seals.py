@@ -3,13 +3,18 @@
 import pytest
 
 from swarmfill.roots import Seals, Table
+from swarmfill.roots.seals import SCRUB_S
 
 
 class Memory:
     """Its bytes are their own hashes. The last bundle holds two tensors."""
 
     def __init__(self):
-        self.held, self.scanned, self.kept, self.pulled = [b"v", b"a", b"b", b"cd"], [], {}, {}
+        self.held, self.scanned, self.pulled = [b"v", b"a", b"b", b"cd"], [], {}
+        self.time_s = 0.0
+
+    def now(self):
+        return self.time_s
 
     def bundles(self):
         return len(self.held)
@@ -21,14 +26,14 @@ class Memory:
         self.scanned += bundles
         return {each: self.held[each] for each in bundles}
 
+    def is_swapped(self):
+        return False
+
     def root(self, hashes):
         return b"root of " + hashes
 
     def known(self, bundle):
         return self.pulled.get(bundle)
-
-    def keep(self, bundle, hashes):
-        self.kept[bundle] = hashes
 
 
 @pytest.fixture
@@ -48,12 +53,21 @@ def test_a_step_hashes_only_what_it_touched_and_has_not_hashed_itself(sealed):
     assert memory.scanned == [0, 2] and seals.roots[1] == b"root of A" and seals.verify()
 
 
-def test_a_part_stays_broken_through_an_apply_and_is_not_kept_for_donors(sealed):
+def test_another_thread_does_not_take_what_apply_has_just_written_for_damage(sealed):
+    seals, memory = sealed
+    memory.held[3] = b"CD"
+    seals.wrote("c")
+    assert seals.check("d")
+    seals.seal()
+    assert seals.roots[3] == b"root of CD"
+
+
+def test_a_part_stays_broken_through_an_apply(sealed):
     seals, memory = sealed
     assert seals.check("a", b"a") and not seals.check("a", b"flipped")
     memory.held[1] = b"flipped and stepped"
     seals.seal([1])
-    assert seals.broken == {1} and not seals.check("a") and memory.kept[1] == b"a"
+    assert seals.broken == {1} and not seals.check("a")
     assert seals.check("b")
 
 
@@ -73,11 +87,22 @@ def test_a_bit_that_flips_after_a_pull_has_verified_it_is_not_sealed(sealed):
     assert not seals.verify() and seals.broken == {1}
 
 
-def test_checks_in_turn_reach_every_part(sealed):
+def test_a_part_that_nothing_reads_is_scrubbed(sealed):
     seals, memory = sealed
-    for _ in memory.held:
-        seals.verify([seals.stalest])
-    assert sorted(memory.scanned) == [0, 1, 2, 3]
+    memory.held[3] = b"flipped"
+    seals.scrub()
+    assert memory.scanned == [0] and not seals.broken
+    memory.time_s = SCRUB_S
+    for _ in range(3):
+        seals.scrub()
+    assert seals.broken == {3}
+
+
+def test_a_pass_may_check_only_the_blocks_that_it_reads(sealed):
+    seals, memory = sealed
+    memory.held[1] = b"weights, momentum"
+    seals.seal([1])
+    assert seals.check("a", b"weights", prefix=True) and not seals.check("a", b"W", prefix=True)
 
 
 def test_the_table_knows_from_which_step_each_part_has_had_its_root():

@@ -10,6 +10,11 @@ from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.world import World
 
 
+def unsealed(step_s=0.4):
+    """A job whose every step is audited, though its state is too large to be sealed."""
+    return {"step_s": step_s, "hash_s": 0.015 * step_s}
+
+
 def hosts(regions, first=0):
     """One host for each letter, which is its region."""
     return [Host(f"w{first + number}", region) for number, region in enumerate(regions)]
@@ -75,6 +80,14 @@ def next_step(world):
 def flip(world, name):
     world.fault(name, "has a bit flipped")
     world.workers[name].flip_bit()
+
+
+def flip_in_apply(world, name):
+    """Returns once it has happened. The worker takes the wrong bytes for its own result."""
+    worker = world.workers[name]
+    flips = worker.flips
+    worker.flip_in_apply()
+    run_briskly_until(world, lambda: worker.flips > flips)
 
 
 def listen(world):

@@ -9,7 +9,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.worker.life import Life
-from tests.simulator.staging import group, run_briskly_until, take_steps
+from tests.simulator.staging import group, run_briskly_until, take_steps, unsealed
 
 
 def stale_member_is_saved(recovered=False):
@@ -44,7 +44,7 @@ def run_diverges(in_tensor):
 
 
 def standby_is_promoted_as_it_is_outvoted():
-    world = group("aaa")
+    world = group("aaa", **unsealed())
     standby = world.join(Host("w3"), standby=True)
     world.timeline.run(3)
     world.fault("w3", "has a bit flipped")

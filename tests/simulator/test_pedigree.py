@@ -2,10 +2,10 @@
 
 import pytest
 
-from swarmfill.group.events import Lineage
 from swarmfill.lab.simulator.violation import Violation
+from swarmfill.roots import Lineage
 from swarmfill.worker.credence import Credence
-from tests.simulator.staging import flip, group, next_step, take_steps
+from tests.simulator.staging import flip_in_apply, group, next_step, take_steps
 
 
 def test_independent_workers_that_pass_for_copies_do_not_excuse_a_tie(monkeypatch):
@@ -17,6 +17,6 @@ def test_independent_workers_that_pass_for_copies_do_not_excuse_a_tie(monkeypatc
         return Lineage(since=100, donor="w1") if self._name == "w2" else Lineage()
 
     monkeypatch.setattr(Credence, "lineage", property(forgetful))
-    flip(world, "w0")
     with pytest.raises(Violation, match="could have shown which state is right"):
+        flip_in_apply(world, "w0")
         world.timeline.run(5)

@@ -10,6 +10,7 @@ from swarmfill.group.reduce.tree import FAN_OUT
 from swarmfill.lab.simulator.model import Host, root_of
 from tests.simulator.staging import (
     contributors,
+    flip_in_apply,
     gaps_s,
     group,
     hosts,
@@ -179,8 +180,8 @@ def test_a_hung_juror_that_wakes_to_break_a_tie_keeps_its_seat():
     world = group("aaa")
     take_steps(world, 3)
     members = dict(view(world).members)
+    flip_in_apply(world, "w2")
     world.pause("w1", 12.0, trainer_only=True)
-    world.workers["w2"].flip_bit()
     world.timeline.run(11)
     assert world.workers["w0"].sidecar.status.stall_cause == "jury"
     world.settle()

@@ -5,22 +5,26 @@ import functools
 
 import pytest
 
+from swarmfill import roots
 from swarmfill.group.consensus import heir, recovery
-from swarmfill.group.events import Lineage, Verdict
-from swarmfill.group.reduce import camps
+from swarmfill.group.events import Verdict
+from swarmfill.group.reduce import jury
 from swarmfill.group.reduce.hearing import Hearing
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
+from swarmfill.roots import Lineage
 from swarmfill.worker.life import Life
 from tests.simulator.staging import (
     assert_needs_its_rule,
     flip,
+    flip_in_apply,
     group,
     hosts,
     joined,
     listen,
     run_briskly_until,
     take_steps,
+    unsealed,
     view,
 )
 
@@ -71,7 +75,7 @@ def misbuilt_newcomers_cost_the_founder_nothing():
 
 
 def newcomer_breaks_a_pairs_tie():
-    world = group("aa", step_s=1.5)
+    world = group("aa", **unsealed(1.5))
     joined(world, "a", proven=True, first=2)
     flip(world, "w1")
     world.settle()
@@ -129,16 +133,17 @@ def last_juror_leaves_a_misfit_and_a_sound_newcomer():
     assert view(world).unproven == ("w1",)
 
 
-def plain_verdict(step, best, rivals):
-    return Verdict(step, best.holders[0].root)
+def plain_verdict(step, finding):
+    return Verdict(step, finding.root)
 
 
-def without_lineage(view, holders, weigh=camps.weigh):
-    return weigh(view, [each._replace(lineage=Lineage()) for each in holders])
+def without_lineage(step, claims, logged=b"", weigh=roots.weigh):
+    return weigh(step, [each._replace(lineage=Lineage()) for each in claims], logged)
 
 
-def without_proof(view, holders, weigh=camps.weigh):
-    return weigh(view, [each._replace(proven=False, lineage=Lineage()) for each in holders])
+def without_proof(step, claims, logged=b"", weigh=roots.weigh):
+    unseated = [each._replace(proven=each.seniority == 0) for each in claims]
+    return without_lineage(step, unseated, logged, weigh)
 
 
 def no_flaws(*_):
@@ -151,16 +156,16 @@ def most_jurors(camps):
 
 STANDBYS = functools.partial(unproven_newcomers_keep_their_copies, standby=True)
 RULES = {
-    "the proven have a say": (proven_newcomers_repair_the_founder, camps, "weigh", without_proof),
+    "the proven have a say": (proven_newcomers_repair_the_founder, roots, "weigh", without_proof),
     "copies have a say": (
         copies_of_this_very_step_repair_the_founder,
-        camps,
+        roots,
         "weigh",
         without_lineage,
     ),
-    "members": (unproven_newcomers_keep_their_copies, camps, "_verdict", plain_verdict),
-    "standbys": (STANDBYS, camps, "_verdict", plain_verdict),
-    "a tie waits": (newcomer_breaks_a_pairs_tie, Hearing, "testimonies", lambda _: {}),
+    "members": (unproven_newcomers_keep_their_copies, jury, "_verdict", plain_verdict),
+    "standbys": (STANDBYS, jury, "_verdict", plain_verdict),
+    "a tie waits": (newcomer_breaks_a_pairs_tie, Hearing, "testimonies", lambda *_: {}),
     "survivors": (origin_flips_once_it_has_been_chosen, recovery.Succession, "outvoted", True),
     "no lone origin": (last_juror_is_corrupt_beside_two_standbys, recovery, "_best", most_jurors),
     "the last copies are asked back": (
@@ -205,9 +210,12 @@ def test_an_outvoted_voter_whose_repair_is_quick_can_be_cut_off_too():
 def test_a_pair_that_differs_stops_and_is_excused_once():
     world = group("aa")
     take_steps(world, 3)
-    flip(world, "w1")
+    flip_in_apply(world, "w1")
+    step = world.workers["w1"].step
     world.settle()
-    assert [each.what for each in world.checker.truth.excuses] == ["step 5 was declared a tie"]
+    assert [each.what for each in world.checker.truth.excuses] == [
+        f"step {step} was declared a tie"
+    ]
 
 
 def test_states_are_judged_again_after_an_excuse():

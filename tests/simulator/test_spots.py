@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmfill.group.context import Context
 from swarmfill.group.events import AUDIT_SHARE, TURN
 from swarmfill.group.reduce import patrol
 from swarmfill.lab.simulator import model
@@ -186,6 +187,23 @@ def test_a_standby_that_hangs_through_the_audit_that_it_asked_for_asks_again(sta
     world.timeline.run(60)
     assert "spare" in said("none has a majority" if stable else "differs at step")
     world.settle()
+
+
+def test_a_new_proposer_that_has_just_caught_up_skips_no_audit(monkeypatch):
+    world = group("aaaa")
+    take_steps(world, 8)
+    next_step(world)
+    world.timeline.run(0.05)
+    # A worker that has learned two steps at once has timed the last one so.
+    instant = property(lambda _: 0.0, lambda *_: None)
+    monkeypatch.setattr(Context, "last_step_s", instant, raising=False)
+    world.kill(view(world).proposer, silent=True)
+    next_step(world)
+    step = view(world).step
+    world.timeline.run(0.05)
+    flip(world, "w3", 0)
+    take_steps(world, 3)
+    assert "w3" not in contributors(world, step + 1)
 
 
 def test_the_step_after_a_new_proposers_first_is_audited():

@@ -7,33 +7,36 @@ import math
 import msgspec
 import pytest
 
+from swarmfill import roots
 from swarmfill.errors import SwarmfillError
-from swarmfill.group import events
 from swarmfill.group.consensus import heir, proposer, recovery
 from swarmfill.group.consensus.proposer import Leader
 from swarmfill.group.lifecycle import Petitioner
 from swarmfill.group.log.records import View
-from swarmfill.group.reduce import camps, jury
+from swarmfill.group.reduce import jury
 from swarmfill.group.reduce.conduct import Conduct
 from swarmfill.group.reduce.hearing import Hearing
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.world import World
+from swarmfill.roots import Lineage, rule
 from swarmfill.transfer.fetch.roster import Roster
-from swarmfill.worker import effects
 from swarmfill.worker.credence import Credence, Remedy
 from swarmfill.worker.custody import Custody
 from swarmfill.worker.life import Life
+from swarmfill.worker.self_check import SelfCheck
 from tests.simulator.staging import (
     assert_needs_its_rule,
     contributors,
     flip,
+    flip_in_apply,
     group,
     hosts,
     listen,
     next_step,
     run_briskly_until,
     take_steps,
+    unsealed,
     view,
 )
 
@@ -145,7 +148,7 @@ def standbys(world, count):
 def standby_breaks_a_pairs_tie():
     world = group("aa")
     (spare,) = standbys(world, 1)
-    flip(world, "w0")
+    flip_in_apply(world, "w0")
     take_steps(world, 3)
     assert world.workers["w0"].life.pulls == 1 and spare.join_s is None
     assert not world.checker.truth.excuses
@@ -162,10 +165,11 @@ def third_member_is_away_as_a_bit_flips():
 
 
 def newcomer_is_outvoted_as_it_is_ranked_and_the_jurors_leave():
-    world = group("aaa", step_s=1.5)
+    world = group("aaa", **unsealed(1.5))
     next_step(world)
     world.join(Host("w3"))
     run_briskly_until(world, lambda: "w3" in view(world).members)
+    world.timeline.run(0.01)  # It has said all that it will of this step.
     wrong = world.workers["w3"].sidecar.node.context
     wrong.testimony = msgspec.structs.replace(wrong.testimony, root=b"wrong")
     world.join(Host("w4"))
@@ -299,26 +303,26 @@ def sources_die_in_a_repair(**job):
     assert view(world).formers[-1].step >= step and spare.training
 
 
-class AnyHash(effects.Hash):
-    def __init__(self, fresh=False, spot=events.EVERYTHING):
-        super().__init__(False, spot)
+def hash_once(check, again=False, fresh=False, first=SelfCheck.hash):
+    return first(check)
 
 
 def nothing(*_):
     return iter(())
 
 
-def by_numbers(view, places, fellows, rivals, camp=camps._camp):
-    return camp(view, places, fellows, rivals)._replace(seniority=-len(fellows))
+def by_numbers(step, root, votes, camp=rule._camp):
+    found = camp(step, root, votes)
+    return found._replace(seniority=-len(found.claims))
 
 
-def everybody_seconds(view, holders, weigh=camps.weigh):
-    lineage = functools.partial(camps.Lineage, 0)
-    return weigh(view, [each._replace(lineage=lineage(each.lineage.matched)) for each in holders])
+def everybody_seconds(step, claims, logged=b"", weigh=roots.weigh):
+    claims = [each._replace(lineage=Lineage(0, each.lineage.matched)) for each in claims]
+    return weigh(step, claims, logged)
 
 
-def at_once(finding, *_):
-    return jury._Choice(finding.verdict.root, finding.verdict)
+def at_once(step, finding, *_):
+    return jury._Choice(finding.root, jury._verdict(step, finding))
 
 
 def seated_for_good(seating, *arguments, bench=heir.Seating.bench):
@@ -332,7 +336,7 @@ def commonest(view, kinds):
 IN_PARTS = functools.partial(sources_die_in_a_repair, part_bytes=(3 << 16,) * 6)
 RULES = {
     "out of line": (flipped_bit_makes_a_wild_gradient, jury, "out_of_line", lambda *_: False),
-    "a hash after the gradient": (bit_flips_after_the_audits_hash, effects, "Hash", AnyHash),
+    "a hash after the gradient": (bit_flips_after_the_audits_hash, SelfCheck, "hash", hash_once),
     "nothing is usual at first": (
         bit_flips_before_any_audit,
         View,
@@ -351,7 +355,7 @@ RULES = {
         "seniors",
         {},
     ),
-    "two programs": (newcomers_differ_late, camps, "_camp", by_numbers),
+    "two programs": (newcomers_differ_late, rule, "_camp", by_numbers),
     "wait for the seniors": (lambda: newcomers_differ_late("w1"), jury, "_choose_root", at_once),
     "no wait for a repair": (
         senior_juror_is_in_repair_as_two_programs_part,
@@ -359,7 +363,7 @@ RULES = {
         "_blocks_verdict",
         lambda _: False,
     ),
-    "a standby counts": (standby_breaks_a_pairs_tie, Hearing, "testimonies", lambda _: {}),
+    "a standby counts": (standby_breaks_a_pairs_tie, Hearing, "testimonies", lambda *_: {}),
     "a tie waits": (third_member_is_away_as_a_bit_flips, Hearing, "expected", lambda _: []),
     "no heir in repair": (
         newcomer_is_outvoted_as_it_is_ranked_and_the_jurors_leave,
@@ -385,7 +389,7 @@ RULES = {
     ),
     "a copy is no second": (
         newcomer_copies_the_founders_flipped_bit,
-        camps,
+        roots,
         "weigh",
         everybody_seconds,
     ),
@@ -401,9 +405,9 @@ RULES = {
 }
 
 
-@pytest.mark.parametrize("rule", RULES)
-def test_the_story_holds_with_its_rule_and_fails_without(rule):
-    assert_needs_its_rule(*RULES[rule])
+@pytest.mark.parametrize("name", RULES)
+def test_the_story_holds_with_its_rule_and_fails_without(name):
+    assert_needs_its_rule(*RULES[name])
 
 
 def test_a_sound_gradient_that_is_out_of_line_is_used_after_one_audit():

@@ -165,16 +165,3 @@ def test_a_replay_does_not_make_a_cheap_hash_run_ahead_of_the_gradient(monkeypat
         wait(hasher._running.values())
         arrays["w"][0] = 1.5
         assert hasher.root(state) == root_of(state.capture())
-
-
-@pytest.mark.parametrize("change", ["bit", "last bit", "array", "value"])
-def test_a_sole_juror_takes_only_a_single_bit_for_a_flip(change):
-    tree, hasher = Tree(state := {"w": np.full(1001, 0.3, np.float32), "rate": 0.1}), Hasher()
-    assert hasher.glance(tree)
-    if change == "value":
-        state["rate"] = 0.05
-    elif change == "array":
-        state["w"][3] = 0.0
-    else:
-        state["w"].view(np.uint32)[5 if change == "bit" else -1] ^= 1 << 30
-    assert hasher.differs_in_one_bit(tree) == change.endswith("bit")

@@ -83,8 +83,8 @@ class World:
     def hash(self, effect):
         return root(self.step)
 
-    def glance(self, _):
-        return b""
+    def seal(self, _):
+        return None
 
     def cost(self, effect):
         return 0.0, 0.0

@@ -7,8 +7,10 @@ from typing import Annotated
 
 import msgspec
 
-from swarmfill.group.events import Cause, Flaw, Lineage, Parting, Testimony
+from swarmfill.group.events import Cause, Flaw, Parting, Testimony
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
+from swarmfill.roots import Lineage
+from swarmfill.roots.table import PartRoots
 
 Ballot = tuple[Count, Text]
 """A number and the name of its owner. Number 0 belongs to the proposer that the view names."""
@@ -103,7 +105,7 @@ class Stance(msgspec.Struct, frozen=True, omit_defaults=True):
     stalled: Text = ""
     cause: Cause = ""
     testimony: Testimony | None = None
-    """For the leader, from a worker with no rank."""
+    """For the leader, from a worker with no rank, or from any whose parts are sealed."""
     plan: StripePlan | None = None
     settled: bool = False
     """Everybody at or below the sender holds the plan's total."""
@@ -197,6 +199,7 @@ class Remark(msgspec.Struct, frozen=True, array_like=True):
 
     peak: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     lineage: Lineage = Lineage()
+    parts: PartRoots = {}
 
 
 class Part(Message, frozen=True):

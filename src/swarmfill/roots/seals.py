@@ -12,11 +12,16 @@ from typing import Protocol
 
 COMMON = 0
 """The bundle of the plain values. Every step may write it."""
+SCRUB_S = 60.0
+"""A bundle that nothing has read for so long is checked anyway."""
+_SCRUB_SHARE = 0.02
+_HASH_BYTES = 16
 
 
 class Source(Protocol):
     """The state, cut into bundles. A bundle's hashes are those of its blocks, end to end."""
 
+    def now(self) -> float: ...
     def bundles(self) -> int: ...
     def home(self, tensor: str) -> tuple[int, bool]:
         """Its bundle, and whether it is all of that bundle."""
@@ -24,12 +29,12 @@ class Source(Protocol):
     def scan(self, bundles: Sequence[int]) -> dict[int, bytes]:
         """Their hashes, from the memory as it is now."""
 
+    def is_swapped(self) -> bool:
+        """The program has put other values into the state for a while."""
+
     def root(self, hashes: bytes) -> bytes: ...
     def known(self, bundle: int) -> bytes | None:
         """The hashes by which a pull has verified it, if nothing has written it since."""
-
-    def keep(self, bundle: int, hashes: bytes) -> None:
-        """These have been sealed, so a donor may answer with them."""
 
 
 class Seals:
@@ -40,8 +45,11 @@ class Seals:
         self._lock = threading.RLock()
         self._source: Source | None = None
         self._roots: dict[int, bytes] = {}
-        """The least recently checked first. It is empty while the state is being loaded."""
-        self._written: dict[int, bytes] = {}
+        """It is empty while the state is being loaded."""
+        self._hashes: dict[int, bytes] = {}
+        self._checked_at: dict[int, float] = {}
+        self._scrub_at = 0.0
+        self._written: dict[int, bytes | None] = {}
         self._broken: set[int] = set()
 
     # For the state.
@@ -51,22 +59,29 @@ class Seals:
         with self._lock:
             return bool(self._source and self._roots and self._source.home(tensor)[1])
 
-    def check(self, tensor: str, hashes: bytes | None = None) -> bool:
-        """Whether the tensor is as it was sealed. Without its blocks' `hashes`, it is read now."""
+    def check(self, tensor: str, hashes: bytes | None = None, prefix: bool = False) -> bool:
+        """Whether the tensor is as it was sealed. Without its blocks' `hashes`, it is read now.
+
+        With `prefix`, they are those of its leading blocks only.
+        """
         with self._lock:
             if not (self._source and self._roots):
                 return True
             bundle, alone = self._source.home(tensor)
-            if hashes is None or not alone:
+            if hashes is None or not alone or bundle in self._written:
                 return self.verify([bundle])
-            self._compare(self._source, bundle, hashes)
+            if not prefix:
+                self._compare(self._source, bundle, hashes)
+            elif not self._hashes[bundle].startswith(hashes):
+                self._broken.add(bundle)
             return bundle not in self._broken
 
-    def wrote(self, tensor: str, hashes: bytes) -> None:
-        """Called inside `apply`, and saves hashing the tensor afterwards."""
+    def wrote(self, tensor: str, hashes: bytes | None = None) -> None:
+        """Called inside `apply`, after which the old seal is void. `hashes` save a pass."""
         with self._lock:
-            if self._source and self.takes(tensor):
-                self._written[self._source.home(tensor)[0]] = hashes
+            if self._source and self._roots:
+                bundle, alone = self._source.home(tensor)
+                self._written[bundle] = hashes if alone else None
 
     # For the worker.
 
@@ -80,12 +95,6 @@ class Seals:
         with self._lock:
             return dict(sorted(self._roots.items()))
 
-    @property
-    def stalest(self) -> int | None:
-        """The bundle that has gone unchecked for longest."""
-        with self._lock:
-            return next(iter(self._roots), None)
-
     def bind(self, source: Source | None) -> None:
         with self._lock:
             self._source = source
@@ -94,39 +103,59 @@ class Seals:
     def clear(self) -> None:
         """A pull is about to write the state."""
         with self._lock:
-            self._roots, self._written, self._broken = {}, {}, set()
+            self._roots, self._hashes, self._checked_at = {}, {}, {}
+            self._written, self._broken = {}, set()
 
     def seal(self, touched: Collection[int] = ()) -> None:
         """After an `apply` that wrote these. After a load it seals every bundle."""
         with self._lock:
             source = self._source
             assert source
-            hashes, self._written = self._written, {}
+            touched = {*touched, *self._written}
+            hashes, self._written = {n: each for n, each in self._written.items() if each}, {}
             if not self._roots:
                 touched = range(source.bundles())
                 hashes = {n: known for n in touched if n != COMMON and (known := source.known(n))}
             hashes |= source.scan([n for n in sorted({COMMON, *touched}) if n not in hashes])
             for bundle, each in hashes.items():
-                self._roots.pop(bundle, None)
-                self._roots[bundle] = source.root(each)
-                if bundle not in self._broken:
-                    source.keep(bundle, each)
+                self._roots[bundle], self._hashes[bundle] = source.root(each), each
+                self._checked_at[bundle] = source.now()
 
-    def verify(self, bundles: Iterable[int] | None = None) -> bool:
-        """Hashes these, or all of them, and says whether they are as they were sealed."""
+    def verify(self, bundles: Iterable[int] | None = None, wary: bool = False) -> bool:
+        """Hashes these, or all of them, and says whether they are as they were sealed.
+
+        If `wary`, or if it is asked about all, it reads nothing while other values are swapped in.
+        """
         with self._lock:
             if not (self._source and self._roots):
                 return True
             wanted = sorted(self._roots if bundles is None else {*bundles})
-            for bundle, hashes in self._source.scan(wanted).items():
-                self._compare(self._source, bundle, hashes)
+            sealed = [bundle for bundle in wanted if bundle not in self._written]
+            source, wary = self._source, bundles is None or wary
+            found = {} if wary and source.is_swapped() else source.scan(sealed)
+            for bundle, hashes in () if wary and source.is_swapped() else found.items():
+                self._compare(source, bundle, hashes)
             return self._broken.isdisjoint(wanted)
 
-    def spoil(self, bundle: int) -> None:
-        """Somebody else has found it damaged, such as a donor that was copying it."""
-        self._broken.add(bundle)
+    def scrub(self) -> None:
+        """Checks the plain values, and at times the bundle that has gone unchecked for longest."""
+        with self._lock:
+            if not ((source := self._source) and self._roots):
+                return
+            self.verify([COMMON])
+            began, stalest = source.now(), min(self._checked_at, key=self._checked_at.__getitem__)
+            if began >= max(self._scrub_at, self._checked_at[stalest] + SCRUB_S):
+                self.verify([stalest], wary=True)
+                self._scrub_at = began + (source.now() - began) / _SCRUB_SHARE
+
+    def check_shard(self, bundle: int, block: int, hashes: bytes) -> bool:
+        """Whether a donor's copy, which begins at that block of the bundle, is as it was sealed."""
+        sealed = self._hashes.get(bundle)  # No lock is needed, since nothing writes the bundle.
+        if sealed is not None and not sealed.startswith(hashes, _HASH_BYTES * block):
+            self._broken.add(bundle)
+        return bundle not in self._broken
 
     def _compare(self, source: Source, bundle: int, hashes: bytes) -> None:
-        sealed = self._roots[bundle] = self._roots.pop(bundle)
-        if source.root(hashes) != sealed:
+        self._checked_at[bundle] = source.now()
+        if hashes != self._hashes[bundle]:
             self._broken.add(bundle)

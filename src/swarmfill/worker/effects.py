@@ -127,7 +127,7 @@ class Apply:
 
 @dataclass(frozen=True)
 class Publish:
-    """Offers the state to joiners. A `Hash` of `spot` will follow, so it may be started."""
+    """Offers the state to joiners. A `Hash` of `spot` will follow. Whether that has begun."""
 
     step: int
     spot: Spot = NOTHING
@@ -152,13 +152,26 @@ class Hash:
 
 
 @dataclass(frozen=True)
-class Glance:
-    """The root of the state as it is now. Empty if it is dear, and so hashed beside the loop."""
+class Seal:
+    """Hashes what an update or a load has just written. `Sealed`, or None if that is too dear."""
+
+    parts_only: bool = False
+    """None unless the state is guarded."""
 
 
 @dataclass(frozen=True)
-class OneBit:
-    """Whether the state differs in one bit of a tensor from what the last `Glance` saw."""
+class Inspect:
+    """Checks a state that has been sealed, or those of its parts that are due. `Sealed`."""
+
+
+@dataclass(frozen=True)
+class Sealed:
+    root: bytes
+    """The root that the group compares. For a guarded state it is made of those of its parts."""
+    parts: dict[int, bytes] = field(default_factory=dict)
+    """Empty unless the state is guarded: it says what each update writes, and nothing else may."""
+    broken: tuple[str, ...] = ()
+    """The parts that have failed a check since the state was loaded."""
 
 
 @dataclass(frozen=True)
@@ -204,8 +217,8 @@ Effect = (
     | Reseed
     | Withdraw
     | Hash
-    | Glance
-    | OneBit
+    | Seal
+    | Inspect
     | Cost
     | Witness
     | Clock

@@ -42,6 +42,7 @@ from swarmfill.worker.pulls import Pulls
 from swarmfill.worker.reseeding import Reseedable, Reseeder
 from swarmfill.worker.results import JoinReport, Means, Statistics, Update
 from swarmfill.worker.saver import Saver
+from swarmfill.worker.sealing import Sealing
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.versioning import Versioning
 
@@ -91,6 +92,8 @@ class Engine:
         self._versioning = Versioning(state)
         self._kept_versions = UNVERSIONED
         self._pulls = Pulls(unparted, self._account, self._versioning)
+        exact = self._versioning.exact
+        self._sealing = Sealing(state, self._versioning, self._pulls) if exact else None
         self._sources: tuple[str, ...] = ()
         self._pulls_at_join = self._wire_bytes = 0
         self._torn = False
@@ -116,7 +119,11 @@ class Engine:
             self.sidecar.on_revoked = self.credentials.revocations.add
             self.sidecar.start(config, self.credentials.name, unit)
             self._saver = Saver(
-                self.credentials, unit, lambda: self.life.run, lambda: self.life.held
+                self.credentials,
+                unit,
+                lambda: self.life.run,
+                lambda: self.life.held,
+                self._require_sound,
             )
             stack.callback(self._saver.withdraw)
             self._differences = Differences(self.credentials.name)
@@ -126,6 +133,7 @@ class Engine:
                 config.snapshot_budget_bytes,
                 lambda active: self.sidecar.tell(events.Freezing(active)),
                 self._parts,
+                self._sealing.seals if self._sealing else None,
             )
             stack.callback(self._keeper.close)
             self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
@@ -185,6 +193,7 @@ class Engine:
             with contextlib.suppress(Exception):  # The first error is the one to raise.
                 if isinstance(error, NotReproducible):
                     self._differences.explain(error)
+                    self._keep_disputed_copy()
                 self._undo_repair(error)
             if isinstance(error, JoinRefused | LayoutMismatch):
                 error.state_changed |= self._torn
@@ -205,6 +214,9 @@ class Engine:
             # Cycles, here and in finished pulls, must not keep the caller's arrays alive.
             del self._state, self._apply, self._on_progress
             self.means, self.on_revert = Means(), None
+            if self._sealing:
+                self._sealing.close()
+                self._sealing = None
             gc.collect()
 
     def bid_farewell(self, batch_seed: int | None = None) -> None:
@@ -285,8 +297,9 @@ class Engine:
             case effects.Fetch() | effects.Scope() | effects.Check():
                 return self._roll(effect)
             case effects.Publish(step=step, spot=spot):
-                self._publish(step, spot)
+                hashing = self._publish(step, spot)
                 self._show_differences()
+                return hashing
             case effects.Reseed() if self._reseeder.should_load(self._state):
                 self._withdraw()
                 cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
@@ -316,10 +329,16 @@ class Engine:
                 if fresh:
                     self._hasher.drop()
                 return self._hasher.root(self._state, spot)
-            case effects.Glance():
-                return self._hasher.glance(self._state)
-            case effects.OneBit():
-                return self._hasher.differs_in_one_bit(self._state)
+            case effects.Seal() if self._sealing:
+                return self._sealing.seal(self.life.step)
+            case effects.Inspect() if self._sealing:
+                return self._sealing.inspect()
+            case effects.Seal(parts_only=parts_only):
+                root = b"" if parts_only else self._hasher.seal(self._state)
+                return effects.Sealed(root) if root else None
+            case effects.Inspect():
+                self._hasher.drop()
+                return effects.Sealed(self._hasher.root(self._state))
             case effects.Cost():
                 return self._hasher.cost_s, self._hasher.setup_s
             case effects.Witness():
@@ -381,7 +400,13 @@ class Engine:
         self._torn &= not whole
         if whole:
             self._versioning.loaded(self._kept_step, self._kept_versions)
+            self._forget_hashes()
         return whole
+
+    def _keep_disputed_copy(self) -> None:
+        """Nothing has shown that it is the wrong one, and it would end with this process."""
+        if self.life.held and self._saver.ready:
+            self.write_rescue_file("This worker stops with a state that may be the right one")
 
     def _undo_repair(self, error: BaseException) -> None:
         """A verified repair stands, unless the worker stops because it never reproduces it."""
@@ -400,6 +425,8 @@ class Engine:
         self._saver.withdraw()
         update = Update.of(stepped, names if scope is None else scope, partial, self.means)
         touched = self._versioning.touched(self._state, update)
+        if self._sealing:
+            self._sealing.before_apply(touched)
         changing = self._keeper.changing(self.notice.presses, touched)
         with changing, self._reseeder.applying(self._state):
             torn, self._torn = self._torn, True
@@ -407,7 +434,7 @@ class Engine:
             self._torn = torn
         self._versioning.applied(stepped.step, touched)
 
-    def _publish(self, step: int, spot: events.Spot) -> None:
+    def _publish(self, step: int, spot: events.Spot) -> bool:
         capture = self._state.capture()
         versions, served = self._versioning.published(step, capture), capture
         if self.life.standing_by:
@@ -417,11 +444,12 @@ class Engine:
         self._keeper.publish(step, served, versions=versions)
         self._saver.publish(step, capture)
         self._published_step, self._repairing = step, False
-        self._hasher.published(capture, spot)
+        hashing = self._hasher.published(capture, spot)
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}
         figures["entered_at_s"] = self._saver.entered_at_s
         figures |= self._cadence.figures() | {"parts": len(self._parts.names) if self._parts else 1}
         self.sidecar.tell(pipe.Figures(figures | dataclasses.asdict(self.statistics())))
+        return hashing
 
     def _pull(self, pull: effects.Pull) -> effects.Loaded | events.Behind:
         reuse = self._config.reuse_state or self.life.pulls > 0 or pull.run is not None
@@ -466,7 +494,17 @@ class Engine:
         self._follow(run, step, sources, state_bytes)
         self._backup.before_write(self._state)
         self._versioning.unloaded()
+        self._forget_hashes()
         self._torn = self._repairing = True
+
+    def _forget_hashes(self) -> None:
+        self._pulls.hashes = {}
+        if self._sealing:
+            self._sealing.seals.clear()
+
+    def _require_sound(self) -> None:
+        if self._sealing:
+            self._sealing.require_sound()
 
     def _follow(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         backlog_bytes = max(MIN_BACKLOG_BYTES, state_bytes)

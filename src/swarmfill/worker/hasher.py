@@ -2,17 +2,17 @@
 
 from __future__ import annotations
 
+import math
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 
-import numpy as np
 import xxhash
 
 from swarmfill import shortage
 from swarmfill.bulk import blocks
-from swarmfill.group.events import AUDIT_SHARE, EVERYTHING, TURN, Spot
+from swarmfill.group.events import AUDIT_SHARE, EVERYTHING, SEAL_SHARE, TURN, Spot
 from swarmfill.state.layout import Capture, Description, State, is_swapped
 from swarmfill.state.store import Range, Store, own_store
 from swarmfill.transfer import root_of
@@ -23,10 +23,6 @@ _ROW_BYTES = 32 << 20
 _MOST_ROWS = 512
 _THREAD_BYTES = 1 << 20
 _WIDE = TURN // 16
-_PIECE_BYTES = 1 << 16
-_SETTING_BYTES, _SETTING_SHARE = 1024, 0.01
-"""A tensor under the first may well be a rate or a flag. It is no likely target for a fault if,
-with all that are no larger, it is under the second."""
 
 
 class Hasher:
@@ -39,7 +35,6 @@ class Hasher:
         self._wide_costs_s: deque[float] = deque(maxlen=3)
         """A narrow spot that waits for a core looks very dear, and the next would be narrower."""
         self._published_at, self._step_s = time.monotonic(), 0.0
-        self._glanced: tuple[bytes, int, list[bytes]] = b"", 0, []
 
     @property
     def cost_s(self) -> float:
@@ -51,15 +46,17 @@ class Hasher:
         """What any spot costs, however narrow: walking the state, or waiting for a device."""
         return min(self._setups_s) if len(self._setups_s) > 1 else 0.0
 
-    def published(self, capture: Capture, spot: Spot) -> None:
-        """A cheap hash waits for the gradient, and so also covers the time spent computing it."""
+    def published(self, capture: Capture, spot: Spot) -> bool:
+        """Says whether it has begun to hash. A cheap hash waits for the gradient, and so also
+        covers the time spent computing it."""
         now = time.monotonic()
         took_s, self._published_at = now - self._published_at, now
         # A step counts by its length, so the quick ones of a replay do not make a hash seem dear.
         self._step_s = max(took_s, self._step_s - took_s)
         dear = min(self._costs_s, default=0.0) > AUDIT_SHARE * self._step_s
-        if spot.width and (dear or spot != EVERYTHING):
+        if early := bool(spot.width) and (dear or spot != EVERYTHING):
             self.start(capture, spot)
+        return early
 
     def start(self, capture: Capture, spot: Spot = EVERYTHING) -> None:
         if spot not in self._running:
@@ -71,29 +68,12 @@ class Hasher:
         self.drop()
         return (running and running.result()) or self._hash(state.capture(), spot)
 
-    def glance(self, state: State) -> bytes:
-        if self._running or own_store(capture := state.capture()):
+    def seal(self, state: State) -> bytes:
+        """Empty if hashing at every step would be dear, or would have to wait for a device."""
+        if min(self._costs_s, default=math.inf) > SEAL_SHARE * self._step_s:
             return b""
-        self._glanced = _fold(capture)
-        return self._hash(capture, EVERYTHING)
-
-    def differs_in_one_bit(self, state: State) -> bool:
-        """Changes cancel in the parity, so it only tells which bit of a word to try."""
-        values, parity, hashes = _fold(capture := state.capture())
-        before, parity_before, hashes_before = self._glanced
-        bit = parity ^ parity_before
-        if values != before or bit.bit_count() != 1 or len(hashes) != len(hashes_before):
-            return False
-        pieces = zip(_pieces(capture), hashes, hashes_before, strict=True)
-        changed = [(*piece, former) for piece, now, former in pieces if now != former]
-        if len(changed) != 1:
-            return False
-        tensor_bytes, piece, former = changed[0]
-        sizes = (each.nbytes for each in capture.buffers())
-        small_bytes = sum(size for size in sizes if size <= tensor_bytes)
-        share_bytes = _SETTING_SHARE * capture.describe().nbytes
-        is_setting = tensor_bytes < _SETTING_BYTES and small_bytes < share_bytes
-        return not is_setting and _is_one_flip(piece, former, bit.bit_length() - 1)
+        capture = state.capture()
+        return b"" if own_store(capture) or is_swapped(capture) else self._hash(capture, EVERYTHING)
 
     def drop(self) -> None:
         """The state is about to change, so nothing may still be reading it."""
@@ -148,35 +128,6 @@ class _Taken:
         threads = min(blocks.thread_count(size), 1 + size * spot.width // TURN // _THREAD_BYTES)
         hashes = self._store.scan(wanted).run(threads) or ()
         return xxhash.xxh3_128_digest(b"".join((self._layout, self._description.values, *hashes)))
-
-
-def _fold(capture: Capture) -> tuple[bytes, int, list[bytes]]:
-    """The plain values, the exclusive or of all the tensors' words, and each piece's hash."""
-    parity = 0
-    for buffer in (each.cast("B") for each in capture.buffers() if each.nbytes):
-        words = np.frombuffer(buffer, "<u8", len(buffer) // 8)
-        tail = int.from_bytes(buffer[words.nbytes :], "little")
-        parity ^= int(np.bitwise_xor.reduce(words)) ^ tail
-    hashes = [xxhash.xxh3_128_digest(piece) for _, piece in _pieces(capture)]
-    return capture.describe().values, parity, hashes
-
-
-def _pieces(capture: Capture) -> Iterator[tuple[int, memoryview]]:
-    """Each comes with the size of its tensor."""
-    for buffer in (each.cast("B") for each in capture.buffers() if each.nbytes):
-        for at in range(0, len(buffer), _PIECE_BYTES):
-            yield len(buffer), buffer[at : at + _PIECE_BYTES]
-
-
-def _is_one_flip(piece: memoryview, former: bytes, bit: int) -> bool:
-    """Whether flipping that bit of one word gives the piece its `former` hash back."""
-    data, mask = bytearray(piece), 1 << bit % 8
-    for at in range(bit // 8, len(data), 8):
-        data[at] ^= mask
-        if xxhash.xxh3_128_digest(data) == former:
-            return True
-        data[at] ^= mask
-    return False
 
 
 def ranges(spot: Spot, size_bytes: int) -> Iterator[tuple[int, int]]:

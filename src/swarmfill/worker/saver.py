@@ -36,7 +36,9 @@ class Saver:
         unit: str,
         run: Callable[[], bytes | None],
         held: Callable[[], Copy | None] = lambda: None,
+        require_sound: Callable[[], None] = lambda: None,
     ) -> None:
+        self._require_sound = require_sound
         self._credentials, self._unit, self._run, self._held = credentials, unit, run, held
         self._changed = threading.Condition()
         self._whole: tuple[int, Capture] | None = None
@@ -74,6 +76,7 @@ class Saver:
                 step, capture = self._await_whole()
                 run, doubt = self._origin()
                 contents = self._copy(run, step, capture, draft, stalled)
+                self._require_sound()
             placed = draft.place(contents, doubt)
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)

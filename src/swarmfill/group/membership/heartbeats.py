@@ -59,6 +59,7 @@ class Beats:
         orphan = attached and upstream is not None and upstream != parent
         up = view.members[upstream].address if upstream else None
         now, attempts = context.clock.now, replica.round.attempts
+        testifies = not context.ranked or bool(view.roots.parts)
         for peer in self._audience():
             name, is_up = peer.name, peer.address == up
             asked = probes.get(peer.address, ())
@@ -84,7 +85,7 @@ class Beats:
                 quorate=quorate,
                 stalled=self.stalls.current.reason,
                 cause=self.stalls.current.cause,
-                testimony=None if context.ranked or name != replica.leader else context.testimony,
+                testimony=context.testimony if testifies and name == replica.leader else None,
                 plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
                 settled=attempts.settled and (is_up or peer.stance.want),
                 lacks=replica.bare_offer is not None,

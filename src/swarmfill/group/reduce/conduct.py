@@ -32,7 +32,8 @@ class Conduct(NamedTuple):
         misfits = names(update.rejected)
         dissenters = names(update.unused) - misfits - names(update.nonfinite) | losers
         outvoted = {name: step for name, step in self.outvoted.items() if name in absent}
-        outvoted |= dict.fromkeys(verdict.outvoted, verdict.step) if verdict else {}
+        if verdict:
+            outvoted |= dict.fromkeys(losers if verdict.changed else verdict.outvoted, verdict.step)
         dissenters |= self.dissenters & absent
         return Conduct(frozenset(dissenters), self.misfits & absent | misfits, outvoted)
 

@@ -10,7 +10,7 @@ import math
 
 from swarmfill.group.context import Context
 from swarmfill.group.events import Testimony
-from swarmfill.group.reduce.camps import Holder
+from swarmfill.roots import Claim
 
 _PATIENCE_S = 2.4
 _PATIENCE_HASHES = 3
@@ -39,8 +39,11 @@ class Hearing:
         """The round has only just begun to wait, and a newcomer's first beat may be on its way."""
         return self._waited_s() < _FINDING_S
 
-    def testimonies(self) -> dict[str, Testimony]:
-        """The last from each worker that holds a verified state, has no rank, and is heard."""
+    def testimonies(self, ranked: bool = False) -> dict[str, Testimony]:
+        """The last from each worker that holds a verified state, is heard, and has no rank.
+
+        With `ranked`, also from those that have one. Their gradients speak for them otherwise.
+        """
         context = self._context
         heard = {
             peer.name: peer.stance.testimony
@@ -49,12 +52,14 @@ class Hearing:
         }
         if context.testimony:
             heard[context.me.name] = context.testimony
-        return {name: each for name, each in heard.items() if name not in context.view.ranked}
+        return {
+            name: each for name, each in heard.items() if ranked or name not in context.view.ranked
+        }
 
-    def holders(self) -> list[Holder]:
+    def claims(self, ranked: bool = False) -> list[Claim]:
         return [
-            Holder(name, each.root, each.proven, each.lineage)
-            for name, each in self.testimonies().items()
+            Claim(name, each.root, each.proven, each.lineage, each.parts)
+            for name, each in self.testimonies(ranked).items()
             if self._is_current(each)
         ]
 

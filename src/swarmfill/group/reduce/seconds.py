@@ -40,7 +40,7 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
         context.outputs.append(events.Seconded(body.step, body.root))
     elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
         context.send(context.peer(name), replace(body, asker=peer.address))
-    elif name and context.lineage.compared and not context.lineage.former:
+    elif name and context.lineage.compared and not context.lineage.changed:
         context.outputs.append(Examine(body.step, peer.address, body.asker))
     else:
         context.send(peer, Attest(body.step, b"", body.asker))

@@ -87,6 +87,11 @@ class Job:
         return tuple(range(1, 1 + (len(self.bundle_bytes) if self.part_bytes else _PLAIN_BLOCKS)))
 
     @property
+    def guarded(self) -> bool:
+        """Each part is sealed, and the log holds its root."""
+        return self.claim == "exact"
+
+    @property
     def honest(self) -> bool:
         """All that its program says of its parts is true. Otherwise a join may take longer."""
         return self.separable and self.claim != "wrong"

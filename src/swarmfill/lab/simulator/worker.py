@@ -13,9 +13,10 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.keeper import Keeper
 from swarmfill.lab.simulator.model import PIPE_S
 from swarmfill.lab.simulator.pulls import Pulls
+from swarmfill.lab.simulator.sealing import Sealing
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.lab.simulator.timeline import Lane
-from swarmfill.roots import Seals
+from swarmfill.roots import Lineage
 from swarmfill.transfer.division import COMMON
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
@@ -50,7 +51,8 @@ class Worker:
         self.sidecar = Sidecar(
             world, host, neighbors, self._noticed, lambda each: self.keeper.tell(each)
         )
-        self.seals: Seals | None = None
+        self.sealing = Sealing(world, self)
+        self.seals = self.sealing.seals
         self.keeper: Keeper = Keeper(world, self)
         self.life = Life(host.wanted_size, host.name, host.stable)
         self.state: model.Blocks = world.job.first_state if founding_size else ()
@@ -76,6 +78,7 @@ class Worker:
         self.owed = False
         """It has held a verified state, and nobody has outvoted that."""
         self._sent_wrong_length = False
+        self._flip_in_apply: int | None = None
         self._news: list[object] = []
         self._follows = self._follows_heard = 0
         self._wait = 0
@@ -83,7 +86,6 @@ class Worker:
         self._receiving = False
         self._hashed: dict[events.Spot, model.Blocks] = {}
         """What a hash that runs beside the computing of the gradient has seen."""
-        self._glanced = self.state
         self._kept: tuple[model.Blocks, int] | None = None
         self.pulls = Pulls(world, self)
         self._flow = self._program(founding_size)
@@ -108,7 +110,7 @@ class Worker:
         return self.life.credence.proven
 
     @property
-    def lineage(self) -> events.Lineage:
+    def lineage(self) -> Lineage:
         return self.life.credence.lineage
 
     @property
@@ -152,6 +154,10 @@ class Worker:
         self._world.checker.truth.flips.append((self.serial, (self.step, self.state)))
         self._world.checker.published(self)
 
+    def flip_in_apply(self, place: int = 0) -> None:
+        """Its next `apply` gives one wrong bit, which no check of its own can find."""
+        self._flip_in_apply = place
+
     def _program(self, founding_size: int) -> Generator[Any, Any, None]:
         life, job, timeline = self.life, self._world.job, self._world.timeline
         if founding_size:
@@ -171,7 +177,10 @@ class Worker:
                 next_at = timeline.now + job.step_s
                 yield _Sleep(self._host.compute_s)
             self._sent_wrong_length = self.defect == "length"
-            peak, self.spike = model.WILD_PEAK if self.wild and self.corrupt else self.spike, 1.0
+            # A guarded state's offer is made from one part, which is checked as it is read.
+            wild = self.wild and self.corrupt and not job.guarded
+            self.seals.verify([life.step % len(self.state)])
+            peak, self.spike = model.WILD_PEAK if wild else self.spike, 1.0
             yield from life.commit(model.contribution(self.serial, life.step, self.defect, peak))
 
     def _resume(self, wait: int, result: object) -> None:
@@ -213,8 +222,11 @@ class Worker:
                 self._world.checker.published(self)
                 self.verified_at, self.owed = self.verified_at if donor.held else now, True
                 self.keeper.publish(step)
+                return bool(early)
             case effects.Withdraw():
-                if donor.held and self.life.credence.strikes and not self.proven:
+                if self.life.credence.strikes and not self.proven and not donor.held:
+                    self.owed &= not self.seals.broken
+                elif self.life.credence.strikes and not self.proven:
                     self._world.checker.outvoted(self)
                     self.owed = False
                 self.keeper.withdraw()
@@ -227,12 +239,18 @@ class Worker:
             case effects.Hash(fresh=fresh, spot=spot):
                 hashed, self._hashed = {} if fresh else self._hashed, {}
                 return model.root_of(hashed.get(spot, self.state), spot)
-            case effects.Glance():
-                self._glanced = self.state
-                return b"" if self._hashed else model.root_of(self.state)
-            case effects.OneBit():
-                pairs = zip(self._glanced, self.state, strict=True)
-                return sum((a ^ b).bit_count() for a, b in pairs) == 1
+            case effects.Seal() if self._world.job.guarded:
+                return self.sealing.seal()
+            case effects.Inspect() if self._world.job.guarded:
+                return self.sealing.inspect()
+            case effects.Seal(parts_only=parts_only):
+                job = self._world.job
+                cheap = job.hash_s <= events.SEAL_SHARE * max(job.step_s, self._host.compute_s)
+                return (
+                    effects.Sealed(model.root_of(self.state)) if cheap and not parts_only else None
+                )
+            case effects.Inspect():
+                return effects.Sealed(model.root_of(self.state))
             case effects.Cost():
                 return self._world.job.hash_s, self._world.job.setup_s
             case (
@@ -255,6 +273,8 @@ class Worker:
         """A wrong `apply` is wrong for the common state or for just one part."""
         job = self._world.job
         self._world.checker.applied(self, stepped, scope)
+        if job.guarded:
+            self.sealing.before_apply(stepped.payload)
         self.state = model.applied(job, self.state, stepped.payload, scope)
         self.step, self._hashed = stepped.step, {}
         if self.differs_at is not None and self.step >= self.differs_at:
@@ -264,6 +284,11 @@ class Worker:
         if self.defect == "apply" and reached and place in model.written(job, stepped.payload):
             self.erred = True
             self.flip_bit(place, 2)  # Not the very bit that flips in a witness.
+        if self._flip_in_apply is not None and scope is None:
+            place, self._flip_in_apply = self._flip_in_apply, None
+            self._world.fault(self.name, "has a bit flipped inside `apply`")
+            self.flip_bit(place if place in model.written(job, stepped.payload) else COMMON)
+        self.sealing.after_apply()
         self._block(_APPLY_S, None)
 
     def _revert(self) -> bool:
@@ -274,6 +299,7 @@ class Worker:
             self.keeper.withdraw()
             self.state, self.step = kept
             self.keeper.tracker.unloaded()
+            self.sealing.clear()
             self._world.checker.parts.ended(self)
             self._world.checker.reverted(self)
         return kept is not None
@@ -321,6 +347,7 @@ class Worker:
         self._hashed = {}
         self.keeper.withdraw()
         self.keeper.tracker.unloaded()
+        self.sealing.clear()
         self._follow(run, step, tuple(sources))
 
     def _follow(self, run: bytes, step: int, sources: tuple[str, ...]) -> None:

@@ -1,14 +1,16 @@
-"""Which root is right for a state that is taken whole: that of a majority of three jurors. Pure.
+"""Has three jurors hash a state that is taken whole, and waits until the rule can judge. Pure.
 
-For a checkpoint one of them is the longest-serving, and with a second it wins against any number.
-A worker has one vote, however often it is visited, and its copies add nothing to it.
+For a checkpoint one of them is the longest-serving. A worker has one vote, however often it is
+visited.
 """
 
 from __future__ import annotations
 
-from collections import Counter
+import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
+from swarmfill.roots import Claim, Finding, Lineage, weigh
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, Shape, whole_root
 from swarmfill.transfer.fetch.check import LAST_VOTE_S, VOTE_WAIT_S
@@ -95,7 +97,9 @@ class Vote:
     def witnesses(self) -> list[str]:
         """The `backers`, without those that only repeat another."""
         donors = {each.credit.donor for each in self._votes.values() if not each.credit.compared}
-        return [*self._voices(self.backers), *(n for n in self._seconds if n not in donors)]
+        finding = self._weigh(self._votes)
+        voices = (finding if finding.root == self.root else self._weigh(self.backers)).authors
+        return [*voices, *(n for n in self._seconds if n not in donors)]
 
     @property
     def dissenters(self) -> set[str]:
@@ -130,7 +134,8 @@ class Vote:
                 self.split = True
                 return f"step {self._step} has changed since the run was recovered from it"
             votes = {}
-        root, wins = self._count(votes)
+        finding = self._weigh(votes)
+        root = finding.root or next(iter(votes.values()), b"")
         lead = [name for name, each in votes.items() if each == root]
         against, senior = len(votes) - len(lead), self._senior
         self.split = against > 0
@@ -140,7 +145,7 @@ class Vote:
         over = not (pending or coming or unmet) or self._is_late(now, LAST_VOTE_S + hashing_s)
         # One voice is enough only if no second can be expected, and never that of a mere backer.
         due = [each.name for each in pending if self._is_due(each, now)]
-        lone = len(self._voices(lead)) == 1 and (coming or due)
+        lone = bool(lead) and len(finding.authors) < 2 and (coming or due)
         opposed = senior in votes and senior not in lead
         early = lone or unmet or senior in due or (opposed and due)
         enough = over or (votes and self._is_late(now, VOTE_WAIT_S) and not early)
@@ -148,7 +153,7 @@ class Vote:
         if enough and opposed and unasked and not self._everybody:
             return f"other jurors must say whether {senior} alone differs at step {self._step}"
         juried = _is_free(roster) or self._least > 1 or any(name in roster.jurors for name in votes)
-        if enough and juried and len(lead) >= self._least and wins:
+        if enough and juried and len(lead) >= self._least and finding.root:
             if (trouble := self._hear_seconds(root, now)) is not None:
                 return trouble
             self.root, self.roots = root, self._votes[lead[0]].roots
@@ -195,32 +200,18 @@ class Vote:
         left = self.insists and any(step > self._step for _, step, _ in said)
         return f"the other jurors had left step {self._step}" if left else None
 
-    def _voices(self, names: list[str]) -> list[str]:
-        """Of those who hold one root, one for each that cannot have another's flipped bit.
+    def _weigh(self, names: Iterable[str]) -> Finding:
+        jurors, senior = self._roster.jurors, self._senior
 
-        A copy whose donor holds another root by now is a voice of its own.
-        """
-        voices: dict[str, str] = {}
-        for name in sorted(names, key=lambda name: not self._votes[name].credit.compared):
-            credit = self._votes[name].credit
-            parted = credit.donor in self._votes and credit.donor not in names
-            if credit.compared or parted:
-                voices[name] = name
-            elif credit.donor or not voices:
-                voices.setdefault(credit.donor, name)
-        return list(voices.values())
+        def claim(name: str) -> Claim:
+            ballot = self._votes[name]
+            credit = ballot.credit
+            lineage = Lineage() if credit.compared else Lineage.of_copy(self._step, credit.donor)
+            seniority = 0 if name == senior else math.inf
+            # A juror breaks a tie with those who only back it.
+            return Claim(name, ballot.root, True, lineage, {}, seniority, name in jurors)
 
-    def _count(self, votes: dict[str, bytes]) -> tuple[bytes, bool]:
-        """The leading root, and whether its lead is enough."""
-        jurors, senior, weights = self._roster.jurors, self._senior, Counter[bytes]()
-        for root in dict.fromkeys(votes.values()):
-            voices = self._voices([name for name, each in votes.items() if each == root])
-            # A juror breaks a tie with those who back it.
-            weights[root] = sum(3 if name in jurors else 2 for name in voices)
-            if votes.get(senior) == root and len(voices) > 1:
-                return root, True  # Separate flips do not agree, so this is the run's program.
-        root, weight = weights.most_common(1)[0] if weights else (b"", 0)
-        return root, 2 * weight > weights.total()
+        return weigh(self._step, [*map(claim, names)])
 
     def _ask(self, now: float) -> list[Member]:
         """Has a full panel hash the step, of those who may still have it. Returns the pending."""

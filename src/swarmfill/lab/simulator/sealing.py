@@ -1,0 +1,77 @@
+"""The modelled state under production seals. A block is its own hash, and one bundle."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+from swarmfill.lab.simulator import model
+from swarmfill.roots import Seals
+from swarmfill.worker.effects import Sealed
+
+if TYPE_CHECKING:
+    from swarmfill.lab.simulator.worker import Worker
+    from swarmfill.lab.simulator.world import World
+
+_BROKEN = 1 << 63
+
+
+class Sealing:
+    def __init__(self, world: World, worker: Worker) -> None:
+        self._world, self._worker, self.seals = world, worker, Seals()
+        self._touched: set[int] = set()
+        self.seals.bind(self)
+
+    def clear(self) -> None:
+        self.seals.clear()
+        self._worker.pulls.hashes, self._touched = {}, set()
+
+    def before_apply(self, update: bytes) -> None:
+        touched = model.claimed(self._world.job, update) or ()
+        self.seals.verify(touched)
+        self._touched.update(touched)
+
+    def after_apply(self) -> None:
+        """As a native pass does, it hashes what it writes while it writes it."""
+        for bundle, hashes in self.scan(sorted(self._touched)).items():
+            self.seals.wrote(str(bundle), hashes)
+
+    def seal(self) -> Sealed:
+        touched, self._touched = self._touched, set()
+        self.seals.seal(touched)
+        return self._sealed()
+
+    def inspect(self) -> Sealed:
+        self.seals.scrub()
+        return self._sealed()
+
+    def _sealed(self) -> Sealed:
+        """The judge reads a state from a root, so a broken one gives one that nobody holds."""
+        roots, broken = self.seals.roots, sorted(self.seals.broken)
+        root = b"".join(roots.values())
+        if broken:
+            root = model.root_of((*self._worker.state[:-1], self._worker.state[-1] ^ _BROKEN))
+        return Sealed(root, roots, tuple(f"part {each}" for each in broken))
+
+    # As the seals' source.
+
+    def now(self) -> float:
+        return self._world.timeline.now
+
+    def bundles(self) -> int:
+        return len(self._worker.state)
+
+    def home(self, tensor: str) -> tuple[int, bool]:
+        return int(tensor), True
+
+    def scan(self, bundles: Sequence[int]) -> dict[int, bytes]:
+        return {each: model.root_of((self._worker.state[each],)) for each in bundles}
+
+    def is_swapped(self) -> bool:
+        return False
+
+    def root(self, hashes: bytes) -> bytes:
+        return hashes
+
+    def known(self, bundle: int) -> bytes | None:
+        return self._worker.pulls.hashes.pop(bundle, None)

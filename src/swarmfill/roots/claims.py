@@ -1,0 +1,55 @@
+"""What a worker says of its state at one step: its root, and how it came by it."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping
+from types import MappingProxyType
+from typing import NamedTuple
+
+import msgspec
+
+from swarmfill.roots.table import Root
+
+
+class Lineage(msgspec.Struct, frozen=True, array_like=True):
+    """Where a state was copied from, and what the worker's check of itself has found."""
+
+    since: int = 0
+    """The first step whose state it cannot have inherited from `donor`'s flipped bit."""
+    matched: int = 0
+    """The last step at which its state was found to be the group's."""
+    donor: str = ""
+    """The juror on whose word alone it took its copy, if there was no second."""
+    compared: bool = True
+    """Two jurors, an audit or a turn have matched its copy. Until then it only repeats `donor`."""
+    borrowed: bool = False
+    """No audit or turn has matched its copy, so it may be that of another program."""
+    sealed: bool = False
+    """It hashed this step just after its own `apply`, and so before anybody could copy it."""
+    changed: bool = False
+    """The state has changed with no update, at this step or at an earlier one."""
+    seal: Root = b""
+    """If it `changed` at this step, the root that it had before."""
+    guarded: bool = False
+    """No program can have made such a change, so it is damage."""
+
+    @classmethod
+    def of_copy(cls, step: int, donor: str = "") -> Lineage:
+        """Of a state that may only repeat `donor`'s, or with no name that of any other holder."""
+        return cls(step + 1, 0, donor, compared=False)
+
+
+class Claim(NamedTuple):
+    name: str
+    root: bytes
+    proven: bool
+    """Its own `apply` has given the same bytes as a proven member's."""
+    lineage: Lineage = Lineage()
+    parts: Mapping[int, bytes] = MappingProxyType({})
+    """The roots of its parts that differ from the logged ones."""
+    seniority: float = math.inf
+    """A juror's place, with 0 for the longest-serving."""
+    member: bool = False
+    trains: bool = False
+    """It has given a gradient on this step, so its program has run since the last update."""

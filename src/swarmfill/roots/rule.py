@@ -1,0 +1,206 @@
+"""The one rule that says which root of a step is right, and what becomes of the others. Pure.
+
+The leader, joins, repairs, `pull`, `recover` and torchft all ask it. See journal/logged-roots.md.
+
+1. A worker whose state has changed with no update knows that itself. It votes with the root that it
+   computed, and is repaired from any other holder of that root.
+2. Only a computed root votes. A copy adds nothing to its donor, and a worker whose `apply` has
+   never matched has no say against one whose has.
+3. Two voices outvote one, since separate flips do not agree. Two roots with two voices each come
+   from different programs, and the run's is that of its longest-serving juror.
+4. In any other doubt nobody is overwritten.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from swarmfill.roots.claims import Claim
+
+
+class Finding(NamedTuple):
+    root: bytes | None
+    """None if that cannot be told, or if nobody holds the right one. Everybody then stops."""
+    holders: tuple[Claim, ...] = ()
+    """Those whose states have it now."""
+    authors: tuple[str, ...] = ()
+    """One name for each voice that it has, the holders first."""
+    repaired: tuple[str, ...] = ()
+    stopped: tuple[str, ...] = ()
+    """They differ, and keep their copies."""
+    seconded: int | None = None
+    """From this step on, two of its voices have each computed it."""
+    lead: int = 0
+    """How many more voices that have a say it has than the next root."""
+    senior: bool = False
+    """The longest-serving juror has computed it."""
+    contested: bool = False
+    """Another root has been computed, or may have been."""
+    opposed: bool = False
+    """By somebody who has a say."""
+    damaged: bool = False
+    """It was computed from a state that had changed, and stands only for want of a better one."""
+    restless: bool = False
+    """The only trainer is stopped, because its state has changed outside `apply`."""
+
+    @property
+    def firm(self) -> bool:
+        """Nobody who is yet to be heard could overturn it."""
+        return self.senior and len(self.authors) > 1
+
+
+class _Camp(NamedTuple):
+    """The claims of one root."""
+
+    claims: list[Claim]
+    voices: tuple[str, ...]
+    say: int
+    """The voices that cannot be blamed on an `apply` which has never matched."""
+    trains: bool
+    """It has a member with a proven `apply`. A standby alone does not stop the run with a tie."""
+    seniority: float
+
+    @property
+    def strength(self) -> tuple[int, int, bool]:
+        return self.say, len(self.voices), self.trains
+
+
+def weigh(step: int, claims: Sequence[Claim], logged: bytes = b"") -> Finding:
+    """`logged` is the root that the log holds for this very step, if it holds one."""
+    if logged:
+        claims = [each if each.root == logged else _left(each, logged) for each in claims]
+    elif _moved_together(step, claims):
+        return _count(step, claims)
+    changed = [each for each in claims if each.lineage.changed]
+    stale = [each for each in claims if _copied_a_change(step, each, claims)]
+    damaged = {each.root for each in (*changed, *stale)}
+    sound = [each for each in claims if each.root not in damaged]
+    seals = [each._replace(root=each.lineage.seal) for each in changed if each.lineage.seal]
+    finding = _count(step, [*sound, *seals])
+    holders = tuple(each for each in sound if each.root == finding.root)
+    if changed and not holders:
+        # Nobody could repair them. A worker with no other copy may change its state as it likes.
+        free = {each.root for each in changed if not each.lineage.guarded}
+        kept = [each for each in claims if each.root in free or each.root not in damaged]
+        finding = _count(step, kept) if free else Finding(None)
+        return finding._replace(contested=True, damaged=len(seals) < len(changed))
+    # Such a copy shows that its donor has changed since it gave its root.
+    finding = finding._replace(contested=finding.contested or bool(stale))
+    if finding.root is None:
+        return finding
+    lost = [each.name for each in claims if each.root in damaged]
+    stopped = [name for name in finding.stopped if name not in lost]
+    if trainer := _sole_trainer(changed, claims, holders):
+        stopped.append(trainer)
+    repaired = (name for name in dict.fromkeys((*finding.repaired, *lost)) if name not in stopped)
+    return finding._replace(
+        holders=holders, repaired=tuple(repaired), stopped=tuple(stopped), restless=bool(trainer)
+    )
+
+
+def _left(claim: Claim, logged: bytes) -> Claim:
+    return claim._replace(lineage=replace(claim.lineage, changed=True, seal=logged, guarded=True))
+
+
+def _moved_together(step: int, claims: Sequence[Claim]) -> bool:
+    """Two have come to one new root by themselves, so it is the program that changes the state."""
+    new = {each.root for each in claims if each.lineage.changed and not each.lineage.guarded}
+    return any(len(_camp(step, root, claims).voices) > 1 for root in new)
+
+
+def _copied_a_change(step: int, claim: Claim, claims: Sequence[Claim]) -> bool:
+    """It differs from what its donor had sealed, though the donor may not have noticed yet."""
+    if claim.lineage.since <= step:
+        return False
+    donors = (each for each in claims if each.name == claim.lineage.donor and each.lineage.sealed)
+    return any(claim.root != (each.lineage.seal or each.root) for each in donors)
+
+
+def _sole_trainer(
+    changed: Sequence[Claim], claims: Sequence[Claim], holders: Sequence[Claim]
+) -> str:
+    """Its program may have made the change, and one idle copy cannot show that it did not."""
+    trainers = [each for each in claims if each.trains]
+    if len(trainers) != 1 or len(holders) != 1 or trainers[0] not in changed:
+        return ""
+    lineage = trainers[0].lineage
+    return trainers[0].name if lineage.seal and not lineage.guarded else ""
+
+
+def _count(step: int, votes: Sequence[Claim]) -> Finding:
+    camps = [_camp(step, root, votes) for root in dict.fromkeys(each.root for each in votes)]
+    if not camps:
+        return Finding(None)
+    camps.sort(key=lambda camp: camp.strength, reverse=True)
+    programs = [camp for camp in camps if len(camp.voices) > 1]
+    by_seniority = len(programs) > 1 and min(camp.seniority for camp in programs) < math.inf
+    best = min(programs, key=lambda camp: camp.seniority) if by_seniority else camps[0]
+    rivals = [camp for camp in camps if camp is not best]
+    finding = Finding(
+        None,
+        lead=best.say - (rivals[0].say if rivals else 0),
+        senior=best.seniority == 0,
+        contested=bool(rivals),
+        opposed=any(camp.say for camp in rivals),
+    )
+    if rivals and not by_seniority and rivals[0].strength == best.strength:
+        return finding
+    # Only a lone copy is taken for a flipped bit, and only against two voices.
+    seconded = len(best.voices) > 1
+    outvoted = [camp for camp in rivals if seconded and len(camp.voices) == 1]
+    return finding._replace(
+        root=best.claims[0].root,
+        holders=tuple(best.claims),
+        authors=best.voices,
+        repaired=tuple(each.name for camp in outvoted for each in camp.claims),
+        stopped=tuple(each.name for camp in rivals if camp not in outvoted for each in camp.claims),
+        seconded=sorted(each.lineage.since for each in best.claims)[1] if seconded else None,
+    )
+
+
+def _camp(step: int, root: bytes, votes: Sequence[Claim]) -> _Camp:
+    fellows = [each for each in votes if each.root == root]
+    rivals = [each for each in votes if each.root != root]
+    sources = [(each, _source(each, fellows, rivals)) for each in fellows]
+    own = (each.seniority for each in fellows if not each.lineage.borrowed)
+    # A copy that was verified at this very step has been through no `apply`.
+    have_say = [pair for pair in sources if pair[0].proven or pair[0].lineage.matched == step]
+    return _Camp(
+        fellows,
+        _voices(sources),
+        say=len(_voices(have_say)),
+        trains=any(each.proven and each.member for each in fellows),
+        seniority=min(own, default=math.inf),
+    )
+
+
+def _voices(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:
+    """One name for each source. A copy of an unknown source may repeat any other."""
+    names: dict[str, str] = {}
+    for claim, source in sorted(sources, key=lambda pair: (not pair[1], pair[0].name != pair[1])):
+        if source or not names:
+            names.setdefault(source, claim.name)
+    return tuple(names.values())
+
+
+def _source(claim: Claim, fellows: Sequence[Claim], rivals: Sequence[Claim]) -> str:
+    """Who computed this claim's root: the worker itself, or the donor that it may only repeat.
+
+    A copy cannot have inherited a flip if a rival has held its donor's state since it was taken. A
+    sealed state is compared at every step, so this matters for long only where the state is large.
+    """
+    lineage, donor = claim.lineage, claim.lineage.donor
+    if not lineage.since or any(each.name == donor for each in rivals):
+        return claim.name
+    parted_after = max((each.lineage.matched for each in rivals), default=math.inf)
+    if not lineage.compared:
+        # A rival may have matched other jurors than that donor. So the donor must have matched the
+        # group too, or the rival must have had no other.
+        both = (min(parted_after, each.lineage.matched) for each in fellows if each.name == donor)
+        alike = (each.lineage for each in rivals if each.lineage.donor == donor)
+        parted_after = max((*both, *(e.matched for e in alike if not e.compared)), default=-1)
+    return donor if lineage.since > parted_after else claim.name
