@@ -1,14 +1,13 @@
 """A small job to deploy: least squares on random batches. Put your own loop in its place.
 
 A worker founds the run only if the file `found` is in its working directory, and deletes that file
-first. So whatever restarts it makes it join, and never starts a second history.
+first. So whatever restarts it makes it join, and never starts a second history. It restores
+the checkpoint, unless that file says `new`.
 """
 
 import argparse
 import logging
 import os
-import shutil
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -19,30 +18,14 @@ import swarmfill
 
 FEATURES = 256
 FOUND, CHECKPOINT = Path("found"), Path("checkpoint.safetensors")
-TRAINED = Path("trained")
 log = logging.getLogger("train")
 
 
-def is_new_volume() -> bool:
-    """Once this machine has trained, an empty folder is more likely to be a bare mount point."""
-    real = CHECKPOINT.resolve()
-    return real.parent.is_dir() and not TRAINED.exists() and not any(map(is_bare, real.parents))
-
-
-def is_bare(folder: Path) -> bool:
-    """/etc/fstab has a volume for it, which is not mounted."""
-
-    def is_in(table: str) -> bool:
-        question = ["findmnt", table, "--mountpoint", str(folder)]
-        return not subprocess.run(question, stdout=subprocess.DEVNULL).returncode
-
-    return bool(shutil.which("findmnt")) and is_in("--fstab") and not is_in("--kernel")
-
-
-def other_checkpoints() -> list[Path]:
-    """They lie beside the file that a link leads to."""
+def checkpoints() -> list[str]:
+    """The others lie beside the file that a link leads to."""
     real = CHECKPOINT.resolve() if CHECKPOINT.is_symlink() else CHECKPOINT
-    return list(real.parent.glob(f"{real.stem}.*{real.suffix}"))
+    paths = [CHECKPOINT, *sorted(real.parent.glob(f"{real.stem}.*{real.suffix}"))]
+    return [str(path) for path in paths if path.exists()]
 
 
 def train(state_bytes: int, step_s: float, standby: bool) -> None:
@@ -57,21 +40,25 @@ def train(state_bytes: int, step_s: float, standby: bool) -> None:
     config = swarmfill.Config.load()
     swarmfill.prepare(config)  # A busy port must not use up the file `found`.
     if FOUND.exists():
-        if CHECKPOINT.exists():
-            step = swarmfill.restore(state, CHECKPOINT)
-        elif CHECKPOINT.is_symlink() and not is_new_volume():
-            raise swarmfill.ConfigError(
-                f"{CHECKPOINT} leads to {CHECKPOINT.readlink()}, which is missing. Mount its "
-                "volume, or remove the link to begin at step 0."
-            )
-        elif others := sorted(map(str, other_checkpoints())):
-            raise swarmfill.ConfigError(
-                f"There is no {CHECKPOINT}. Rename one of {', '.join(others)} to that, or move "
-                "them away to begin at step 0."
-            )
-        else:
+        if FOUND.read_bytes().strip() == b"new":
+            if earlier := checkpoints():
+                raise swarmfill.ConfigError(
+                    f"The file `found` says `new` beside checkpoints: {', '.join(earlier)}. "
+                    "Move them away to begin at step 0, or empty `found` to restore."
+                )
             step = 0
             np.random.default_rng(0).random(dtype=np.float32, out=state["ballast"])
+        elif CHECKPOINT.exists():
+            step = swarmfill.restore(state, CHECKPOINT)
+        elif others := checkpoints():
+            raise swarmfill.ConfigError(
+                f"There is no {CHECKPOINT}. Rename one of {', '.join(others)} to that."
+            )
+        else:
+            raise swarmfill.ConfigError(
+                f"{CHECKPOINT.resolve()} is missing. Mount its volume, or write `new` into the "
+                "file `found` to begin at step 0."
+            )
         FOUND.unlink()
         os.fsync(folder := os.open(".", os.O_RDONLY))  # Or a power cut could bring it back.
         os.close(folder)
@@ -81,7 +68,6 @@ def train(state_bytes: int, step_s: float, standby: bool) -> None:
     else:
         worker = swarmfill.join(state, apply, config)
 
-    TRAINED.touch()
     truth = np.linspace(-1, 1, FEATURES, dtype=np.float32)
     with worker:
         log.info("%s is a member at step %d, on %s", worker.name, worker.step, worker.address)

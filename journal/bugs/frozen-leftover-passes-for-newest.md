@@ -16,5 +16,5 @@ thaws may only then apply an update that had reached it.
 **Cost.** Stopped runs are ordered by their workers' wall clocks.
 
 **Test.**
-`tests/worker/test_checkpoint_salvage.py::test_the_present_run_is_saved_and_not_a_former_one_at_a_later_step`,
+`tests/worker/test_checkpoint_runs.py::test_which_runs_are_saved`,
 `tests/worker/test_checkpoint_writers.py::test_a_former_runs_later_step_does_not_take_the_name`

@@ -14,4 +14,6 @@ had the name. After a restore, the former run's file is always the first.
 
 **Cost.** The other bug is open again. It needs a real run of one member and a stray of two, and its pulls have status 4 until the stray has passed `FILE`.
 
-**Test.** `tests/worker/test_checkpoint_retention.py::test_a_run_counts_as_displaced_though_the_leftover_has_an_older_file`
+`pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
+
+**Test.** `tests/worker/test_checkpoint_runs.py::test_a_pull_that_finds_only_a_stray_does_not_hand_it_the_file`

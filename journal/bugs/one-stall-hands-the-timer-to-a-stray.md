@@ -27,5 +27,6 @@ member reports a lost majority. Saving the stalled run instead would leave a res
 A stray of several workers [can keep the timer from a lone run](stray-that-never-had-the-file-wins.md), which is open. An attempt at that
 [brought this bug back](leftover-with-an-older-file-keeps-the-timer.md), and is undone.
 
-**Tests.** In `tests/worker/test_checkpoint_salvage.py`: `test_a_stall_does_not_hand_the_file_to_a_stray`,
-`test_only_a_lone_stranger_is_in_doubt_beside_the_files_run` and `test_a_run_whose_confirmed_file_a_stray_has_displaced_is_saved_again`.
+`pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
+
+**Test.** `tests/worker/test_checkpoint_runs.py::test_a_stall_does_not_hand_the_file_to_a_run_that_was_restored_from_it`

@@ -17,5 +17,5 @@ came before `FILE`'s goes beside it. The file's own modification time lost, sinc
 than a restart takes can send a new run's save beside `FILE` for that long.
 
 **Test.**
-`tests/worker/test_checkpoint_salvage.py::test_the_present_run_is_saved_and_not_a_former_one_at_a_later_step`,
+`tests/worker/test_checkpoint_runs.py::test_which_runs_are_saved`,
 `tests/worker/test_checkpoint_writers.py::test_a_former_runs_later_step_does_not_take_the_name`

@@ -14,4 +14,6 @@ and [let a stray run end the checkpoints](stray-run-ends-the-real-runs-checkpoin
 
 **Cost.** One run is not saved, and [it can be the real one](two-live-runs-look-alike.md).
 
-**Test.** `tests/worker/test_checkpoint_salvage.py::test_of_two_runs_that_train_one_is_saved_and_the_other_named`
+`pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
+
+**Test.** `tests/worker/test_checkpoint_runs.py::test_of_two_runs_that_train_both_are_saved_and_the_file_stays_with_its_own`

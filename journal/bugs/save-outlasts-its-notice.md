@@ -1,6 +1,6 @@
 # A save to a slow disk can outlast its notice
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Limit.
 
 **Found by** a reading of the project's own record, by a model, as what [an earlier fix](save-is-slow-against-a-notice.md) leaves.
 
@@ -16,4 +16,4 @@ Having each worker write a share would need a new format, and would fail if any 
 **Why no fix is possible.** Take a lone worker whose step has changed every weight, and a disk that takes fewer bytes during the notice than
 the state holds. No program puts that step on that disk in time. To write each step before it is confirmed would hold training to the disk's pace.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_save_outlasts_no_notice` ends a save after its first write.
+**Test.** `tests/worker/test_checkpoint_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole` ends a save after its first write.

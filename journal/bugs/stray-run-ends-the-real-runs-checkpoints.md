@@ -16,5 +16,6 @@ the making of room and the thinning, and was not built.
 
 **Cost.** [Where the choice is wrong](two-live-runs-look-alike.md), the real run is not saved.
 
-**Test.** `tests/worker/test_checkpoint_salvage.py::test_of_two_runs_that_train_one_is_saved_and_the_other_named`, and
-`test_of_two_runs_that_train_the_real_one_is_chosen` beside it.
+`pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
+
+**Test.** `tests/worker/test_checkpoint_runs.py::test_of_two_runs_that_train_both_are_saved_and_the_file_stays_with_its_own`

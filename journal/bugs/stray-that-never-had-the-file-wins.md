@@ -1,6 +1,6 @@
 # A stray that never had the name ends a lone run's checkpoints
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes, by a model. It showed 2 times of 2. One pull came while the real run's only member was paused, and
 rightly put a stray of two workers beside `FILE`. Every later pull saves the stray, with a warning. The status is 4 until the stray has passed
@@ -36,4 +36,6 @@ trains in `FILE`'s run, and two train in a later run that is behind `FILE` and n
 operator thought the lone one dead, and restored an older file, the two are. Every status and every file is the same in both. A record
 would choose the lone one in both, and so trade this bug for one with status 0. It was not built.
 
-**Test.** `tests/worker/test_checkpoint_retention.py::test_a_stray_that_never_had_the_name_does_not_count_as_displaced` is expected to fail.
+**Fix.** [`pull` saves every run that trains](../every-run-is-saved.md), and the file stays with its own.
+
+**Test.** `tests/worker/test_checkpoint_runs.py::test_a_pull_that_finds_only_a_stray_does_not_hand_it_the_file`

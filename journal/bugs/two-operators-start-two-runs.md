@@ -1,6 +1,6 @@
 # Two operators whose calls share no survivor start two runs
 
-Subject: Operators. Rank 2. Open.
+Subject: Operators. Rank 2. Limit.
 
 **Found by** the project's own record of recovery. Each recovers the run from its own side of a
 partition, and the two runs never meet.
@@ -12,4 +12,6 @@ since the two look the same, and no service outside the group could choose. Call
 survivor exclude each other, and `recover` asks every member that any survivor names. After the
 partition, joining one run to the other would discard steps that were confirmed.
 
-**Test.** `tests/known/test_group.py::test_two_operators_on_two_sides_of_a_partition_start_one_run`
+**The safe end.** Both runs go on, and [`pull` saves both](../every-run-is-saved.md) wherever it can reach them, with status 5.
+
+**Test.** `tests/simulator/test_operator.py::test_two_runs_that_two_operators_have_recovered_are_both_saved`

@@ -44,14 +44,16 @@ class Site:
                 run.issue(self.folder / lab, f"{lab}/")
             (Authority.load(self.folder / lab) if lab else run).issue(self.folder / worker, name, 9)
 
-    def launch(self, name, *arguments, neighbors="", **settings):
+    def launch(self, name, *arguments, neighbors="", found=None, **settings):
         settings = {
             "credentials": ".",
             "listen": f"{self.host}:0",
             "neighbors": neighbors,
         } | settings
         if not neighbors:
-            (self.folder / name / "found").touch()
+            resumes = (self.folder / name / "checkpoint.safetensors").exists()
+            found = ("" if resumes else "new\n") if found is None else found
+            (self.folder / name / "found").write_text(found)
         with (self.folder / name / "log").open("w") as log:
             self.jobs[name] = subprocess.Popen(
                 [*self.python, *self.program, *arguments],

@@ -249,39 +249,28 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
     assert step_in(file) == restored["step"]
 
 
-def test_the_shipped_job_does_not_begin_again_beside_an_earlier_checkpoint(site):
+@pytest.mark.parametrize(("found", "remedy"), [("", "Rename one of"), ("new", "checkpoints:")])
+def test_the_shipped_job_does_not_begin_again_beside_an_earlier_checkpoint(site, found, remedy):
     site.issue("a")
     Path("a/checkpoint.0123abcd-7-4567cdef-earlier.safetensors").touch()
-    site.launch("a")
+    site.launch("a", found=found)
     assert site.jobs["a"].wait(60) == 2
-    site.logged("a", "Rename one of checkpoint.0123abcd-7")
+    site.logged("a", f"{remedy} checkpoint.0123abcd-7")
 
 
-@pytest.mark.parametrize("mount_point", [False, True])
-def test_the_shipped_job_does_not_begin_again_beside_a_link_to_a_missing_volume(site, mount_point):
+@pytest.mark.parametrize("missing", ["file", "volume", "mount"])
+def test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to(site, missing):
+    """The machine has never trained, and a bare mount point looks just like a new volume."""
     site.issue("a")
-    Path("a/checkpoint.safetensors").symlink_to("volume/checkpoint.safetensors")
-    if mount_point:
+    if missing != "file":
+        Path("a/checkpoint.safetensors").symlink_to("volume/checkpoint.safetensors")
+    if missing == "mount":
         Path("a/volume").mkdir()
-        site.start("a")
-        site.kill("a")
-    site.launch("a")
-    assert site.jobs["a"].wait(60) == 2
-    assert Path("a/found").exists()
-
-
-@pytest.mark.skipif(not shutil.which("findmnt"), reason="It needs util-linux.")
-@pytest.mark.parametrize("mounted", [False, True])
-def test_a_new_machine_begins_at_step_0_only_on_a_mounted_volume(site, monkeypatch, mounted):
-    site.issue("a")
-    (volume := Path("a/my volume").absolute()).mkdir()
-    listed = "/" if mounted else str(volume).replace(" ", r"\040")
-    Path("fstab").write_text(f"/dev/sdz {listed} ext4 nofail 0 0\n")
-    monkeypatch.setenv("LIBMOUNT_FSTAB", os.path.abspath("fstab"))
-    Path("a/checkpoint.safetensors").symlink_to(volume / "checkpoint.safetensors")
-    site.launch("a")
+    site.launch("a", found="")
     site.logged("a", "is a member|is missing")
-    assert Path("a/found").exists() != mounted
+    assert Path("a/found").exists() and site.jobs["a"].wait(60) == 2
+    site.launch("a", found="new\n")
+    site.logged("a", "is a member at step 0")
 
 
 def test_the_shipped_job_is_not_restarted_for_another_model(site):

@@ -36,20 +36,6 @@ def test_the_note_of_a_late_gradient_reaches_the_others():
     assert any("important" in repr(each) for each in world.told(events.Event))
 
 
-@known("neither side can tell a partition from deaths")
-def test_two_operators_on_two_sides_of_a_partition_start_one_run():
-    world = group("aaa")
-    world.kill("w0")
-    world.cut(["w1"], ["w2"])
-    world.timeline.run(5)
-    for name in ("w1", "w2"):
-        world.recover([world.workers[name]])
-        world.timeline.run(1)
-    world.heal()
-    world.timeline.run(15)
-    assert len({each.life.run for each in world.live()}) == 1
-
-
 @known("a dropped worker has to dial a juror")
 @pytest.mark.parametrize("pause_s", [6, 40])
 @pytest.mark.parametrize("nats", ["x", "xxx", "xyyyyx"])

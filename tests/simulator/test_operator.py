@@ -1,8 +1,10 @@
 """Checkpoints and promotions. Each check is shown to find a planted fault."""
 
+from types import SimpleNamespace
+
 import pytest
 
-from swarmfill.checkpoint import copies
+from swarmfill.checkpoint import copies, runs
 from swarmfill.checkpoint import retention as production
 from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
@@ -129,3 +131,21 @@ def test_survivors_that_find_each_other_before_the_origin_join_the_recovered_run
     world.timeline.run(20)
     assert {each.life.run for each in world.live()} == {world.workers["w0"].life.run}
     assert world.whole()
+
+
+def test_two_runs_that_two_operators_have_recovered_are_both_saved():
+    """Neither side of a partition can tell it from deaths."""
+    world = group("aaa")
+    former = world.workers["w0"].life.run
+    world.kill("w0")
+    world.cut(["w1"], ["w2"])
+    world.timeline.run(5)
+    for name in ("w1", "w2"):
+        world.recover([world.workers[name]])
+        world.timeline.run(1)
+    world.heal()
+    world.timeline.run(15)
+    answers = {each.name: SimpleNamespace(group=each.sidecar.status) for each in world.live()}
+    found = runs.to_save(answers, former)
+    assert {each.id for each in found} == {each.life.run for each in world.live()}
+    assert len(found) == 2 and all(each.dispute for each in found)

@@ -23,6 +23,11 @@ from swarmfill.transfer import root_of
 THREE, ALONE = ("a", "b", "c"), ("a",)
 
 
+def run_id(letter):
+    """Runs with small letters are related. Each with a capital is a family of its own."""
+    return letter.encode() * 16 if letter.isupper() else letter.encode() * 8 + b"relative"
+
+
 class Shelf:
     """It keeps no history unless told to, since no rule here may depend on that."""
 
@@ -34,7 +39,7 @@ class Shelf:
         state = {"w": np.full(3, value, np.float32), "mask": np.array([0, -np.inf]), **more}
         capture = Tree(state).capture()
         description = capture.describe()
-        contents = form.Contents(description, step, run.encode() * 16, root_of(capture), witnesses)
+        contents = form.Contents(description, step, run_id(run), root_of(capture), witnesses)
         text = form.header(contents)
         file = memoryview(bytearray(form.LENGTH.pack(len(text)) + text + bytes(description.nbytes)))
         for view, data in zip(
@@ -179,8 +184,9 @@ def test_a_file_that_cannot_be_restored_gives_way_and_is_kept(shelf, spoil):
     assert shelf.read(shelf.file)[:2] == ("x", 3)
 
 
-def test_a_version_1_file_is_defended_too(shelf):
+def test_a_version_1_file_is_defended_too(shelf, monkeypatch):
     shutil.copy(old := Path(__file__).parent / "data/version-1.safetensors", shelf.file)
+    monkeypatch.setitem(globals(), "run_id", lambda _: b"x" * 8 + Copy(old).contents.run[8:])
     assert "later step, 41" in shelf.save("x", 40).reason
     assert shelf.save("x", 42).kept.read_bytes() == old.read_bytes()
 
@@ -247,22 +253,28 @@ def test_every_narrow_float_is_read_as_pytorch_reads_it():
         assert found == list(map(kind, values)), name
 
 
-def test_a_run_counts_as_displaced_though_the_leftover_has_an_older_file(tmp_path):
-    """Three workers train x, which was restored from y's file. One trains on in y, ahead of x."""
-    shelf = Shelf(tmp_path, keep=6)
-    for run, step, witnesses in ("y", 1, ALONE), ("x", 2, THREE), ("y", 90, ALONE):
-        os.utime(shelf.save(run, step, step, witnesses).path, (step, step))
-    assert shelf.holds == [("y", 90), ("x", 2), ("y", 1)]
-    assert retention.confirmed_run(shelf.file) == b"x" * 16
+def test_an_unrelated_run_never_takes_the_name_or_the_history(tmp_path):
+    shelf = Shelf(tmp_path, keep=2)
+    for step in range(1, 4):
+        shelf.save("x", step, witnesses=ALONE)
+    before = {path: path.read_bytes() for path in tmp_path.iterdir()}
+    for step in range(2, 9):
+        placed = shelf.save("Y", step)
+        assert placed.disputed and "does not continue" in placed.reason
+    assert {path: path.read_bytes() for path in before} == before
+    assert [run for run, _ in shelf.holds] == [*"xYYYxx"] and ("Y", 8) in shelf.holds
+    shelf.file.rename(tmp_path / "given up")
+    assert shelf.save("Y", 9).path == shelf.file
 
 
-@pytest.mark.xfail(reason="The stray looks like a new run beside a leftover.", strict=True)
-def test_a_stray_that_never_had_the_name_does_not_count_as_displaced(tmp_path):
-    """One worker trains y. Two have founded x by mistake, and one pull has saved that."""
+@pytest.mark.parametrize("answering", ["", "w"])
+def test_room_is_never_made_from_the_newest_file_of_a_run_that_may_go_on(tmp_path, answering):
     shelf = Shelf(tmp_path, keep=6)
-    shelf.save("y", 90, witnesses=ALONE)
-    shelf.save("x", 2)
-    assert retention.confirmed_run(shelf.file) != b"x" * 16
+    for at, (run, step) in enumerate([("w", 1), ("Y", 2), ("Y", 3), ("x", 4), ("x", 5)], 1):
+        os.utime(shelf.save(run, step).path, (at, at))
+    found = retention.expendable(shelf.file, [*map(run_id, answering)])
+    steps = [{Copy(path).contents.step for path in group} for group in found]
+    assert steps == [{2}, {4}, set() if answering else {1}]
 
 
 @pytest.mark.parametrize(

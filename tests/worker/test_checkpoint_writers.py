@@ -34,12 +34,15 @@ from swarmfill.worker.saver import Saver
 from tests.ports import free_address
 from tests.worker.test_checkpoint import contents, donor, noise, sample  # noqa: F401
 from tests.worker.test_checkpoint_history import limit, refuse, steps_in
+from tests.worker.test_checkpoint_retention import run_id
 
 
 @pytest.fixture
 def site(donor):  # noqa: F811
     def save(step, run=b"x", state=None):
-        own = Saver(Credentials.load(donor.config.credentials), "step", lambda: run * 16)
+        own = Saver(
+            Credentials.load(donor.config.credentials), "step", lambda: run_id(run.decode())
+        )
         own.publish(step, Tree(state or noise(1)).capture())
         return own.save(donor.path)
 
@@ -226,8 +229,7 @@ def test_a_draft_that_avoided_another_users_is_tidied_too(site):
     assert not dead.exists()
 
 
-@pytest.mark.xfail(reason="The disk is too slow.", raises=AssertionError, strict=True)
-def test_a_save_outlasts_no_notice(site, monkeypatch):
+def test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole(site, monkeypatch):
     """The machine goes when its disk has taken the first 64 kB."""
 
     def cut_short(*given):
@@ -240,7 +242,7 @@ def test_a_save_outlasts_no_notice(site, monkeypatch):
     monkeypatch.setattr(saver, "_tensors", cut_short)
     with contextlib.suppress(SystemExit):
         site.save(2)
-    assert swarmfill.restore(noise(1), site.path) == 2
+    site.assert_holds(1, noise(1))
 
 
 def test_restarts_do_not_fill_the_disk(site, monkeypatch):
@@ -316,12 +318,18 @@ def test_saves_that_lie_beside_the_file_make_way_before_its_history(site, monkey
     assert {10, 11, 12, 20} <= {*steps_in(site.folder)}
 
 
-@pytest.mark.xfail(reason="Both files are spared.", raises=swarmfill.SwarmfillError, strict=True)
-def test_a_pull_follows_a_save_on_a_disk_with_room_for_two(site, monkeypatch):
-    shutil.copy(Path(__file__).parent / "data/version-1.safetensors", site.path)
-    site.save(50, state=(small := {"w": np.ones(4)}))
-    limit(monkeypatch, site.folder, 0.0195)
-    site.pull(51, small)
+def test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing(site, monkeypatch):
+    """The newest file and the last confirmed one both stay until a third is whole."""
+    with monkeypatch.context() as patch:
+        vouched_by_two(patch)
+        site.pull(1, noise(1))
+    site.save(50)
+    before = {path: path.read_bytes() for path in site.folder.iterdir()}
+    limit(monkeypatch, site.folder, 2.5)
+    with pytest.raises(swarmfill.SwarmfillError, match=r"Cannot set aside .* is unchanged"):
+        site.pull(51, noise(1))
+    assert {path: path.read_bytes() for path in site.folder.iterdir()} == before
+    assert steps_in(site.folder) == [1, 50]
 
 
 def test_a_full_disk_names_a_file_that_this_user_may_not_read(site, monkeypatch):
@@ -640,8 +648,15 @@ def test_a_folder_of_028297a_opens_whole_and_is_saved_on(site):
         assert state["w"].sum() == sampler.state["next"] == 4 * step
         assert not state["w"][list(sampler.batch(0, 1))].any()
         assert [each.name for each in checkpoint.read(path, "read")[0].revocations] == ["thief"]
-    assert site.save(5) == site.path
-    assert steps_in(site.folder) == [1, 2, 3, 4, 5]
+    before = {path: path.read_bytes() for path in site.folder.iterdir()}
+    assert site.save(5, b"Y") != site.path
+    assert {path: path.read_bytes() for path in before} == before
+    config = swarmfill.Config(credentials=site.config.credentials, listen="127.0.0.1:0")
+    with swarmfill.found(state, id, config, step=swarmfill.restore(state, site.path)) as worker:
+        worker.commit(np.ones(1))
+        worker.commit(np.ones(1))
+        assert worker.save(site.path) == site.path
+    assert steps_in(site.folder) == [1, 2, 3, 4, 5, 6]
 
 
 def test_a_save_outlasts_a_writer_that_briefly_takes_the_room_it_has_freed(site, monkeypatch):

@@ -8,6 +8,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
+from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint.saving import pull
 from swarmfill.errors import SwarmfillError
@@ -22,7 +23,8 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
     A truncated or altered file, or one of another layout, raises before anything is loaded.
-    Workers that this process starts from now on refuse the names that the checkpoint's run did.
+    Workers that this process starts from now on refuse the names that the checkpoint's run did,
+    and a run that it founds at that step counts as a continuation of the checkpoint's.
     """
     stored, contents, saved = _open(path, "restore")
     prefer = prefer or restoring.Preferences()
@@ -33,6 +35,7 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
             "train on it. Restore it again once the writer has finished."
         )
     revocation.restored.update(contents.revocations, _revoked_beside(Path(path)))
+    ancestry.note_held(contents.run, contents.step)
     return contents.step
 
 

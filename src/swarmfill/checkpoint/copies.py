@@ -17,6 +17,8 @@ CONFIRMED = 2
 EARLIER = "-earlier"
 SUSPECT = "-suspect"
 """An earlier file that holds infinity which the checkpoint lacks, perhaps on purpose."""
+ASIDE = "-aside"
+"""An earlier file of a run that was not free to take the name. Each such run has its own."""
 LONGEST_LABEL_BYTES = 50
 """What `beside` adds to a name, for a step of up to ten digits."""
 

@@ -18,7 +18,7 @@ from typing import IO, Any, NoReturn
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import file_store, history, retention, writers
 from swarmfill.checkpoint.copies import EARLIER, LONGEST_LABEL_BYTES, Copy, named
-from swarmfill.checkpoint.retention import Placed
+from swarmfill.checkpoint.retention import Placed, Rivalry
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.state.layout import Description
 
@@ -41,6 +41,8 @@ class Draft:
     def __init__(self, path: Path, resume: bool, own: bool = False) -> None:
         self._resume, self._own = resume, own
         self.description = Description((), b"", b"")
+        self.rivalry = Rivalry()
+        """A pull sets it before `load`."""
         self._path: Path | None = None
         self._file: IO[Any]
         self._worthless = self._resumable = False
@@ -77,7 +79,10 @@ class Draft:
         if not (self._resume and fits):
             room = _room_for(form.header(form.Contents(description, 0, b"", b"")))
         self._resume = True  # A retry at a newer step keeps what has arrived.
-        self._reserve(form.LENGTH.size + room + description.nbytes)
+        size = form.LENGTH.size + room + description.nbytes
+        if left_bytes := retention.room_to_leave(self._target, self.rivalry):
+            self._reserve(size + left_bytes, f", with room to go on saving {self._target.name}")
+        self._reserve(size)
         with self._writing():
             file_store.write_at(self._file, 0, form.LENGTH.pack(room) + b"\0")  # None opens this.
         return self
@@ -141,7 +146,8 @@ class Draft:
                 )
             with writers.turn(self._target) as ours:
                 if ours:
-                    placed = retention.place(self._path, self._target, contents.keep, doubt)
+                    terms = contents.keep, doubt, self.rivalry.dispute
+                    placed = retention.place(self._path, self._target, *terms)
                 else:
                     path = retention.set_beside(self._path, self._target)
                     placed = Placed(path, "another writer is still replacing it")
@@ -203,11 +209,13 @@ class Draft:
     def _size(self) -> int:
         return os.fstat(self._file.fileno()).st_size
 
-    def _reserve(self, size: int) -> None:
+    def _reserve(self, size: int, purpose: str = "") -> None:
         try:
             self._make_room(size - self._size(), lambda: self._allocate(size))
         except OSError as error:
-            self._give_up(f"Cannot set aside {size:,} bytes in {self._target.parent}", error)
+            self._give_up(
+                f"Cannot set aside {size:,} bytes in {self._target.parent}{purpose}", error
+            )
 
     def _allocate(self, size: int) -> None:
         self._file.truncate(before := min(size, self._size()))
@@ -239,7 +247,7 @@ class Draft:
             writers.tidy(target, short_of_room=True)
             try:
                 if not fits():
-                    found = retention.expendable(target)
+                    found = retention.expendable(target, self.rivalry.answering)
                     found = history.Expendable() if self._is_over_quota() else found
                     history.make_room(found, folder, size, take)
             except OSError as error:

@@ -35,10 +35,10 @@ class Expendable(NamedTuple):
     """In the order in which they go."""
 
     suspect: Collection[Path] = ()
-    """Also unconfirmed files that were passed before they had the name."""
+    """Also other runs' earlier files, and unconfirmed ones that were passed without the name."""
     earlier: Collection[Path] = ()
     former: Collection[Path] = ()
-    """The last files of runs that have been passed."""
+    """The last files of related runs that have been passed."""
 
 
 def by_worth(ages_s: Sequence[float]) -> list[int]:

@@ -19,7 +19,7 @@ from swarmfill.cli.options import json_option, talks_to_group
 from swarmfill.config import Config
 from swarmfill.transfer import Progress
 
-SAVED_BESIDE = 4
+SAVED_BESIDE, SEVERAL_RUNS = 4, 5
 
 
 @click.command()
@@ -65,6 +65,9 @@ def pull(
 
     FILE is replaced only once the new one is whole and on disk. If FILE holds a later step, or the
     state has gained NaN or infinity, the new one is saved beside it, and the exit status is 4.
+
+    Every run that trains is saved. FILE stays with its own run, or passes to one that was restored
+    or recovered from it. If there is any other run, the exit status is 5.
     """
     config = dataclasses.replace(config, neighbors=(*config.neighbors, *also))
     started = time.monotonic()
@@ -91,8 +94,10 @@ def pull(
             "unit": placed.unit,
         }
         paths = {"path": str(placed.path), "kept": placed.kept and str(placed.kept)}
+        others = {"others": [str(each) for each in placed.others]}
         # Unlike msgspec, it can escape the bytes of a name that is not UTF-8.
-        click.echo(json.dumps({name: getattr(pulled, name) for name in fields} | rest | paths))
+        facts = {name: getattr(pulled, name) for name in fields} | rest | paths | others
+        click.echo(json.dumps(facts))
     else:
         click.echo(
             f"Wrote {placed.unit or 'step'} {pulled.step} ({decimal(pulled.state_bytes)}) to "
@@ -101,6 +106,16 @@ def pull(
         )
         if placed.kept:
             click.echo(f"The earlier file is kept as {click.format_filename(placed.kept)}.")
+        for each in placed.others:
+            click.echo(f"Another run was saved as {click.format_filename(each)}.")
+    if placed.disputed:
+        unchanged = f"{file} is unchanged: {placed.reason}. " if placed.reason else ""
+        click.echo(
+            f"{unchanged}There is more than one run. Stop any that you give up. To give {file} to "
+            "another run, move it away, or rename that run's file to it.",
+            err=True,
+        )
+        sys.exit(SEVERAL_RUNS)
     if placed.reason:
         click.echo(
             f"{file} is unchanged: {placed.reason}. To prefer the new one, rename it.", err=True

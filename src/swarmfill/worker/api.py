@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from swarmfill import checkpoint
+from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
@@ -69,6 +70,8 @@ class _Peer:
 
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
+        if run := self._engine.life.run:
+            ancestry.note_held(run, self.step)
         self._engine.close()
 
     def bid_farewell(self, batch_seed: int | None) -> None:
@@ -288,7 +291,8 @@ def found(
         begin()
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
-    engine.run(engine.life.found(events.Found(int(step), reduction, int(size), state_bytes)))
+    terms = int(step), reduction, int(size), state_bytes
+    engine.run(engine.life.found(events.Found(*terms, ancestor=ancestry.ancestor_at(int(step)))))
     return Worker(engine, state)
 
 
