@@ -28,6 +28,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.worker.engine import Engine
 from swarmfill.worker.sidecar import launcher, lifeline
 from swarmfill.worker.sidecar.process import _LogToTrainer
+from tests.ports import free_address
 
 pytestmark = pytest.mark.timeout(90)
 LARGE = np.ones(STRIPED_BYTES // 4, np.float32)
@@ -302,3 +303,41 @@ def test_a_schedulers_notice_to_the_whole_job_is_the_trainers_alone(found, numbe
     with worker:
         sidecar.send_signal(number)
         assert worker.commit(LARGE).used
+
+
+FOUNDER = """
+import sys, swarmfill
+from swarmfill.worker.sidecar import launcher
+
+real = launcher.subprocess.Popen
+launcher.subprocess.Popen = lambda words, **rest: real(
+    [*words[:2], "-c", sys.argv[3], *words[3:]], **rest
+)
+worker = swarmfill.found({}, id, swarmfill.Config(credentials=sys.argv[1], listen=sys.argv[2]))
+print(flush=True)
+input()
+"""
+SLOW_TO_LEAVE = """
+import os, time
+from swarmfill.worker.sidecar import process, relay
+
+def submit(self, command, real=relay.GroupService.submit):
+    time.sleep(3 * (command == relay.events.Leave()))
+    real(self, command)
+
+relay.GroupService.submit = submit
+process.main()
+"""
+
+
+def test_a_trainer_that_is_restarted_at_once_waits_for_its_port(keys):
+    address = free_address()
+    config = swarmfill.Config(credentials=keys["a"], listen=address)
+    line = [sys.executable, "-c", FOUNDER, str(keys["a"]), address, SLOW_TO_LEAVE]
+    with subprocess.Popen(line, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as first:
+        assert first.stdout.readline()
+        with pytest.raises(swarmfill.AddressUnavailable):  # A live worker is not waited for.
+            swarmfill.found({}, id, config)
+        first.kill()
+    with swarmfill.found({}, id, config) as worker:
+        assert worker.commit(np.ones(4)).used

@@ -25,10 +25,11 @@ from swarmfill.group import events
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, frames, revocation
 from swarmfill.net.advertising import advertised, labelled
-from swarmfill.net.listener import listen, reserve
+from swarmfill.net.listener import listen
 from swarmfill.worker import effects
 from swarmfill.worker.sidecar import lifeline, pipe
 from swarmfill.worker.sidecar.loans import MemoryBorrower, MemoryLender
+from swarmfill.worker.sidecar.port import reserve
 
 _NEWS: msgspec.msgpack.Decoder[Any] = msgspec.msgpack.Decoder(pipe.ToTrainer)
 _FAREWELL_S = 0.2

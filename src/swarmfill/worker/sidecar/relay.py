@@ -22,7 +22,7 @@ from swarmfill.group.messages import Fingerprints
 from swarmfill.net.channel import Channel, is_abandoned
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
-from swarmfill.worker.sidecar import loading, pipe
+from swarmfill.worker.sidecar import loading, pipe, port
 from swarmfill.worker.sidecar.loans import MemoryBorrower, MemoryLender
 
 log = logging.getLogger(__name__)
@@ -80,6 +80,7 @@ class Relay:
                     raise message
                 self._obey(message)
                 del message
+            port.announce_leaving(self._listener.port)
             self._group.submit(events.Leave())
             with contextlib.suppress(TimeoutError):  # The node may be stuck.
                 while await asyncio.wait_for(self._parting.get(), 2 * LEAVE_S) != events.Left():
