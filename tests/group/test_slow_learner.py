@@ -163,3 +163,17 @@ def test_the_time_after_a_refusal_is_not_taken_for_a_slow_link():
     measured._announced += ((n, pace._Count(n / 10, 0, 0, n * 4_000_000)) for n in range(100))
     assert measured.overtaken(refused_at=0.1) is None
     assert measured.overtaken(refused_at=10.0).carried == 0
+
+
+@pytest.mark.parametrize("cut_s", [1.4, 3.6])
+def test_a_cut_is_no_slow_link_also_on_a_host_that_has_lagged(cut_s):
+    """Such a host waits longer before it calls a member silent."""
+    pair = Pair(160_000, 440_000)
+    pair.follow(30, pulled=True)
+    pair.run(3, pair.behind)
+    carry, pair._carry = pair._carry, bool
+    pair.learner.context.clock.allowance_s = 4.0
+    pair.run(cut_s, pair.behind)
+    pair._carry = carry
+    pair.run(10, pair.behind)
+    assert pair.behind() == []

@@ -17,6 +17,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service
 from swarmfill.ops.probe import measure
 from swarmfill.ops.wire import NoAnswer
+from swarmfill.transfer.fetch import join
 from swarmfill.worker.sidecar import launcher
 from tests.ports import free_port
 from tests.worker.firewall import Firewall
@@ -135,6 +136,19 @@ def test_streams_give_way_to_the_groups_link_under_a_limit(group, behind, monkey
     worker = group.enter("x", trainer := Trainer(seed=9))
     assert wall.refused and worker.report.retries == 0
     group.assert_trains_alike(worker, trainer)
+
+
+def test_a_starved_joiners_refusal_does_not_blame_the_mtu(group, behind, monkeypatch):  # noqa: F811
+    def late(self, now, tick=join.Join.tick):
+        time.sleep(0.3)
+        tick(self, now)
+
+    monkeypatch.setattr(join, "PATIENCE_S", 2.0)
+    monkeypatch.setattr(join.Join, "tick", late)
+    behind("a").black_hole = True
+    with pytest.raises(JoinRefused, match=r"for 2 s\. .*host is overloaded") as refusal:
+        group.enter("x", Trainer(seed=9))
+    assert "MTU" not in str(refusal.value)
 
 
 def test_a_path_that_drops_blocks_ends_a_join_and_doctor(group, behind, monkeypatch):  # noqa: F811

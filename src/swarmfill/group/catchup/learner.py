@@ -9,7 +9,7 @@ from swarmfill.group.catchup.pace import Pace, Shortfall
 from swarmfill.group.context import Context
 from swarmfill.group.io.dialing import NEAR_SOURCES
 from swarmfill.group.log.records import View
-from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.membership.failure_detector import SILENCE_S, Peer
 from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
 
 _STALL_S = 1.0
@@ -142,7 +142,7 @@ class Follower:
         if heard or (view and self._feeding_unannounced()):
             self._answered_at = now
         self.pace.unheard(now - self._heard_at)
-        if view and heard:
+        if view and any(map(self._is_flowing, heard)):
             self._keep_pace(view, heard)
         else:  # A cut says nothing of the links' rates.
             self.pace.restart()
@@ -162,6 +162,10 @@ class Follower:
             for peer in peers.table.values()
             if peer.stance.index > index and peers.hears(peer) and peers.reachable(peer)
         ]
+
+    def _is_flowing(self, peer: Peer) -> bool:
+        """Unlike `hears`, it makes no allowance for a host that lags, which would hide a cut."""
+        return self._context.clock.now - peer.heard_at <= SILENCE_S + 2 * peer.rtt_s
 
     def _feeding_unannounced(self) -> bool:
         """The source's bytes are arriving, and its first beat is still queued behind them."""

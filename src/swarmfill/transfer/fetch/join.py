@@ -39,10 +39,13 @@ ROOM_S = 600.0
 _MAX_BAD_BLOCKS = 3
 _HELD_S = 0.05
 _REPORT_S = 0.5
+_LONGEST_TICK_S = 0.25
+"""In a longer gap this process did not run, so the gap says nothing of the donors or the path."""
 _BLACK_HOLE = (
-    ", though the members answer. The path may drop large packets: compare the hosts' MTU with "
-    "its own, or set net.ipv4.tcp_mtu_probing=1 on the members"
+    ", though the members answer. Unless they are overloaded, the path may drop large packets: "
+    "compare the hosts' MTU with its own, or set net.ipv4.tcp_mtu_probing=1 on the members"
 )
+_STARVED = ". This process did not get to run for much of that time, so its host is overloaded"
 _sinks = itertools.count(1)
 
 
@@ -126,6 +129,8 @@ class Join:
         self.roster, self._target, self._calls = Roster(terms, dial, now), target, calls
         self.account = Account(now)
         self.now = self._moved_at = self._came_at = self._queued_at = now
+        self._starved_s = 0.0
+        """For how long this process has not run, since the last block came."""
         self.patience_s = PATIENCE_S
         self.changed = False
         """The state has been written to."""
@@ -158,6 +163,8 @@ class Join:
         return self.now - self._held_since > _HELD_S
 
     def tick(self, now: float) -> None:
+        if now - self.now > _LONGEST_TICK_S:
+            self._starved_s += now - self.now
         self.now = now
         try:
             for member, answer, payload in self.roster.poll(now):
@@ -303,6 +310,7 @@ class Join:
         patience_s = PATIENCE_S if blocked else ROOM_S if crowded else FIRST_ANSWER_S
         if self._sink and now - max(self._moved_at, self._queued_at) > patience_s:
             cause = _BLACK_HOLE if self._copied else ""
+            cause = _STARVED if self._starved_s > patience_s / 4 else cause
             raise self._refusal(f"no block has come for {patience_s:.0f} s{cause}")
 
     def _hear(self, member: Member, answer: wire.Answer, payload: bytes) -> None:
@@ -386,7 +394,7 @@ class Join:
         if any(each.opened and each.opened.staying for each in members.values()):
             self._queued_at = now
         if came or held or not self._sink:
-            self._moved_at = now
+            self._moved_at, self._starved_s = now, 0.0
         for member in members.values():
             if self._sink:
                 member.line.expect(self._sink, self.account.source(member.name))
