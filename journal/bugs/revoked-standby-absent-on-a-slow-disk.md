@@ -1,6 +1,6 @@
 # On a slow disk, `revoke` can call a standby absent that it has shut out
 
-Subject: Operators. Rank 4. Open.
+Subject: Operators. Rank 4. Fixed.
 
 **Found by** an independent test of the fixes, by a model. It is the rest of [revoked-standby-is-called-absent](revoked-standby-is-called-absent.md).
 
@@ -12,5 +12,7 @@ Subject: Operators. Rank 4. Open.
 By reading, the member that feeds the standby can hear of the revocation from another member before it is asked. Asking every member's status first would mend that, but would make each
 revocation wait for the hidden members, and was not built.
 
-**Tests.** In `tests/worker/test_trust.py`, `test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves` has the part that is mended, and
+**Fix.** Each member records the standbys and joiners that it was feeding when it heard of their revocation, and reports them however late it is asked.
+
+**Tests.** In `tests/worker/test_trust.py`, `test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves` has the first part, and
 `test_a_standby_that_is_shut_out_before_its_feeder_is_asked_is_not_called_absent` the rest.

@@ -502,7 +502,6 @@ def test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves(tmp_pat
     assert not fed and "s1" in dict(shared.learners)
 
 
-@pytest.mark.xfail(reason="Its feeder has heard first, and has forgotten it.", strict=False)
 def test_a_standby_that_is_shut_out_before_its_feeder_is_asked_is_not_called_absent(
     run, tmp_path, monkeypatch
 ):

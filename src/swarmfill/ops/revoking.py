@@ -96,7 +96,7 @@ async def _spread_in(
             shared = await ask(messengers[0], credentials, request, Shared, _SPREAD_S)
             outcome.confirmed.update(shared.holders)
             learners, told = dict(shared.learners), True
-            outcome.learners.update(learners)
+            outcome.learners.update(learners, shared.shut_out)
             status = await ask(messengers[0], credentials, AskStatus(), Status)
         except SwarmfillError:
             del messengers[0]

@@ -120,6 +120,7 @@ class Revoker:
         self._list = credentials.revocations
         self._taking = asyncio.Lock()
         self._spreading = 0
+        self._shut_out: set[str] = set()
 
     async def run(self, neighbors: Sequence[str]) -> None:
         """Until cancelled, or until this worker is itself revoked."""
@@ -168,7 +169,8 @@ class Revoker:
             news, holders = () if same else entries, {*self._holders[1]}
             learners = fed | dict(self._learners())
             if not request.spread:
-                return Shared(news, int(same), (), (*holders,), (*learners.items(),))
+                known = (*holders,), (*learners.items(),), (*self._shut_out,)
+                return Shared(news, int(same), (), *known)
             push = Share(digest, entries)
             told, errors = await ask_all(members, self._credentials, push, Shared, _PATIENCE_S)
             learners.update(pair for each in told.values() for pair in each.learners)
@@ -179,7 +181,9 @@ class Revoker:
         took = [each for each in told.values() if each.told or _has_all(each, entries)]
         holders.update(*(each.holders for each in took))
         unreached = [at for at, error in errors.items() if not isinstance(error, CredentialsError)]
-        return Shared(news, len(took) + 1, (*unreached,), (*holders,), (*learners.items(),))
+        shut_out = self._shut_out.union(*(each.shut_out for each in told.values()))
+        known = (*holders,), (*learners.items(),), (*shut_out,)
+        return Shared(news, len(took) + 1, (*unreached,), *known)
 
     async def _watch_own_name(self) -> None:
         """Only a signature ends a worker. A peer's bare word would let any peer end them all."""
@@ -199,8 +203,10 @@ class Revoker:
             raise CredentialsError(f"A run holds at most {MAX_ENTRIES:,} revocations.")
         async with self._taking:
             news = self._list.unknown(entries)
+            fed = dict(self._learners()) if news else {}
             if news := news and await asyncio.to_thread(self._list.signed, news):
                 self._list.add(news)
+                self._shut_out.update(name for name in fed if self._list.covers(name))
                 log.warning("Revoked: %s", ", ".join(entry.name for entry in news))
             for link in list(Link.live):
                 if link.credentials is self._credentials and self._list.covers(link.peer.name):

@@ -108,6 +108,8 @@ class Shared(Message, frozen=True):
     """The workers that are known to enforce every entry of the one that answers."""
     learners: tuple[tuple[str, str], ...] = ()
     """The names and addresses of the standbys and joiners that these know of."""
+    shut_out: tuple[str, ...] = ()
+    """The revoked standbys and joiners that these were feeding when they heard of it."""
 
 
 class Refused(Message, frozen=True):
