@@ -1,6 +1,6 @@
 # Losing the largest hidden lab while the only open member hangs stops the run
 
-Subject: Group. Rank 1. Open.
+Subject: Group. Rank 1. Limit.
 
 **Found as** the cost of [giving that lab the votes](small-lab-takes-the-votes-during-a-hang.md). One member is open, and labs of two
 and four are hidden. The open one's trainer hangs for 25 s, and the lab of four dies 10 s into that. No step follows, even after the hang.
@@ -15,4 +15,4 @@ lab's death. If each went on after the other's death, both would go on after the
 stop the run. A hang is often followed by a kill, and 028297a makes the same choice: it stops in this case too, in each of the
 [simulated layouts](spare-voters-span-two-labs.md) that has a largest lab.
 
-**Test.** `tests/known/test_stories.py::test_the_largest_lab_may_die_while_the_only_open_member_hangs`
+**Test.** `tests/simulator/test_safe_stops.py::test_the_largest_labs_death_while_the_only_open_member_hangs_needs_a_recovery`

@@ -1,6 +1,6 @@
 # Leavers are killed before heirs on slow downlinks have the votes or the last step
 
-Subject: Group. Rank 1. Open.
+Subject: Group. Rank 1. Limit.
 
 **Found by** an independent test of the fixes to the group, by a model. Of five members with updates of 4 MB, two had downlinks of
 2 Mbit/s. The other three got SIGTERM, and SIGKILL 10 s later. The run stopped with 2 of 5 voters. The leavers had been told of step 17,
@@ -28,7 +28,7 @@ not help either: the heirs need the update itself.
 What is left is to spread an update first, accept it only once the heirs hold it, and withdraw it at a notice. That changes how every step
 is agreed, and was not built. An heir also asks a second member for an update that is slow to come, which then shares its downlink.
 
-**Test.** `tests/known/test_stories.py::test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_full`
+**Test.** `tests/simulator/test_safe_stops.py::test_leavers_that_are_killed_while_the_heirs_downlinks_are_full_cost_one_step`
 
 The simulator used to deliver all that a killed process had queued. It now loses that, as
 `tests/simulator/test_last_step.py::test_a_kill_loses_what_was_still_queued` shows. Its random stories have no links as slow as this.

@@ -1,6 +1,6 @@
 # A misbuilt newcomer sets the gradients' length while the founder has yet to give any
 
-Subject: Group. Rank 2. Open.
+Subject: Group. Rank 2. Limit.
 
 **Found by** an independent test of [the fix that caused it](founder-without-gradient-silences-all.md), by a
 model. The founder gave `None` for its first 30 steps. The only other member gave a wrong length, which became
@@ -21,4 +21,4 @@ every gradient of the first run away for ever.
 The PyTorch adapter takes its length from the replicated state, so this needs a program that calls the core itself.
 
 **Test.**
-`tests/known/test_witness.py::test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient`.
+`tests/worker/test_first_length.py::test_a_misbuilt_newcomer_that_sets_the_length_raises_before_anything_is_trained`.

@@ -5,7 +5,6 @@ import pytest
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.worker import effects
-from tests.simulator.staging import group
 from tests.simulator.test_nat import one_open
 from tests.worker.test_life import RUN, member, standing, stepped
 

@@ -14,8 +14,7 @@ from tests.simulator.staging import (
     take_steps,
     view,
 )
-from tests.simulator.test_last_step import slow_down
-from tests.simulator.test_nat import one_open, unheard_standby
+from tests.simulator.test_nat import unheard_standby
 from tests.simulator.test_one_word import LAB
 
 
@@ -36,41 +35,6 @@ def test_an_operator_who_is_asked_to_choose_takes_the_right_state():
 @known("The donors do not hold all of the step for it, so the joiner pulls twice.")
 def test_a_join_among_several_is_quick_although_steps_are_slow():
     play(770001725)
-
-
-@known("The record that hands the votes over is queued behind the update.")
-def test_leavers_hand_over_within_their_notice_although_the_heirs_downlinks_are_full():
-    world = group("abcde", update_bytes=4_000_000)
-    leavers, heirs = ["w0", "w1", "w2"], ["w3", "w4"]
-    next_step(world)
-    step = view(world).step + 1
-    # A simulated link is as slow both ways, so it slows only once the gradients have crossed.
-    replicas = [world.workers[name].sidecar.node.replica for name in heirs]
-    world.timeline.run(0.1)
-    run_briskly_until(world, lambda: all(each.round.entered for each in replicas))
-    slow_down(world, heirs, 0.002)
-    world.fault("two links", "are slow")
-    run_briskly_until(world, lambda: all(world.workers[name].step >= step for name in leavers))
-    for name in leavers:
-        world.leave(name)
-    world.timeline.run(10)
-    for name in leavers:
-        if not world.workers[name].sidecar.lane.dead:
-            world.kill(name)
-    slow_down(world, heirs, 25.0)
-    world.timeline.run(30)
-    assert all(world.workers[name].step > step for name in heirs)
-
-
-@known("Two members of the largest lab are a majority during the hang.")
-def test_the_largest_lab_may_die_while_the_only_open_member_hangs():
-    world = one_open("xyyyyx")
-    world.pause("w0", 25, trainer_only=True)
-    world.timeline.run(10)
-    for name in ("h1", "h2", "h3", "h4"):
-        world.kill(name)
-    world.timeline.run(25)
-    take_steps(world, 5)
 
 
 @known("A standby is not asked to hash again, so it is judged by its root from before the flip.")

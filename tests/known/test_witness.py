@@ -5,7 +5,6 @@ import dataclasses
 import pytest
 
 from swarmfill.lab.simulator.model import Host, Job
-from tests.group.test_jury import ruled, with_length
 from tests.simulator.staging import (
     contributors,
     flip,
@@ -78,11 +77,6 @@ def test_one_slow_uplink_does_not_set_the_pace():
     slow_down(world, "w1", 0.4)
     take_steps(world, 6)
     assert gaps_s(world, -2)[0] < 1.0 / 0.7
-
-
-@known("Nobody has shown the right length yet.")
-def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
-    assert not ruled("Db", with_length, audited=True).used
 
 
 @known("The donors stay at a step, since nothing else can hold it.")

@@ -103,13 +103,7 @@ class Stalls:
         if not view.members:
             return self._stopped("ended", "every member has left the run")
         if now - (self.inquorate_since or now) > _STALL_S:
-            silent = [name for name in view.voters if not context.trusts(name)]
-            return self._stopped(
-                "majority",
-                f"only {len(view.voters) - len(silent)} of the {len(view.voters)} voters can be "
-                f"reached, and a step needs {view.majority}. Training goes on when they return, or "
-                f"after `swarmfill recover`. Not reached: {', '.join(silent)}",
-            )
+            return self._stopped("majority", _lost_majority(context))
         if office and now - (self._undecided_since or now) > _STALL_S:
             return self._stopped("jury", office.undecided)
         # A voter sees for itself whether there is a majority.
@@ -142,6 +136,22 @@ class Stalls:
                 f"the recovered run. In its own, {reason}"
             )
         return Stalled(reason[:1000], cause)
+
+
+def _lost_majority(context: Context) -> str:
+    """A vote belongs to a process, so a voter that has been restarted never returns."""
+    view = context.view
+    silent = [name for name in view.voters if not context.trusts(name)]
+    restarted = context.peers.restarted(view.members[x] for x in silent if x in view.members)
+    remedy = "Training goes on when they return, or after `swarmfill recover`"
+    if len(view.voters) - len(restarted) < view.majority:
+        remedy = "Only `swarmfill recover` helps"
+    if restarted:
+        remedy += f". Restarted as new workers, with no vote: {', '.join(restarted)}"
+    return (
+        f"only {len(view.voters) - len(silent)} of the {len(view.voters)} voters can be reached, "
+        f"and a step needs {view.majority}. {remedy}. Not reached: {', '.join(silent)}"
+    )
 
 
 def _delay(context: Context, replica: Replica) -> str:

@@ -176,6 +176,16 @@ class Peers:
         peer = self.table.get(member.address)
         return peer is not None and (peer.refused or self._replaced(peer, member))
 
+    def restarted(self, members: Iterable[Member]) -> list[str]:
+        """Those whose place another process has taken, under their name or at their address."""
+        heard = {peer.name: peer for peer in self.table.values() if self.hears(peer)}
+        return [
+            member.name
+            for member in members
+            for peer in [heard.get(member.name) or self.table.get(member.address)]
+            if peer and self._replaced(peer, member)
+        ]
+
     def answer_s(self) -> float:
         """How long a live member may take to answer over a new connection."""
         # A failure brings a burst of new links, whose first round trips are mostly queueing.
