@@ -1,6 +1,6 @@
 # An error in `after_step` ends every worker, and none can save
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Limit.
 
 **Found by** an independent test of the adapter, by a model.
 
@@ -18,4 +18,6 @@ that save was killed when the other ranks exited, which a digest does not mend. 
 
 A copy would also cover [a hook that has written](half-a-step-cannot-be-saved.md), and would double the memory.
 
-**Test.** `tests/torch/test_hook_errors.py::test_the_saved_run_goes_on_as_if_the_hook_had_never_raised`, which is expected to fail.
+**Why it is a limit.** The plain `Trainer` is also left with its last checkpoint, and only steps that can be trained again are lost.
+
+**Test.** `tests/torch/test_hook_errors.py::test_the_saved_run_goes_on_as_if_the_hook_had_never_raised` and `test_the_plain_trainer_also_keeps_only_its_last_checkpoint`.

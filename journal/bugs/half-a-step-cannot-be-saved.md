@@ -1,6 +1,6 @@
 # After an error in the middle of an optimizer's step, no worker can save
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Limit.
 
 It is the harder part of [an error in `apply`](error-in-apply-loses-state.md), which an independent test of the adapter, by a model, found. Under
 `Replica`, the optimizer's step raises, or `after_step` does once it has written to a tensor or an `extra` object. If that happens on every worker, the
@@ -14,4 +14,6 @@ today would not. It also left out the sampler, the schedulers and `extra` object
 
 One worker that applied each step only after another had survived it would need no copy. That is a change of the protocol, and was not tried.
 
-Test: `tests/known/test_training.py::test_a_state_can_be_saved_after_an_error_in_the_middle_of_a_step`, which is expected to fail.
+**Why it is a limit.** The plain `Trainer` is also left with its last checkpoint, and only steps that can be trained again are lost.
+
+**Test.** `tests/torch/test_hook_errors.py::test_an_error_in_the_middle_of_a_step_leaves_the_last_checkpoint_whole` and `test_the_plain_trainer_also_keeps_only_its_last_checkpoint`.

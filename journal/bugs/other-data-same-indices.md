@@ -1,6 +1,6 @@
 # Workers with other samples under the same indices are not found out
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Limit.
 
 Found by a reading of the project's own record, by a model. Only the data set's length is compared. A digest of a few samples would differ
 between sound workers whose augmentation or decoding does.
@@ -14,4 +14,6 @@ the program, could tell, and that is a new option which programs would have to u
 and get noise from PyTorch's seeded generator gave another digest with AVX2 than without. Tokens that are masked by the data set's own generator gave another in each of three
 processes. So it would refuse sound workers, for floats and for integers alike.
 
-Test: `tests/known/test_training.py::test_a_worker_with_other_samples_under_the_same_indices_is_refused`, which is expected to fail.
+**Why it is a limit.** Plain DDP trains on whatever each rank reads, too. The manual says so under Limits.
+
+**Test.** `tests/torch/test_limits.py::test_a_worker_with_other_samples_under_the_same_indices_trains_on_them` and `test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.

@@ -1,6 +1,6 @@
 # Ranks with unequal shares of a batch count their samples unequally
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Limit.
 
 Found by an independent test of the adapter, by a model. DDP and FSDP2 average the ranks during the backward pass, before `commit` is told
 their weights.
@@ -17,4 +17,6 @@ scale the loss, and `batches` now warns once of such a `batch_size`, which is no
 Dealing only multiples of the ranks, and carrying the remainder, was not built. It makes batches of 3 out of a `batch_size` of 4 on three ranks. An epoch then has
 a third more steps than the program's schedule, and each sample counts 4/3 times, in the careful program too.
 
-Test: `tests/known/test_training.py::test_ranks_with_unequal_shares_of_a_batch_count_each_sample_alike`, which is expected to fail.
+**Why it is a limit.** Plain DDP gives the same counts for the same shares, and the remedy in the manual gives each sample a count of 1.
+
+**Test.** `tests/torch/test_limits.py::test_ranks_with_unequal_shares_of_a_batch_count_samples_as_plain_ddp_does` and the test after it.

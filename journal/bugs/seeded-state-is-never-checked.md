@@ -1,6 +1,6 @@
 # One donor's ruined seeded state reached joiners
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Limit.
 
 Found by a review of the project's own record, by a model. Seeded state differs by worker, so no two copies
 can be compared. The PyTorch adapter and `pull` noticed values that are not finite, and a join of a tree did not.
@@ -10,6 +10,6 @@ the first stands, since the NaN may be the program's. A standby likewise ignores
 
 **No fix is possible for finite damage.** A donor whose mean is 3.0 by a flipped bit, and one whose forward pass gave 3.0, send the same bytes, and every other worker holds others anyway.
 
-Tests: `tests/transfer/test_seeded.py`.
+**Why it is a limit.** Plain DDP hands out rank 0's buffers unchecked, too.
 
-`test_nor_does_finite_damage_reach_a_joiner` shows what is left, and is expected to fail.
+**Test.** `tests/transfer/test_seeded.py`, and `tests/torch/test_limits.py::test_plain_ddp_checks_neither_the_ranks_data_nor_the_buffers_that_it_hands_out`.

@@ -43,6 +43,15 @@ def assert_same(found, wanted):
     torch.testing.assert_close(dict(found), dict(wanted), rtol=0, atol=0)
 
 
+def test_the_weights_have_the_mode_of_any_new_file(tmp_path):
+    before = os.umask(0o027)
+    try:
+        assert export(DATA / "sampled-2.safetensors", tmp_path / "out").exit_code == 0
+    finally:
+        os.umask(before)
+    assert (tmp_path / "out" / "model.safetensors").stat().st_mode & 0o777 == 0o640
+
+
 def test_it_is_the_whole_state_dict_with_buffers_and_tied_weights(trained, tmp_path):
     model = Net(0)
     replica = Replica(torch.compile(model), torch.optim.AdamW(model.parameters()), ema_decay=0.5)

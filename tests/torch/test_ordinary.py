@@ -1,6 +1,7 @@
 """Models and optimizers that need more than a state dict. They train as in plain PyTorch, and a
 joiner goes on with the same bits."""
 
+import contextlib
 import copy
 import functools
 import itertools
@@ -10,6 +11,7 @@ import msgspec
 import pytest
 import torch
 from torch import nn
+from torch.nn.utils import parametrize
 from torch.optim.lr_scheduler import LambdaLR
 from torch.optim.swa_utils import AveragedModel
 
@@ -19,6 +21,8 @@ from swarmfill.state import restoring
 from swarmfill.torch import DiLoCo, Quantized, Replica, optim
 from swarmfill.worker.differences import Differences
 from tests.torch.support import Net, bits, loss_of, replicated, send, together, train, update_from
+from tests.torch.test_inner import CallsBack, Job
+from tests.torch.test_restore import Box
 
 
 def third_party(name):
@@ -414,3 +418,57 @@ def test_a_difference_is_named_as_the_program_knows_it():
     ours.hear(msgspec.structs.replace(theirs.take(first[-1].state, 14, rank=0), peers=("a",)))
     ours.explain(error := NotReproducible("A tie."))
     assert str(error).endswith("in 'average.module.hidden.bias', 'optimizer.param_groups.0.eps'.")
+
+
+class Doubled(torch.nn.Module):
+    def forward(self, weight):
+        return weight * 2
+
+    def right_inverse(self, weight):
+        return weight / 2
+
+
+@pytest.mark.parametrize("change", ["", "a write", "an inverse"])
+def test_a_frozen_weight_may_be_parametrized_for_each_forward_pass(configs, change):
+    """As PEFT's LoRA does with `target_parameters`. A real change beside that is still seen."""
+    model = torch.nn.Linear(2, 2)
+    weight = model.weight.requires_grad_(False)
+    kind = Doubled if change == "an inverse" else torch.nn.Identity
+    with Replica(model, torch.optim.SGD([model.bias])).found(configs[0]) as worker:
+        for step in range(1 if change else 3):
+            parametrize.register_parametrization(model, "weight", kind())
+            model(torch.ones(2)).sum().backward()
+            parametrize.remove_parametrizations(model, "weight", leave_parametrized=False)
+            if change == "a write":
+                weight.add_(1)
+            with pytest.raises(NotReproducible) if change else contextlib.nullcontext():
+                assert worker.commit().step == step + 1
+
+
+@pytest.mark.parametrize("holds", ["a function", "a partial", "a method"])
+def test_no_check_of_an_optimizer_calls_the_program(holds):
+    model, calls = torch.nn.Linear(5, 3), []
+    after = {
+        "a function": lambda rate: calls.append(rate),
+        "a partial": functools.partial(lambda to, rate: calls.append(rate), 0),
+        "a method": calls.append,
+    }[holds]
+    replica = Replica(model, CallsBack(model.parameters(), after))
+    assert not calls and "'after'" in replica.state.unparted
+
+
+def name_and_seed(config, kind):
+    """Of a standby that is given a seed as it is promoted."""
+    job = Job("replica", kind=kind, seeded={"own": (box := Box())})
+    with job.replica.standby(config) as spare:
+        spare.promote(lambda: setattr(box, "decay", 7.0))
+        return spare.wait().name, box.decay
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_promoted_worker_has_its_name_and_runs_the_function_that_it_was_given(lab, ranks):
+    with Job("replica", seeded={"own": Box()}).replica.found(lab.config("a")) as founder:
+        config = lab.config("b", "a")
+        assert founder.name == "a"
+        found = lab.run(ranks, name_and_seed, config, "ddp" if ranks > 1 else "plain")
+    assert found == [("b", 7.0)] * ranks

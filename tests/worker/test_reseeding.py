@@ -1,5 +1,6 @@
 """A standby computes nothing, and serves seeded state that is as recent as its weights."""
 
+import functools
 import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -17,7 +18,7 @@ from swarmfill.worker.reseeding import Reseeder
 from tests.transfer.streams import wait_until
 
 
-@pytest.mark.parametrize("changes_it", ["", "before", "during"])
+@pytest.mark.parametrize("changes_it", ["", "before", "as it is promoted"])
 def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, changes_it):
     keys, stop = throwaway_run(tmp_path, ["a", "spare", "operator"]), threading.Event()
 
@@ -41,42 +42,40 @@ def test_a_standby_serves_and_takes_on_a_members_recent_seeded_state(tmp_path, c
 
     seeded, own = {"batches": 0}, {"batches": 0}
     with swarmfill.found(*terms("a"), seeded=seeded) as founder, ThreadPoolExecutor(2) as threads:
-        training = threads.submit(train)
+        threads.submit(train)
         try:
             spare = swarmfill.standby(*terms("spare", founder.address), seeded=own)
             own["batches"] -= 1000 * (changes_it == "before")
             waiting, first = threads.submit(spare.wait), own["batches"]
+            seed = functools.partial(own.update, batches=-7) if "promoted" in changes_it else None
             try:
                 wait_until(lambda: served() > first + 1000 * (changes_it == "before") + 20)
-                if changes_it == "during":
-                    stop.set()
-                    training.result()
-                    wait_until(lambda: spare.step == founder.step)
-                    own["batches"] = first = -7
+                first = -7 if seed else first
             finally:
-                spare.promote()
+                spare.promote(seed)
                 waiting.result().close()
         finally:
             stop.set()
     assert own["batches"] == first if changes_it else own["batches"] > first + 20
 
 
-@pytest.mark.parametrize(
-    ("in_apply", "between", "kept"),
-    [((), (), False), ((), (2,), True), ((), (4,), True), ((2,), (), False), ((1, 3), (), False)],
-)
-def test_a_change_is_the_programs_unless_it_comes_during_apply(in_apply, between, kept):
+@pytest.mark.parametrize("before", [False, True])
+def test_only_a_change_before_the_wait_is_the_programs(before):
+    """Also over a second wait, after the first was interrupted."""
     tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
     reseeder.joined(tree)
-    for step in range(4):
-        with reseeder.applying(tree):
-            own["n"] += step in in_apply
-        own["n"] += step + 1 in between
+    with pytest.raises(swarmfill.SwarmfillError), reseeder.waiting(tree):
+        own["n"] += 1
+        raise swarmfill.SwarmfillError("interrupted")
+    own["n"] += before
+    with reseeder.waiting(tree):
+        own["n"] += 1
     reseeder.fetched = b"a member's"
-    assert reseeder.should_load(tree) != kept
+    assert reseeder.should_load != before
 
 
-def test_a_seed_that_is_set_and_promoted_while_apply_runs_is_kept(tmp_path):
+def promoted_during_apply(tmp_path, promote):
+    """Gives the seed with which `wait` returns. The standby's own is reset in that `apply`."""
     keys, stop = throwaway_run(tmp_path, ["a", "spare"]), threading.Event()
     seeded, own = {"seed": 0}, {"seed": 0}
 
@@ -89,14 +88,12 @@ def test_a_seed_that_is_set_and_promoted_while_apply_runs_is_kept(tmp_path):
             seeded["seed"] += 1
             founder.commit(np.ones(4))
 
-    def seed_and_promote():
-        own["seed"] = -7
-        spare.promote()
-
     def apply(_):
-        if spare and spare._engine._reseeder.fetched and own["seed"] >= 0:
-            threads.submit(seed_and_promote).result()
+        if spare and spare._engine._reseeder.fetched and not asked:
+            own["seed"] = -1
+            asked.append(threads.submit(promote, spare, own).result())
 
+    asked = []
     spare = None
     with (
         swarmfill.found(*terms("a", id), seeded=seeded) as founder,
@@ -108,40 +105,20 @@ def test_a_seed_that_is_set_and_promoted_while_apply_runs_is_kept(tmp_path):
             spare.wait().close()
         finally:
             stop.set()
-    assert own["seed"] == -7
+    with pytest.raises(ValueError, match="already returned"):
+        spare.promote(id)
+    return own["seed"]
 
 
-@pytest.mark.parametrize(("in_apply", "kept"), [((2,), True), ((1,), False), ((0, 2), False)])
-def test_only_a_first_change_that_comes_with_the_promotion_is_another_threads(in_apply, kept):
-    tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
-    reseeder.joined(tree)
-    for step in range(4):
-        with reseeder.applying(tree):
-            own["n"] += step in in_apply
-            reseeder.promoted |= step == 2
-    reseeder.fetched = b"a member's"
-    assert reseeder.should_load(tree) != kept
+def test_a_standby_that_is_promoted_during_a_reset_takes_a_members_seeded_state(tmp_path):
+    assert promoted_during_apply(tmp_path, lambda spare, _: spare.promote()) > 0
 
 
-@pytest.mark.xfail(reason="It looks like a promoter's seed.", raises=AssertionError, strict=True)
-def test_a_standby_that_is_promoted_during_a_reset_takes_a_members_seeded_state():
-    tree, reseeder = Tree({}, own := {"count": 5}), Reseeder(None)
-    reseeder.joined(tree)
-    with reseeder.applying(tree):
-        own["count"] = 0
-        reseeder.promoted = True
-    reseeder.fetched = b"a member's"
-    assert reseeder.should_load(tree)
+def test_a_seed_that_another_thread_sets_while_apply_runs_is_kept(tmp_path):
+    def promote(spare, own):
+        spare.promote(lambda: own.update(seed=-7))
 
-
-@pytest.mark.xfail(reason="It looks just like `apply`'s own.", raises=AssertionError, strict=True)
-def test_a_seed_that_another_thread_sets_while_apply_runs_is_kept():
-    tree, reseeder = Tree({}, own := {"n": 0}), Reseeder(None)
-    reseeder.joined(tree)
-    with reseeder.applying(tree), ThreadPoolExecutor(1) as other:
-        other.submit(own.update, n=7)
-    reseeder.fetched = b"a member's"
-    assert not reseeder.should_load(tree)
+    assert promoted_during_apply(tmp_path, promote) == -7
 
 
 @pytest.mark.parametrize(("own", "taken"), [(0.0, False), (np.nan, True)])

@@ -64,7 +64,10 @@ def export(path: Path, folder: Path, *, ema: bool = False, replace: bool = False
         for name, content in binaries.items():
             try:
                 draft = drafts.enter_context(files.replacing(folder / name))
+                draft.touch()
+                mode = draft.stat().st_mode  # safetensors puts a private file in its place.
                 save_file(content, draft, {"format": "pt"})
+                draft.chmod(mode)
             except SafetensorError as error:
                 raise SwarmfillError(
                     f"Cannot write {folder / name}: {error}. Nothing was replaced."

@@ -29,6 +29,7 @@ from swarmfill.torch.loader import Loader, Seen, Unreadable
 from swarmfill.torch.state import TorchState
 from swarmfill.worker import api, handled
 from swarmfill.worker.gradients import require_room
+from swarmfill.worker.promotion import AfterPromotion
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.sampler import Batch, Sampler
 
@@ -341,6 +342,10 @@ class Worker:
         return self._training.place(self.core)[1]
 
     @property
+    def name(self) -> str:
+        return self.core.name
+
+    @property
     def address(self) -> str:
         return self.core.address
 
@@ -394,15 +399,22 @@ class Standby:
 
     def __init__(self, training: Training, core: api.Standby) -> None:
         self._training, self.core = training, core
-        self._exit = _entered(training, core)
+        self._exit, self._after = _entered(training, core), AfterPromotion()
 
-    def promote(self) -> None:
-        """Makes `wait` return. Safe from any thread, and in a signal handler."""
+    def promote(self, then: Callable[[], object] | None = None) -> None:
+        """Makes `wait` return. Safe from any thread, and in a signal handler.
+
+        `wait` calls `then` last, once it has loaded a member's seeded state. Set a seed there.
+        """
+        self._after.add(then)
         self.core.promote()
 
     def wait(self) -> Worker:
         """Applies the group's updates until this worker is promoted and a member."""
-        return self._exit.enter_context(self._training.worker(self.core.wait()))
+        worker = self._exit.enter_context(self._training.worker(self.core.wait()))
+        self._after.run()
+        self._training.seeded.keep()
+        return worker
 
     def __enter__(self) -> Self:
         return self

@@ -95,6 +95,9 @@ class Probe:
     ) -> dict[str, bytes]:
         digests = {}
         for name, optimizer in self._optimizers.items():
+            if trial.reaches_the_program(optimizer):
+                digests[name] = b""  # The group's audits find a joiner that gives other bits.
+                continue
             try:
                 digests[name] = _digest(optimizer, settings[name], turned or {})
             except UnsupportedValue as error:

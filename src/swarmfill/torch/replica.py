@@ -11,6 +11,7 @@ from typing import Any
 
 import torch
 from torch.amp.grad_scaler import GradScaler
+from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
@@ -273,10 +274,14 @@ class Replica(Training):
         with contextlib.ExitStack() as hooks:
             for optimizer in self._optimizers.values():
                 hooks.enter_context(optimizer.register_step_pre_hook(self._refuse_own_step))
+            hooks.enter_context(register_module_parameter_registration_hook(self._on_registration))
             hooks.enter_context(self._max_norms.taken_over())
             if not self.team:
                 hooks.enter_context(self._modes.taken_over(self._leave))
             yield
+
+    def _on_registration(self, module: torch.nn.Module, name: str, param: torch.Tensor) -> None:
+        self._marks.excuse_parametrization(module, param)
 
     def _handle_overflow(self, update: Update, stepped: bool) -> None:
         """Names those that were left out, and backs the loss scale off on every worker alike."""

@@ -75,6 +75,8 @@ def _is_compiled(function: Any) -> bool:
 
 def probe(optimizer: Optimizer) -> Separable:
     """Raises `Inseparable`."""
+    if name := trial.reaches_the_program(optimizer):
+        raise Inseparable(f"was not tried, since its {name!r} could change the program's objects")
     try:
         return Separable(optimizer, _try(optimizer))
     except Inseparable:

@@ -1,23 +1,56 @@
-"""A copy of the user's optimizer, and fixed inputs, for trying its step at no risk."""
+"""A copy of the user's optimizer, and fixed inputs, for checks whose errors cost only time."""
 
 from __future__ import annotations
 
 import copy
+import functools
 import itertools
 import math
 from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
+from types import BuiltinMethodType, FunctionType, MethodType, ModuleType, NoneType
 from typing import Any
 
 import numpy as np
 import torch
+from torch.utils import _pytree as pytree
 
 from swarmfill.torch import stepping
-from swarmfill.torch.wrappers import layers
+from swarmfill.torch.wrappers import layers, within
 
 _RATE = 0.0123
+_LIBRARIES = ("torch", "swarmfill", "pytorch_optimizer", "schedulefree")
+"""Their optimizers hold functions of their own, such as schedules, which reach no model."""
 PATCHED = ("step", "train", "eval")
 """A scheduler or a worker puts functions there that call the real optimizer."""
+
+
+def reaches_the_program(optimizer: torch.optim.Optimizer) -> str:
+    """The name under which it holds a function or a module of the program's, if it has one.
+
+    A copy would share the function and whatever that writes to, and would copy the whole module.
+    """
+    for layer in () if stepping.is_ours(optimizer) else within(optimizer):
+        left_out = {*PATCHED, *hook_names(layer), "state", "param_groups"}
+        for table in (vars(layer), *layer.param_groups):
+            for name in (name for name in table if name not in {*left_out, "params"}):
+                if any(_is_the_programs(each, layer) for each in pytree.tree_leaves(table[name])):
+                    return str(name)
+    return ""
+
+
+def _is_the_programs(value: object, holder: object) -> bool:
+    if isinstance(value, functools.partial):
+        parts = pytree.tree_leaves([value.func, value.args, value.keywords])
+        return any(_is_the_programs(each, holder) for each in parts)
+    if isinstance(value, MethodType | BuiltinMethodType):
+        return not (value.__self__ is holder or isinstance(value.__self__, ModuleType | NoneType))
+    if isinstance(value, torch.nn.Module) and any(
+        each.requires_grad for each in value.parameters()
+    ):
+        return True
+    foreign = isinstance(value, FunctionType)
+    return foreign and (value.__module__ or "").partition(".")[0] not in _LIBRARIES
 
 
 def groups_of(

@@ -25,7 +25,7 @@ from swarmfill.transfer import Progress
 from swarmfill.worker import gradients
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.preparation import Preparation
-from swarmfill.worker.promotion import PromotionSignal
+from swarmfill.worker.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.sampler import Sampler
 from swarmfill.worker.sidecar import pipe
@@ -219,11 +219,15 @@ class Standby(_Peer):
 
     def __init__(self, engine: Engine, state: Any, signal: PromotionSignal) -> None:
         super().__init__(engine, state)
-        self._signal = signal
+        self._signal, self._after = signal, AfterPromotion()
         signal.connect(self.promote)
 
-    def promote(self) -> None:
-        """Makes `wait` return. Safe from any thread, and in a signal handler."""
+    def promote(self, then: Callable[[], object] | None = None) -> None:
+        """Makes `wait` return. Safe from any thread, and in a signal handler.
+
+        `wait` calls `then` last, once it has loaded a member's seeded state. Set a seed there.
+        """
+        self._after.add(then)
         self._engine.promote()
 
     def wait(self) -> Worker:
@@ -233,7 +237,7 @@ class Standby(_Peer):
         That worker asks to be a member only if the program goes on to `commit` or `poll`.
         """
         try:
-            self._engine.run(self._engine.life.stand_by(), pauses=True)
+            self._engine.stand_by()
         except Paused:
             self.promote()
         else:
@@ -241,6 +245,7 @@ class Standby(_Peer):
             self._engine.rescue.review()
         finally:
             self._signal.release()
+        self._after.run()
         return Worker(self._engine, self._state)
 
     def close(self) -> None:

@@ -256,8 +256,11 @@ class Engine:
     def statistics(self) -> Statistics:
         return Statistics(self._keeper.max_pause_s, self.life.pulls - self._pulls_at_join)
 
+    def stand_by(self) -> None:
+        with self._reseeder.waiting(self._state):
+            self.run(self.life.stand_by(), pauses=True)
+
     def promote(self) -> None:
-        self._reseeder.promoted = True
         self.sidecar.post(effects.Promoted())
 
     def finish_join(self) -> None:
@@ -300,7 +303,7 @@ class Engine:
                 hashing = self._publish(step, spot)
                 self._show_differences()
                 return hashing
-            case effects.Reseed() if self._reseeder.should_load(self._state):
+            case effects.Reseed() if self._reseeder.should_load:
                 self._withdraw()
                 cast(Reseedable, self._state).take_seeded(self._reseeder.fetched)
                 self._publish(self.life.step, events.NOTHING)
@@ -427,8 +430,7 @@ class Engine:
         touched = self._versioning.touched(self._state, update)
         if self._sealing:
             self._sealing.before_apply(touched)
-        changing = self._keeper.changing(self.notice.presses, touched)
-        with changing, self._reseeder.applying(self._state):
+        with self._keeper.changing(self.notice.presses, touched):
             torn, self._torn = self._torn, True
             self._apply(update)
             self._torn = torn

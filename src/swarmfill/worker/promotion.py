@@ -1,4 +1,4 @@
-"""SIGUSR1 promotes a standby. Before and after, it is the program's: Slurm warns with it."""
+"""What promotes a standby from outside its thread: SIGUSR1, and `promote` with a function."""
 
 from __future__ import annotations
 
@@ -12,8 +12,34 @@ def _on_main_thread() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
+class AfterPromotion:
+    """The functions that `promote` was given. It takes no lock, as a signal handler may call it."""
+
+    def __init__(self) -> None:
+        self._waiting: dict[object, Callable[[], object]] = {}
+        self._over = False
+
+    def add(self, function: Callable[[], object] | None) -> None:
+        if function is None:
+            return
+        if not callable(function):
+            raise TypeError(f"promote() takes a function, not {type(function).__name__}")
+        self._waiting[key := object()] = function
+        if self._over and self._waiting.pop(key, None) is not None:
+            raise ValueError("wait() has already returned, so the function was not run.")
+
+    def run(self) -> None:
+        self._over = True
+        for key in list(self._waiting):
+            if function := self._waiting.pop(key, None):
+                function()
+
+
 class PromotionSignal:
-    """Made before the join, since the signal would otherwise kill the process during it."""
+    """Made before the join, since the signal would otherwise kill the process during it.
+
+    Before and after, the signal is the program's: Slurm warns with it.
+    """
 
     def __init__(self) -> None:
         self._asked = self._released = False

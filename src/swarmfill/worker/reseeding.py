@@ -2,7 +2,7 @@
 
 A standby runs no forward pass, so its own BatchNorm statistics stay those of the day it joined. It
 fetches a juror's now and then, and describes itself with those to joiners and checkpoints. It takes
-them on when it is promoted.
+them on when it is promoted, unless the program changed its own before it called `wait`.
 """
 
 from __future__ import annotations
@@ -15,7 +15,7 @@ from typing import Any, Protocol, cast, runtime_checkable
 
 import msgspec
 
-from swarmfill.errors import ProtocolError
+from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.state.layout import Capture, Description, State
 from swarmfill.transfer import Puller, wire
 from swarmfill.transfer.fetch.join import Outline
@@ -68,10 +68,8 @@ class Reseeder:
         self._began = self._due_at = 0.0
         self._asking: tuple[Puller, Describing] | None = None
         self._last: bytes | None = None
-        """The standby's own seeded state, as it was last seen."""
-        self._chosen = self._moved_by_apply = False
-        self.promoted = False
-        """Any thread may set it."""
+        """The standby's own seeded state, as it was last handed to the program."""
+        self._chosen = False
         self.fetched = b""
         """A juror's, if that differs from the standby's own."""
 
@@ -81,8 +79,6 @@ class Reseeder:
             return capture
         now = time.monotonic()
         self._began = self._began or now
-        if self._last is None:  # A repair has loaded it anew.
-            self.joined(state)
         if self._asking:
             if (outline := self._asking[1].outline) and outline.step <= step:
                 self._take(state, capture, outline, now)
@@ -98,32 +94,24 @@ class Reseeder:
         self._last = state.copy_seeded() if isinstance(state, Reseedable) else None
 
     @contextlib.contextmanager
-    def applying(self, state: State) -> Iterator[None]:
-        """What `apply` does to seeded state is no choice of the program's.
+    def waiting(self, state: State) -> Iterator[None]:
+        """Spans `wait`. A change before it is the program's, and one during it is not kept."""
+        if self._last is not None and isinstance(state, Reseedable):
+            self._chosen |= state.copy_seeded() != self._last
+        try:
+            yield
+        except (SwarmfillError, KeyboardInterrupt):  # The program may call `wait` again.
+            self.joined(state)
+            raise
 
-        But a first change that comes together with a promotion is by whoever has promoted it.
-        """
-        promoted = self.promoted
-        self._chosen = self._has_changed(state) or self._chosen
-        yield
-        if self._has_changed(state):
-            self._chosen |= self.promoted and not (promoted or self._moved_by_apply)
-            self._moved_by_apply = True
-
-    def should_load(self, state: State) -> bool:
-        """Not over values that the program has put in since the join, such as a seed of its own."""
-        return bool(self.fetched) and not (self._chosen or self._has_changed(state))
+    @property
+    def should_load(self) -> bool:
+        return bool(self.fetched) and not self._chosen
 
     def close(self) -> None:
         """The state has been loaded anew, or is being trained."""
         self._hang_up()
         self.fetched, self._last, self._chosen, self._began = b"", None, False, 0.0
-
-    def _has_changed(self, state: State) -> bool:
-        """Since it was last looked at."""
-        if (last := self._last) is not None and isinstance(state, Reseedable):
-            self._last = state.copy_seeded()
-        return self._last != last
 
     def _take(self, state: Reseedable, capture: Capture, outline: Outline, now: float) -> None:
         with contextlib.suppress(ProtocolError):

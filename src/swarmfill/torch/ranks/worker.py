@@ -16,7 +16,7 @@ from swarmfill.torch.member import Standby, Worker, require_sampler, require_wei
 from swarmfill.torch.numbers import as_number
 from swarmfill.worker import api
 from swarmfill.worker.notice import Notice
-from swarmfill.worker.promotion import PromotionSignal
+from swarmfill.worker.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.results import Commit, JoinReport, Statistics
 
 if TYPE_CHECKING:
@@ -25,6 +25,8 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _END = object()
+_Identity = tuple[str, str, JoinReport | None]
+"""A worker's name, its address and the report of its join."""
 
 
 class _View(NamedTuple):
@@ -86,16 +88,16 @@ class RankWorker(Worker):
         self._life, self._team = life, life.team
         self._real: Worker
 
-        def lead(_: object) -> tuple[str, JoinReport | None]:
+        def lead(_: object) -> _Identity:
             self._real = life.stack.enter_context(enter())
-            return self._real.address, self._real.report
+            return self._real.name, self._real.address, self._real.report
 
         self._notice = life.stack.enter_context(contextlib.closing(Notice()))
         node = life.team.node
         self._notice.tell_others, node.links.notice = node.tell_notice, self._notice.hears
         self._notice.holds = name == "wait"  # A notice ends that call too, on every rank.
         with life.beginning():
-            self._address, self._report = self._call(name, lead, tuple[str, JoinReport | None])
+            self._name, self._address, self._report = self._call(name, lead, _Identity)
         self._notice.holds = True
 
     def commit(
@@ -164,6 +166,10 @@ class RankWorker(Worker):
         return self._view.size
 
     @property
+    def name(self) -> str:
+        return str(self._name)
+
+    @property
     def address(self) -> str:
         return str(self._address)
 
@@ -209,6 +215,7 @@ class RankStandby(Standby):
     def __init__(self, life: Life, enter: Callable[[], Standby]) -> None:
         self._life, node = life, life.team.node
         self._real: Standby
+        self._after = AfterPromotion()
         self._signal = None if node.leads else PromotionSignal()
 
         def lead(_: object) -> None:
@@ -223,16 +230,21 @@ class RankStandby(Standby):
         if self._signal:
             self._signal.connect(self.promote)
 
-    def promote(self) -> None:
+    def promote(self, then: Callable[[], object] | None = None) -> None:
+        """`then` runs on this rank only."""
+        self._after.add(then)
         node = self._life.team.node
         self._real.promote() if node.leads else node.promote()
 
     def wait(self) -> Worker:
         try:
-            return RankWorker(self._life, "wait", lambda: self._real.wait())
+            worker = RankWorker(self._life, "wait", lambda: self._real.wait())
         finally:
             if self._signal:
                 self._signal.release()
+        self._after.run()
+        self._life.team.training.seeded.keep()
+        return worker
 
     def __exit__(self, *exception: object) -> None:
         self._life.close(orderly=exception[0] is None)
