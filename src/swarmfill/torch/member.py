@@ -281,10 +281,10 @@ class Worker:
             place, commits = self._training.place(self.core), self._commits
             self._deals, self._between_batches = True, False
             if not (batch := sampler.batch(*place)):
-                self._sit_out()
+                yield from self._without_batch()
             elif isinstance(loaded := load(*place), Unreadable):
                 self._training.put_back(self.core, faulty=True, samples=loaded.samples)
-                self._sit_out()
+                yield from self._without_batch()
             else:
                 self._dealt_for, self._in_hand = self._training.seat(self.core), batch
                 yield loaded
@@ -293,6 +293,11 @@ class Worker:
                     f"Call commit() once for each batch, not {self._commits - commits} times. To "
                     "accumulate gradients, split the batch."
                 )
+
+    def _without_batch(self) -> Sequence[Any]:
+        """Commits for this step. A subclass may give the loop one thing to commit for instead."""
+        self._sit_out()
+        return ()
 
     def _sit_out(self) -> None:
         """The program cannot act on a notice of preemption from in here, so `batches` ends."""
