@@ -113,3 +113,10 @@ def test_the_table_knows_from_which_step_each_part_has_had_its_root():
     assert table.differing(5, {0: b"v5", 1: b"a", 2: b"b"}) == {1}
     assert table.differing(4, {0: b"v5", 1: b"A", 2: b"b"}) is None
     assert table.differing(5, {0: b"v5"}) is None
+
+
+def test_a_fused_state_that_names_a_part_and_does_not_write_it_seals_no_damage(sealed):
+    seals, memory = sealed
+    seals.fused, memory.held[1] = True, b"flipped"
+    seals.seal([1])
+    assert not seals.check("a")

@@ -107,11 +107,14 @@ class Seals:
             self._written, self._broken = {}, set()
 
     def seal(self, touched: Collection[int] = ()) -> None:
-        """After an `apply` that wrote these. After a load it seals every bundle."""
+        """After an `apply` that may have written these. After a load it seals every bundle.
+
+        A `fused` state has checked only what it `wrote`, so the others keep their seals.
+        """
         with self._lock:
             source = self._source
             assert source
-            touched = {*touched, *self._written}
+            touched = {*(() if self.fused else touched), *self._written}
             hashes, self._written = {n: each for n, each in self._written.items() if each}, {}
             if not self._roots:
                 touched = range(source.bundles())

@@ -14,6 +14,7 @@ import torch
 from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError
+from swarmfill.roots import Seals
 from swarmfill.state import placement
 from swarmfill.state.layout import Description, Load, Tensor, require_same
 from swarmfill.state.parts import Parts, Touches
@@ -74,6 +75,7 @@ class TorchState:
         self.unparted = ""
         self.touches: Touches | None = None
         self.touches_exactly = False
+        self.seals: Seals | None = None
         self.around_restore: Callable[[Callable[[], None]], None] = operator.call
         """A worker of several ranks has one of them restore, and the others take their rows."""
         self._after_values, self._after_load = after_values, after_load

@@ -8,7 +8,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -16,7 +16,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config, require_whole
-from swarmfill.errors import ConfigError, WorkerClosed
+from swarmfill.errors import ConfigError, NotReproducible, WorkerClosed
 from swarmfill.net import forks
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
@@ -135,6 +135,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         )
         self.division = Division(self.state, {}, probe=False)
         self.division.declare(self._synced.touches)
+        self.state.seals = self._synced.seals
         self.seeded = SeededGuard(weights)
         self._group_is_idle = self._fell_short = False
         self._life: forks.Owner | None = None
@@ -151,6 +152,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """`step` is the group's, as `swarmfill.restore` gives it."""
         self.state.require_values()
+        if not self._synced.is_sound_at_rest():
+            raise _damaged("Restore a checkpoint, and found the run from that.")
+        self._synced.seals.bind(None)
         self._synced.padding = self._padding
         self._take_model()
         self._restart()
@@ -159,6 +163,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         if config.reuse_state and not self._synced.syncs:
+            self._synced.seals.bind(None)
             self._take_live()
         return super()._join(config, on_progress)
 
@@ -166,6 +171,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         """An earlier release's checkpoint has its outer settings only among `settings`."""
         saved = {n: float(settings[n]) for n in ("outer_rate", "outer_momentum") if n in settings}
         self._synced.outer |= saved | self._named
+        self._synced.seals.bind(None)
         self._fell_short = False
 
     def update_bytes(self) -> int:
@@ -175,6 +181,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         """A copy of the group's trained parameters, for `load_state_dict(..., strict=False)`.
 
         It raises if the worker left without the syncs that were due, unless `stale` ones will do.
+        A member waits for the repair of any part that it finds damaged.
         """
         read = functools.partial(self._copy_synced, stale)
         weights = self.team.sharded("synced", read) if self.team else read()
@@ -195,11 +202,22 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             for name, param in self._inner.params.items()
         }
         live = Live(copies.values(), self._schedule.parts)
-        for part in range(self._schedule.parts):
-            with self._synced.lock:
-                self._synced.meet()
-                live.write(part, self._synced.weights(part))
+        while not self._write_synced(live):
+            if self._delegate and self._delegate.await_sound():
+                continue
+            if not stale:
+                raise _damaged("Take another worker's, or call synced(stale=True) for these.")
+            break
         return copies
+
+    def _write_synced(self, live: Live) -> bool:
+        """False if a part has turned out to be damaged."""
+        synced, parts = self._synced, range(self._schedule.parts)
+        for part in parts:
+            with synced.lock:
+                synced.meet()
+                live.write(part, synced.weights(part))
+        return all(map(synced.check, parts)) if self._delegate else synced.is_sound_at_rest()
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
@@ -289,8 +307,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _mend(self, syncer: Syncer, finite: bool) -> None:
         if self._inner.reset_if_spoiled():
             syncer.give_up_lease(ruined=True)
-            syncer.cancel()
-            self._restart()
+            self._start_again(syncer)
             self._inner.reset()
         elif finite:
             self._inner.keep_scale()
@@ -332,19 +349,27 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self.loss = news.last.loss
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if news.held:
-            syncer.cancel()
-            self._restart()
+            self._start_again(syncer)
             self._inner.reset()
         if lease := syncer.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:
-                syncer.cancel()  # What it has yet to send is of batches that are dealt again.
-                self._restart()
+                self._start_again(syncer)  # What it has yet to send is dealt again.
                 self._inner.reset_if_spoiled()
             self._borrower.take(lease, anew=news.reloaded)
         self._syncs, self._share = news.syncs, syncer.share
         self._finished |= news.finished
         self._step = max(self._step, self._schedule.step_after(news.syncs))
         return news
+
+    def _start_again(self, syncer: Syncer) -> None:
+        syncer.cancel()
+        self._restart()
+        self._check_copied(range(self._schedule.parts))
+
+    def _check_copied(self, parts: Iterable[int]) -> None:
+        """Damage that the model has just been given would spoil its offers for every part."""
+        for part in parts:
+            self._synced.check(part)
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
         for part, shift in shifts.items():
@@ -353,8 +378,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             else:
                 self._live.add(part, shift)
                 self._spares = [*self._spares, shift][-_SPARE_COPIES:]
-        for part in list(self._synced.missed):
+        for part in (missed := list(self._synced.missed)):
             self._live.add(part, self._synced.take_missed(part))
+        self._check_copied({*missed, *(part for part, shift in shifts.items() if shift is None)})
 
     def _catch_up(self) -> None:
         self._synced.meet()
@@ -394,3 +420,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         keeps = self._dealer and (self._delegate or part in synced.missed)
         self._live.write(part, synced.take_weights(part) if keeps else synced.weights(part))
         self._work[part] = Work()
+
+
+def _damaged(remedy: str) -> NotReproducible:
+    return NotReproducible(
+        "A bit has flipped in this worker's synced weights or their momentum, and it has not been "
+        f"repaired. They were left as they are. {remedy}"
+    )

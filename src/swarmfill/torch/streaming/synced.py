@@ -90,6 +90,12 @@ class Synced(OuterState):
         with self.lock:
             return self.seals.check(self.names[part])
 
+    def is_sound_at_rest(self) -> bool:
+        """Once the worker has left. The program may since have changed its frozen weights, so a
+        small part that was hashed together with others is checked only on suspicion."""
+        parts = [at for at, n in enumerate(self.names) if self.seals.broken or self.seals.takes(n)]
+        return all(map(self.check, parts))
+
     def take_missed(self, part: int) -> torch.Tensor:
         """How far the syncs that this worker missed have moved a part."""
         with self.lock:
@@ -112,14 +118,15 @@ class Synced(OuterState):
         part = self.syncs % len(self.names)
         weights, padding = self.weights(part), self.padding[part]
         still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
+        hashes = None
         if self.arrays:
             rows = np.empty((self.rows, self.rule.quantizer.row_bytes), np.uint8)
             rows[blocks_in(len(copy)) :] = 0
             live = memory.array_of(copy)
-            _, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
+            hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
         else:
             rows, size = self._offer_on_device(weights, copy, padding * still)
-        sound = self.seals.check(self.names[part])
+        sound = self.seals.check(self.names[part], hashes, prefix=True)
         self._offer = Offer(self.syncs, rows, size, still, spare) if sound else None
         return self._offer
 
@@ -156,6 +163,7 @@ class Synced(OuterState):
         total = outer.quantizer.rows_of(step.total, self.rows).to(self.device)
         sound, (weights, momentum) = self.seals.check(name), self.tensors[name]
         outer.apply(weights, momentum, total, step.weight, step.turn, list(step.still))
+        self.seals.wrote(name)
         if offer:
             rule.shift(weights, offer.spare)
         return sound

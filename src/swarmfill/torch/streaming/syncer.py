@@ -5,6 +5,7 @@ The trainer hands it copies of the parts that are due, and collects what to add 
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import math
 import time
@@ -22,7 +23,7 @@ from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.verdict import History, Offered
 from swarmfill.torch.local.delegate import Delegate
-from swarmfill.torch.member import NO_WEIGHT
+from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.streaming.pace import Pace
 from swarmfill.torch.streaming.synced import Offer, Synced
 from swarmfill.worker import api, blame
@@ -134,10 +135,12 @@ class Syncer(Delegate):
                 self._pace.stepped(time.monotonic(), timed=False)
                 self._wait(lambda: self.lease != Lease())
 
-    def await_sound(self) -> None:
-        """Until the parts that were found damaged have been repaired."""
-        with self._changed:
+    def await_sound(self) -> bool:
+        """Until the damaged parts are repaired. False if a notice of preemption comes first."""
+        with self._changed, contextlib.suppress(GaveUp):
             self._wait(lambda: not self._synced.seals.broken)
+            return True
+        return False
 
     def tell(self, header: Header, resting: bool) -> None:
         """Comes before `stage`, so that no offer holds a batch that has yet to be reported."""

@@ -1,0 +1,253 @@
+"""A bit flips at rest in a streaming worker's synced weights or momentum, on real processes."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import safetensors.torch
+import torch
+import torch.distributed as dist
+import xxhash
+from torch.distributed.fsdp import fully_shard
+
+from swarmfill import NotReproducible, SwarmfillError, checkpoint, restore
+from tests.outer.flipping import (
+    LARGE,
+    MOMENTUM,
+    PARTS,
+    PATIENCE_S,
+    SMALL,
+    WEIGHTS,
+    Model,
+    Trainer,
+    assert_sound,
+    fetched_bytes,
+)
+from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
+from tests.torch.nodes import hear, tell, told
+
+rows = pytest.mark.parametrize("row", [WEIGHTS, MOMENTUM], ids=["weights", "momentum"])
+sizes = pytest.mark.parametrize("length", [LARGE, SMALL], ids=["large", "small"])
+
+
+def entered(config, length, size, **options):
+    model = Model(length)
+    if dist.get_world_size() > 1:
+        fully_shard(model, mesh=dist.init_device_mesh("cpu", (dist.get_world_size(),)))
+    trainer = Trainer(model, **options)
+    replica = trainer.replica
+    worker = replica.join(config) if config.neighbors else replica.found(config, size=size)
+    return trainer, trainer.watch(worker)
+
+
+def finish(trainer, worker):
+    """All stop at one step, once the victim has named it."""
+    trainer.until(worker, lambda _: told("end"))
+    trainer.run(worker, int(Path("end").read_text()) - worker.step)
+
+
+def name_the_end(worker):
+    if not dist.get_rank():
+        Path("draft").write_text(str(worker.step + 60))
+        Path("draft").rename("end")
+
+
+def digest(trainer):
+    if dist.get_rank():
+        return None
+    trainer.assert_untouched()
+    return trainer.synced.syncs, [xxhash.xxh3_64_digest(each) for each in trainer.synced.arrays]
+
+
+def bystander(config, length, size):
+    trainer, worker = entered(config, length, size)
+    with worker:
+        finish(trainer, worker)
+    assert not trainer.reloads
+    return digest(trainer)
+
+
+def victim(config, length, size, row, how="at its turn"):
+    trainer, worker = entered(config, length, size)
+    with worker:
+        trainer.until(worker, lambda commit: len(commit.contributors) == size)
+        trainer.run(worker, 2 * PARTS)
+        if leads := not dist.get_rank():
+            before = fetched_bytes(worker)
+            ahead = {"at its turn": 1, "after its offer": 0}.get(how, PARTS - 1)
+            flipped = trainer.flip_soon(row, ahead)
+        if how == "through the model":
+            assert flipped.wait(PATIENCE_S)
+            trainer.spoil_the_model(worker)
+        elif how == "when it is read":
+            assert not leads or flipped.wait(PATIENCE_S)
+            weights = trainer.replica.synced()["weight"]
+            assert (weights if dist.get_world_size() == 1 else weights.full_tensor()).max() < 3
+        trainer.until(worker, lambda _: trainer.reloads)
+        name = config.credentials.name
+        trainer.until(worker, lambda commit: name in commit.contributors)
+        if leads and length == LARGE:
+            assert 0 < fetched_bytes(worker) - before < 1.1 * trainer.synced.arrays[0].nbytes
+        name_the_end(worker)
+        finish(trainer, worker)
+    assert trainer.reloads == 1
+    return digest(trainer)
+
+
+def play(lab, names, victims_name, length, *damage, ranks=1):  # noqa: F811
+    workers = []
+    for name in names:
+        arguments = lab.config(name, "" if name == "a" else "a"), length, len(names)
+        if name == victims_name:
+            workers.append(lab.start(ranks, victim, *arguments, *damage))
+        else:
+            workers.append(lab.start(1, bystander, *arguments))
+    workers.insert(0, workers.pop(names.index(victims_name)))  # Its failure would hang the others.
+    first, *others = (lab.results(each)[0] for each in workers)
+    assert all(other == first for other in others)
+
+
+@rows
+@pytest.mark.parametrize(
+    ("names", "name", "length"),
+    [("ab", "a", LARGE), ("ab", "b", LARGE), ("abc", "a", LARGE), ("ab", "a", SMALL)],
+)
+def test_it_reaches_no_offer_and_only_that_part_is_fetched(lab, names, name, length, row):  # noqa: F811
+    play(lab, names, name, length, row)
+
+
+@pytest.mark.parametrize("how", ["after its offer", "through the model", "when it is read"])
+def test_it_is_found_by_whatever_reads_it_first(lab, how):  # noqa: F811
+    play(lab, "ab", "a", LARGE, WEIGHTS, how)
+
+
+@pytest.mark.parametrize(("row", "how"), [(MOMENTUM, "at its turn"), (WEIGHTS, "when it is read")])
+def test_a_worker_of_several_ranks_is_repaired(lab, row, how):  # noqa: F811
+    play(lab, "ab", "b", LARGE, row, how, ranks=2)
+
+
+def standing_by(config):
+    trainer = Trainer(Model(LARGE))
+    with trainer.replica.standby(config) as standby, ThreadPoolExecutor(1) as pool:
+        waiting = pool.submit(standby.wait)
+        tell("standing")
+        hear("repaired")
+        standby.promote()
+        with waiting.result() as worker:
+            tell("promoted")
+            trainer.run(trainer.watch(worker), 2 * PARTS)
+    trainer.assert_untouched()
+
+
+def beside_a_standby(config, row):
+    trainer, worker = entered(config, LARGE, 1)
+    with worker:
+        trainer.until(worker, lambda _: told("standing"))
+        trainer.run(worker, 4 * PARTS)
+        trainer.flip_soon(row)
+        trainer.until(worker, lambda commit: commit.reloaded)
+        trainer.run(worker, 4 * PARTS)
+        tell("repaired")
+        trainer.until(worker, lambda _: told("promoted"))
+    trainer.assert_untouched()
+
+
+@rows
+def test_a_standbys_copy_repairs_the_only_trainer(lab, row):  # noqa: F811
+    trainer = lab.start(1, beside_a_standby, lab.config("a"), row)
+    standby = lab.start(1, standing_by, lab.config("b", "a"))
+    lab.results(trainer), lab.results(standby)
+
+
+def alone(config, length, row, idles):
+    """If it `idles`, its syncs have no offer, so that they name a part and write nothing."""
+    trainer, worker = entered(config, length, 1, overlap=0)
+    with pytest.raises(NotReproducible, match="bit has flipped") as stop, worker:
+        trainer.run(worker, 2 * PARTS)
+        for count in range(6 * PARTS):
+            if count == PARTS:
+                trainer.flip_soon(row)
+            if idles and count < 3 * PARTS:
+                (trainer.model() * torch.nan).backward()
+                worker.commit()
+            else:
+                trainer.step(worker)
+    assert trainer.largest_scale < 0.06
+    with pytest.raises(SwarmfillError):
+        trainer.replica.synced()
+    with pytest.raises(NotReproducible, match="Restore a checkpoint"):
+        trainer.replica.found(config)
+    assert trainer.replica.synced(stale=True)["weight"].median() > 2.5
+    return str(stop.value)
+
+
+@rows
+@pytest.mark.parametrize(("length", "idles"), [(LARGE, False), (SMALL, False), (LARGE, True)])
+def test_a_lone_worker_stops_and_names_the_part(lab, length, row, idles):  # noqa: F811
+    assert "synced." in lab.run(1, alone, lab.config("a"), length, row, idles)[0]
+
+
+def saving(config, length, row):
+    trainer, worker = entered(config, length, 1)
+    with contextlib.suppress(NotReproducible), worker:
+        trainer.run(worker, 2 * PARTS)
+        worker.save("saved")
+        assert trainer.flip_soon(row).wait(PATIENCE_S)
+        with pytest.raises(SwarmfillError, match="bit has flipped"):
+            worker.save("saved")
+    step = restore(trainer.replica.state, "saved")
+    with trainer.replica.found(config, step=step) as worker:
+        trainer.run(worker, 2 * PARTS)
+    assert trainer.replica.synced()["weight"].max() < 3
+    trainer.assert_untouched()
+
+
+@rows
+@sizes
+def test_a_lone_worker_saves_none_of_it_and_goes_on_from_its_checkpoint(lab, length, row):  # noqa: F811
+    lab.run(1, saving, lab.config("a"), length, row)
+
+
+def pausing(config, size, row=None):
+    """No sync comes while the trainers pause, so only a donor's own check can find the damage."""
+    trainer, worker = entered(config, LARGE, size)
+    with contextlib.suppress(NotReproducible), worker:
+        trainer.run(worker, 3 * PARTS - worker.step)
+        if row is not None:
+            hear(*["paused"] * (size - 1))
+            assert trainer.flip_soon(row, PARTS - 1).wait(PATIENCE_S)
+        tell("paused" if row is None else "flipped")
+        hear("taken")
+        trainer.run(worker, 8 * PARTS - worker.step)
+        return "went on"
+
+
+def copying(config, kind):
+    hear("flipped")
+    try:
+        if kind == "pull":
+            checkpoint.pull(config, Path("pulled"))
+            return list(safetensors.torch.load_file("pulled").values())
+        trainer = Trainer(Model(LARGE))
+        with trainer.replica.standby(config):
+            return [each.clone() for each in trainer.synced.tensors.values()]
+    except SwarmfillError:
+        return None
+    finally:
+        tell("taken")
+
+
+@rows
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("kind", ["pull", "join"])
+def test_it_reaches_no_checkpoint_and_no_joiner(lab, kind, size, row):  # noqa: F811
+    workers = [lab.start(1, pausing, lab.config("a"), size, row)]
+    workers += [lab.start(1, pausing, lab.config("b", "a"), size)] if size > 1 else []
+    (parts,) = lab.run(1, copying, lab.config("c", "a"), kind)
+    ends = [lab.results(each)[0] for each in workers]
+    if size > 1:
+        assert len(parts) == PARTS and ends == ["went on"] * 2
+        assert_sound(parts)
+    else:
+        assert parts is None and ends == [None] and not Path("pulled").exists()
