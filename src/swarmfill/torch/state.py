@@ -82,6 +82,8 @@ class TorchState:
         self._after_restore = after_restore
         self.notes: dict[str, Any] = {}
         """Plain values that whoever owns `apply` wants replicated."""
+        self.attached = b""
+        """Goes with this worker's description, for one that asks for it. No load takes it on."""
         self._incomplete = False
         self._unset = self._weights.unset
         self._modules = self._give_memory(objects, seeded or {})
@@ -133,6 +135,8 @@ class TorchState:
         if self._last and self._last.failure:
             raise self._last.failure
         seeded, read, origin = self._copy_seeded(), functools.cache(self._reader()), self._origin
+        if self.attached:
+            seeded["attached"] = self.attached
 
         def pack() -> bytes:
             return tensors.pack({**seeded, "placement": Placement(origin, read()[1]).encode()})
