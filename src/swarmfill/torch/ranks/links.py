@@ -25,6 +25,7 @@ import torch.distributed as dist
 
 from swarmfill import _native, shortage
 from swarmfill.errors import ConfigError, WorkerClosed
+from swarmfill.inbox import Inbox
 from swarmfill.net import forks
 
 log = logging.getLogger(__name__)
@@ -56,7 +57,7 @@ class Links:
             rank: forks.private(connection.Connection(os.dup(each.fileno())))
             for rank, each in sockets.items()
         }
-        self._inboxes = {rank: queue.SimpleQueue[Message | None]() for rank in sockets}
+        self._inboxes = {rank: Inbox[Message | None]() for rank in sockets}
         self._lock = threading.RLock()
         self._sending = threading.RLock()
         self._gone: dict[int, int] = {}
