@@ -13,7 +13,8 @@ by their size. It caused five bugs, and left a sixth open, because a large offer
 | Give every joiner the group's rate, as `Replica` does | Not built. A worker with a larger batch may rightly have a few times the rate. |
 | Compare the rates, and lower one that is over eight times the group's | [A sound worker was held to a wrong one's rate](bugs/low-rate-survivor-holds-back-the-sound.md), and did 2% of its work. |
 | Compare the rates, and refuse a worker that is over eight times the run's | Two low workers of five [threw out the three sound ones](bugs/low-minority-throws-out-the-sound.md) after a pause of 4 s. A worker with [the same program](bugs/same-program-refused-at-schedules-restart.md) was refused, and so was one with [another optimizer](bugs/other-optimizer-refused-by-its-name.md). |
-| No guard, as at 028297a | Chosen. The bug is open. |
+| No guard, as at 028297a and 3bb0b7c | One wild worker of four took a held-out loss from 2.38 to 8.9. It ended at 3.14, against 1.74. |
+| Hold the offer back, and have another worker train on its batches | Chosen. The same run ended at 1.76. |
 
 So there were three attempts: by size, by lowering a rate (6e458db), and by refusing a worker (afcd018). The first was undone because a size does
 not tell a wrong rate from a rare sample. The second was undone because a wrong verdict cut a sound worker in silence. The third made the verdict
@@ -28,12 +29,34 @@ one rate, that the name of a class says what a rate means, and that the majority
 Both were also late for [the founder](bugs/founders-wrong-rate-passes.md), and blind to [wild gradients](bugs/wild-gradients-pass.md). It was not tried
 to check only a worker's first step against the highest rate that the run has had, or only to log the rates.
 
-## Why there is no fourth
+## The fourth: compute it again
 
-A guard that acts only on what no sound run shows has nothing to act on. Take two workers at a rate of 1e-5, and a third that joins at 1e-3. If the
-run is meant to have 1e-5, this is the bug, with its factor of 100. If it is meant to have 1e-3, the two are the mistaken ones, or the run is changing its rate by
-restarting its workers in turn. The programs, rates, offers and losses are the same, and the third must be held back in one and not in the other. The second is
-`tests/torch/test_rates.py::test_a_sound_worker_trains_on_where_most_have_a_far_too_low_rate`. The same goes for the founder, and for one group of parameters.
-Wild gradients give the very offers of a worker that has drawn [rare samples](bugs/rare-rows-are-held-back.md), for as many rounds as it draws them.
+No rule on sizes or rates can tell a faulty worker from a rare sample. A second worker can: if it trains on the same batches and gets an ordinary offer, the first
+was at fault. So the size only raises the question, and a wrong suspicion costs one worker's round. The rule is `judge` in `outer/verdict.py`, a pure function
+of the notes and a little replicated memory, for one part at a time.
 
-A higher threshold would pass the bug as it was found. Only a limit that the program names could tell the two, and that is a new option.
+The sum is made on the way, so no member sees a single offer. Each worker therefore declares its offer's size, and `apply` discards a sum that holds an outsized one.
+That costs one more sum when a worker is first held, and one when it is let back. In between it sends only sizes.
+
+Two workers at 1e-5 and a third at 1e-3 look the same whichever rate is meant. The run's rate is now the majority's, and in a pair the lower. The test that asked
+for the opposite is gone.
+
+| choice | why |
+| --- | --- |
+| Eight times the median | On a small transformer under AdamW, a prototype's sound offers reached 3.5 times, fresh joiners included, and a rate 100 times too high gave at least 19. The six sound runs of `benchmarks/torch_wild.py` held nobody. |
+| Streaming's size is the norm of the blocks' scales | It reads one value in 64. It weighs a single large value about three times as much as the true norm does. |
+| A voter enters with its largest offer of the last round, scaled up if it had fewer steps | Otherwise a part that one worker alone moves, or a slow majority, holds a sound worker back. |
+| The last round's median stands in for a worker with no offer | Otherwise a wild worker is its own median while the others pause. It follows only offers that are strictly in line or trusted, or a joiner could raise it a step at a time. |
+| A held worker comes back by a stricter test, in proportion to its steps | It starts again, so its next offer holds one step. One step at 100 times the rate is no larger than a round of 100. |
+| Only a worker that was strictly in line for a whole round gets held batches | A lab has many workers with one wrong setting, and they would vouch for each other. If nobody is trusted, the batches wait until their epoch has no fresh ones. |
+| A held batch excuses at most eight times the offer that was held | Otherwise any flip would pass on a worker that has one. |
+| Batches of a worker that stays out of line get no mark | It returns some at every few syncs, and every sound worker would be excused all the time. |
+| A standing is tied to the step at which its worker entered | A worker may come back under its name with another program. Dropping standings at each departure changed the state in steps that only compare timings, and three tests saw workers leave with unequal states. The memory now changes only in a sync. |
+
+Without a sampler, the prototype sent the offer again with its weight scaled down to the median. That was not kept. A weight does nothing when the offer is
+the only one. Scaling the values would put a flipped weight into the model at the size of a whole part's usual move, and would keep a thousandth of a sample that is
+1,000 times the usual. So the round is dropped, as it is for a worker that misses a sync.
+
+A joiner's few steps are compared with the others' whole round, so a wild one's first offers pass. In the worst of three runs the loss was 2.33
+for 2.22 a hundred steps after its join, and 1.76 for 1.74 at the end. A limit that falls with the steps was rejected by reasoning: near a minimum a fresh
+optimizer's first step is as large as the others' round, so a sound joiner would be restarted for ever.

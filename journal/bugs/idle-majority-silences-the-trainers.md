@@ -8,6 +8,6 @@ it. An idle worker offers its shrinking rounding error, and the median was then 
 Workers whose last commit had no gradient now count with a size of 0, and nobody is held back while that is usual. A majority that sends gradients of exact zeros would still
 do the same.
 
-That guard was later [removed](../wrong-rates.md), so no worker is held back at all.
+That guard was later [replaced](../wrong-rates.md). In the present one, idle workers and offers of zero have no say.
 
 Test: `tests/torch/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.

@@ -7,6 +7,6 @@ it, since the upper median of the two that were left was the wild one.
 
 They now count with a size of 0. It costs nothing.
 
-That guard was later [removed](../wrong-rates.md), so no worker is held back at all.
+That guard was later [replaced](../wrong-rates.md). In the present one, idle workers and offers of zero have no say.
 
 Test: `tests/torch/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.

@@ -8,8 +8,6 @@ Subject: Training. Rank 1. Fixed.
 
 **Cause.** The run's rate was the median of those who spoke in one step. Low workers stayed and voted, and high ones were refused, so it could only fall.
 
-**Fix.** Rates are [no longer compared](../wrong-rates.md).
+**Fix.** [Offers are compared](../wrong-rates.md), and nobody is refused. A worker that pauses or is held keeps its say.
 
-**Cost.** [A wrong rate](one-wrong-rate-ruins-streaming.md) counts in full, as at 028297a.
-
-**Test.** `tests/torch/test_rates.py::test_a_sound_worker_trains_on_where_most_have_a_far_too_low_rate`.
+**Test.** `tests/outer/test_verdict.py::test_a_minority_with_too_low_a_rate_holds_nobody_back_after_a_pause`.

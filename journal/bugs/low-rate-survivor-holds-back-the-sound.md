@@ -10,6 +10,6 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** Rates are [no longer compared](../wrong-rates.md). The first fix refused the higher worker, and [threw sound ones out](low-minority-throws-out-the-sound.md).
 
-**Cost.** [A wrong rate](one-wrong-rate-ruins-streaming.md) counts in full, as at 028297a.
+**Cost.** A pair cannot tell which rate is meant. The higher worker's offers are held back and it is named in the log, but its rate is not changed.
 
-**Test.** `tests/torch/test_rates.py::test_a_sound_worker_trains_on_where_most_have_a_far_too_low_rate`.
+**Test.** `tests/outer/test_verdict.py::test_in_a_pair_the_higher_rate_is_named_and_counts_again_once_it_has_a_majority`.

@@ -1,11 +1,11 @@
 # One worker with a wrong learning rate ruined the group's model
 
-Subject: Training. Rank 1. Open.
+Subject: Training. Rank 1. Fixed.
 
 Found by an independent test of the adapter, by a model. A fourth worker with a rate 100 times too high joined a converged run. Nothing
-limits an offer below 1e18, and nothing names the worker.
+limited an offer below 1e18, and nothing named the worker.
 
-Three guards were built, and each was undone because it harmed sound workers: less weight for large offers, a lowered rate, and a refusal of
-the worker. [The decision](../wrong-rates.md) has each with its numbers. There is no guard now, as at 028297a.
+Three guards were built and undone, because each harmed sound workers. The fourth holds the offer back, and has another worker train on the
+same batches. [The decision](../wrong-rates.md) has each with its numbers.
 
-Test: `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`, which is expected to fail.
+Test: `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`.

@@ -10,6 +10,6 @@ too large, and only if there are at least three parts. What is usual is never le
 
 An offer for the whole model was first judged alone, and then by two of three in a row. An independent test lost most of ten rare samples either way, so the guard was taken out of plain `DiLoCo`, and does nothing with one or two parts.
 
-That [let first offers pass](first-wild-offers-pass.md), and was later [removed](../wrong-rates.md).
+That [let first offers pass](first-wild-offers-pass.md), and was later [replaced](../wrong-rates.md).
 
 Test: `tests/torch/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`.

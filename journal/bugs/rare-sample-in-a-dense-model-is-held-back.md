@@ -10,8 +10,8 @@ stayed 0, and healthy workers were told to check their rate. 028297a gave each i
 **Cause.** [The guard](one-wrong-rate-ruins-streaming.md) takes large offers for most parts as a wrong rate. In a dense
 model one sample enters every part's next offer. It must move a round's distance to over five times the usual.
 
-**Fix.** No offer is judged by its size any more. [The decision](../wrong-rates.md) has the options that lost.
+**Fix.** A batch whose offer is held back goes to another worker, and counts in full if that one's is as large. [The decision](../wrong-rates.md) has the options that lost.
 
-**Cost.** [Wild gradients](wild-gradients-pass.md) and wrong rates count in full again, as at 028297a.
+**Cost.** One worker's round for each such sample. Without a sampler, that round is lost.
 
 **Test.** `tests/torch/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`, with all rows

@@ -1,6 +1,6 @@
 # A wrong rate passed in a parameter group that did not have the highest
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by** an independent test of the fixes to training, by a model.
 
@@ -8,8 +8,6 @@ Subject: Training. Rank 2. Open.
 
 **Cause.** An optimizer was known by its highest rate alone.
 
-**Tried.** The four largest groups were compared one by one, which found it.
+**Fix.** [Offers are compared](../wrong-rates.md), and not rates. One that stays under eight times the median still counts, as the manual's limits say.
 
-It is now a part of [one wrong rate](one-wrong-rate-ruins-streaming.md), since [every guard was undone](../wrong-rates.md).
-
-**Test.** `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`, which is expected to fail.
+**Test.** `tests/torch/test_rates.py::test_a_wrong_rate_in_one_group_of_parameters_is_held_back`.

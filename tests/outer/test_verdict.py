@@ -106,6 +106,22 @@ def test_a_majority_that_is_slow_idle_or_new_holds_nobody_back():
     assert not group.named | slow.named | still.named
 
 
+def test_a_minority_with_too_low_a_rate_holds_nobody_back_after_a_pause():
+    group = Group("abcde")
+    for sync in range(12 * PARTS):
+        paused = "ab" if 3 * PARTS < sync < 9 * PARTS else ""
+        offers = {name: 0.01 if name in "de" else 1.0 for name in "abcde" if name not in paused}
+        assert group.sync(**offers) == offers.keys()
+
+
+def test_in_a_pair_the_higher_rate_is_named_and_counts_again_once_it_has_a_majority():
+    group = Group("ab")
+    assert all(group.sync(a=0.01, b=1.0) == {"a"} for _ in range(2 * PARTS))
+    group.histories["c"] = History()
+    assert [group.sync(a=0.01, b=1.0, c=1.0) for _ in range(2)][-1] == {"a", "b", "c"}
+    assert group.named == {"b"}
+
+
 def test_workers_that_each_move_a_part_of_their_own_count_from_the_second_round():
     group = Group("abcd")
     for sync in range(5 * PARTS):
@@ -130,6 +146,12 @@ def test_a_held_batch_excuses_no_offer_that_is_far_larger_still():
 def test_a_worker_that_is_started_again_under_its_name_is_not_trusted():
     memory = Group("abc").settle().memory.heard({"a": Claim(), "b": Claim(life=50)})
     assert list(map(memory.trusts, "abc")) == [True, False, True]
+
+
+def test_nor_is_it_still_held():
+    group = Group("abc").settle()
+    group.sync(a=1.0, b=1.0, c=100.0)
+    assert group.memory.holds("c") and not group.memory.holds("c", life=50)
 
 
 def test_only_the_trusted_check_batches_even_if_they_are_paused():

@@ -94,7 +94,8 @@ def test_streaming_gives_the_synced_weights_under_their_names(trained, tmp_path,
     optimizer = torch.optim.SGD(other.parameters(), 0.1)
     restored = StreamingDiLoCo(other, optimizer, inner_steps=8, parts=parts)
     swarmfill.restore(restored.state, path)
-    synced = {name: each.bfloat16() for name, each in restored.synced().items()}
+    synced, buffers = restored.synced(), dict(other.named_buffers())
+    synced = {name: each if name in buffers else each.bfloat16() for name, each in synced.items()}
     assert_same(found, other.state_dict() | synced | {"head.weight": synced["embed.weight"]})
     assert not found["hidden.weight"].equal(Net(0).hidden.weight.bfloat16())
 

@@ -100,6 +100,26 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
     assert held_back(caplog) == {f"w{wild}"}
 
 
+@each_scheme
+def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, scheme):
+    models, replicas = [nn.Linear(256, 1) for _ in range(3)], []
+    for model, rate in zip(models, (1e-3, 1e-3, 1.0), strict=True):
+        groups = [{"params": [model.weight], "lr": rate}, {"params": [model.bias], "lr": 0.02}]
+        replicas.append(MAKERS[scheme](model, torch.optim.SGD(groups)))
+    before, counts = models[0].weight.detach().clone(), [0] * 3
+
+    def loop(index, worker):
+        while min(counts) < 32:
+            sum(param.sum() for param in models[index].parameters()).backward()
+            worker.commit()
+            counts[index] += 1
+        return worker.step
+
+    steps = max(together(configs, replicas, loop))
+    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * steps
+    assert held_back(caplog) == {"w2"}
+
+
 def one_pass(configs, scheme, rates, length=240, each=lambda model, index, count, sample: None):
     """Each sample moves its own column. Gives how far each value went, and the replicas."""
     models = [nn.Linear(length, 4, bias=False) for _ in rates]

@@ -543,7 +543,7 @@ def test_an_update_does_not_grow_with_the_group(configs):
 
     trainers[0].replica.apply = spy
     together(configs, [trainer.replica for trainer in trainers], loop)
-    assert sizes[3] == trainers[0].replica.update_bytes() == 34
+    assert sizes[3] == trainers[0].replica.update_bytes() == 34 + 3 * 34  # And three statistics.
 
 
 def test_a_joiner_with_another_overlap_computes_the_groups_leases(configs):

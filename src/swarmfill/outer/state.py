@@ -13,13 +13,14 @@ from typing import Any
 import numpy as np
 
 from swarmfill.errors import ProtocolError
+from swarmfill.outer import buffers
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.momentum import for_group
 from swarmfill.outer.notes import notes_of
 from swarmfill.outer.outcome import Outcome
-from swarmfill.outer.passes import Own, Passes, Step, Values, blocks_in, row_bytes
-from swarmfill.outer.verdict import Memory, Verdict, announce, judge
+from swarmfill.outer.passes import Own, Passes, Rows, Step, Values, blocks_in, row_bytes
+from swarmfill.outer.verdict import Memory, Verdict, announce, buffer_moves, judge
 from swarmfill.roots import Seals
 from swarmfill.state import pages
 from swarmfill.worker.lending import staying
@@ -45,8 +46,10 @@ class OuterState:
         self.names = [f"synced.{part}" for part in range(len(lengths))]
         self.arrays = [_zeros(length, _STORED_AS[precision]) for length in lengths if precision]
         self.bits, self.dealer = bits, dealer
-        self.rows = blocks_in(max(lengths))
-        """Of every offer, since the group's gradients have one length."""
+        self._part_rows = blocks_in(max(lengths))
+        self.buffers: dict[str, Any] = {}
+        """The group's values of the model's buffers, as the module of that name keeps them."""
+        self.carry_buffers(0)
         self.syncs = 0
         """How many have been applied."""
         self.outer: dict[str, float] = {}
@@ -60,6 +63,19 @@ class OuterState:
         self.seals = Seals(fused=True)
         self._passes = Passes()
         self._spoiled: set[str] = set()
+
+    def carry_buffers(self, values: int) -> None:
+        """Each offer ends with the rows of a window of them."""
+        self.windows = buffers.Windows.of(values, len(self.names), self._part_rows)
+
+    @property
+    def rows(self) -> int:
+        """Of every offer, since the group's gradients have one length."""
+        return self._part_rows + self.windows.rows
+
+    def buffer_rows(self, rows: Rows, sync: int) -> Rows:
+        window = self.windows.at(sync)
+        return rows[self._part_rows :][: window.stop - window.start]
 
     @property
     def update_bytes(self) -> int:
@@ -78,6 +94,8 @@ class OuterState:
             if outcome.contributors and in_scope(self.names[part]):
                 with self.lock:
                     self._step(part, self._step_of(update, outcome, part, turn), outcome)
+            if outcome.contributors and self.buffers:
+                self._step_buffers(update, outcome)
             self.syncs += 1
         return outcome._replace(finished=bool(self.dealer and self.dealer.deal(update, outcome)))
 
@@ -86,13 +104,17 @@ class OuterState:
             [part, each.start, each.stop] for part, own in enumerate(self.padding) for each in own
         ]
         sizes = self.memory.plain()
-        return {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
+        own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
+        return own | self.buffers
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""
         self.syncs = state_dict["syncs"]
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
+        self.buffers = {key: each for key, each in state_dict.items() if key == buffers.NOTE}
+        if named := buffers.count(self.buffers):
+            self.carry_buffers(named)
         if "padding" in state_dict:
             self.padding = [[] for _ in self.names]
             for part, start, stop in state_dict["padding"]:
@@ -104,9 +126,8 @@ class OuterState:
             for name, header in notes_of(update, Header).items()
         }
         claims = {name: header.claim for name, header in headers.items()}
-        self.memory = self.memory.heard(claims)
         if not any(header.due for header in headers.values()):
-            return Outcome(None, headers, Verdict(self.memory))
+            return Outcome(None, headers, Verdict(self.memory.heard(claims)))
         verdict = judge(self.memory, self.syncs % len(self.names), claims, update.absent)
         announce(verdict, f"Sync {self.syncs}")
         self.memory = verdict.memory.among(staying(update))
@@ -123,6 +144,12 @@ class OuterState:
         momentum = self.outer.get("outer_momentum", for_group(update.size))
         still = self.padding[part] * all(outcome.headers[n].still for n in outcome.contributors)
         return Step(update.payload, self.bits, update.weight, rate, momentum, turn, still)
+
+    def _step_buffers(self, update: Update, outcome: Outcome) -> None:
+        total = np.frombuffer(update.payload, np.uint8).reshape(self.rows, -1)
+        mean = buffers.mean_in_rows(self.buffer_rows(total, self.syncs), self.bits, update.weight)
+        moves = buffer_moves({name: header.claim for name, header in outcome.headers.items()})
+        buffers.advance(self.buffers, self.windows.at(self.syncs), mean, moves)
 
     def _step(self, part: int, step: Step, outcome: Outcome) -> None:
         """A trainer's state does more here, for its live weights."""

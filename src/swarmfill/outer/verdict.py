@@ -48,6 +48,8 @@ class Claim(NamedTuple):
     """Its trainer is at work, and has yet to reach this sync."""
     life: int = 0
     """The group's step at which this worker entered."""
+    buffers: float = 0.0
+    """The most that its offer moves any buffer's value."""
 
 
 class Standing(NamedTuple):
@@ -85,12 +87,13 @@ class Memory(NamedTuple):
         return self._replace(standings={n: s for n, s in self.standings.items() if n in members})
 
     def heard(self, claims: Mapping[str, Claim]) -> Memory:
-        """In every step. A worker that comes back under its old name may run another program."""
+        """A worker that comes back under its old name may run another program."""
         standings = self.standings.items()
         return self.among({n for n, s in standings if n not in claims or claims[n].life == s.life})
 
-    def holds(self, name: str) -> bool:
-        return self.standings.get(name, Standing()).held
+    def holds(self, name: str, life: int = 0) -> bool:
+        standing = self.standings.get(name, Standing())
+        return standing.held and standing.life == life
 
     def trusts(self, name: str) -> bool:
         return self.standings.get(name, Standing()).streak >= len(self.medians)
@@ -123,6 +126,7 @@ def judge(
     memory: Memory, part: int, claims: Mapping[str, Claim], absent: Collection[str] = ()
 ) -> Verdict:
     """Of one part's sync. `claims` has each trainer that answered, and `absent` the others."""
+    memory = memory.heard(claims)
     offers = {name: claim.offer for name, claim in claims.items() if claim.offer}
     voters = {name: claim for name, claim in claims.items() if not claim.idle}
     voters |= dict.fromkeys(absent, Claim())
@@ -164,6 +168,12 @@ def judge(
     medians = list(memory.medians)
     medians[part] = statistics.median_low(sound) if sound else medians[part]
     return Verdict(Memory(tuple(medians), standings), False, held, vouched, named)
+
+
+def buffer_moves(claims: Mapping[str, Claim]) -> dict[str, float]:
+    """Of the workers whose offers were sent. One that has not trained is listed if it has moved."""
+    sent = {name: claim for name, claim in claims.items() if claim.sent}
+    return {name: claim.buffers for name, claim in sent.items() if claim.buffers or not claim.idle}
 
 
 def announce(verdict: Verdict, when: str) -> None:
@@ -233,7 +243,7 @@ class History:
     """One worker's own offers, from which it makes its claims. It is not replicated."""
 
     def __init__(self, life: int = 0) -> None:
-        self._life = life
+        self.life = life
         self._latest: dict[int, Offered] = {}
         self._vouched: dict[int, float] = {}
 
@@ -243,7 +253,7 @@ class History:
             self._latest[part] = offer
         largest = max(self._latest.values(), default=Offered())
         vouched = max(FACTOR * mark, self._vouched.get(part, 0.0))
-        return Claim(offer, False, largest, vouched, life=self._life)
+        return Claim(offer, False, largest, vouched, life=self.life)
 
     def counted(self, part: int, size: float, vouched: bool) -> None:
         """The next offer holds this one's rounding error, and what a momentum adds to it."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from swarmfill.outer.verdict import History, Offered, Verdict
+from swarmfill.outer.verdict import History, Memory, Offered, Verdict
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.roll_call import Answer, Timetable
@@ -30,8 +30,7 @@ class Round(NamedTuple):
     """None without a sampler."""
     finished: bool
     """The sampler has nothing left."""
-    held: bool = False
-    """This worker sends only the size of its offer, until that is in line."""
+    memory: Memory
 
 
 class Offer(NamedTuple):
@@ -42,6 +41,8 @@ class Offer(NamedTuple):
     offered: Offered | None = None
     mark: float = 0.0
     """The largest offer that was held back from any of its batches."""
+    buffers: float = 0.0
+    """See `Claim`."""
 
 
 class End(NamedTuple):
@@ -145,7 +146,7 @@ class Caller(Delegate):
     def put_off(self, verdict: Verdict) -> None:
         """Comes at the end of an `apply` that left the round open. The offer is sent again."""
         with self._changed:
-            self._round = self._round._replace(held=verdict.memory.holds(self._core.name))
+            self._round = self._round._replace(memory=verdict.memory)
             if self._core.name in verdict.held:
                 self._offer, self._outsized = Offer(), True
 
@@ -205,11 +206,14 @@ class Caller(Delegate):
             offer = self._offer if closing else Offer()
             stuck_on = case["start"] if case and self._timetable.overruns(now) else -1
             claim = self._history.claim(0, offer.offered, offer.mark)
-            withheld = self._round.held and bool(offer.offered and offer.offered.size)
+            held = self._round.memory.holds(self._core.name, claim.life)
+            withheld = held and bool(offer.offered and offer.offered.size)
             values = None if withheld else offer.values
             idle = bool(offer.offered and not offer.offered.steps)
             answer = answer._replace(
-                claim=claim._replace(sent=values is not None, last=True, idle=idle),
+                claim=claim._replace(
+                    sent=values is not None, last=True, idle=idle, buffers=offer.buffers
+                ),
                 resting=self._resting,
                 weight=offer.weight,
                 spoiled=offer.spoiled,

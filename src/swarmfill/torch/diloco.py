@@ -17,15 +17,16 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config, require_whole
-from swarmfill.outer import momentum
+from swarmfill.outer import buffers, momentum
 from swarmfill.outer.notes import notes_of
-from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, judge
+from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, buffer_moves, judge
 from swarmfill.torch import optim, stepping
 from swarmfill.torch.caller import Caller, Offer, Round
 from swarmfill.torch.components import Stateful
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
+from swarmfill.torch.local.averaged import ALL, Averaged
 from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
@@ -75,6 +76,7 @@ class DiLoCo(LocalTraining[Caller]):
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
+        unsynced_buffers: Sequence[str] = (),
         device: torch.device | str | None = None,
         after_load: Callable[[], object] | None = None,
         probe: bool = True,
@@ -92,14 +94,15 @@ class DiLoCo(LocalTraining[Caller]):
         )
         self._params = {name: weights.replicated[name] for name in self._inner.params}
         masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
-        self._vector = Vector(masters)
+        self._averaged = Averaged(weights, unsynced_buffers, self.team, lambda: self.state.notes)
+        self._vector = Vector(masters, counts=self._averaged.size)
         self._outer, self._names_outer = (outer or NESTEROV)(self._vector.params), bool(outer)
         objects: dict[str, Stateful] = {"outer": self._outer, **samplers}
         self.state = LocalState(
             weights,
             objects,
             masters=masters,
-            settings={"inner_steps": inner_steps, **settings},
+            settings={"inner_steps": inner_steps, **self._averaged.settings, **settings},
             fixed_settings={"trained parameters": len(masters)},
             digests=self._inner.references,
             after_restore=self._restored,
@@ -129,10 +132,10 @@ class DiLoCo(LocalTraining[Caller]):
         """`step` is the group's, as `swarmfill.restore` gives it. Any other counts as rounds."""
         self.state.require_values()  # Before a round's start writes to every parameter.
         self._take_model()
+        self._averaged.found()
         if step != self._group_step:
             self._tally = _Tally(step, step * self._inner_steps)
         self._tally = self._tally._replace(closing=False)
-        self._memory = self._memory.among(())
         self._group_step, self._sets_length = step, True
         self._restart()
         return super()._found(config, size, step)
@@ -184,7 +187,6 @@ class DiLoCo(LocalTraining[Caller]):
         answers, self._group_step = notes_of(update, Answer), update.step
         self._sets_length &= not update.contributors
         claims = {name: answer.claim for name, answer in answers.items()}
-        self._memory = self._memory.heard(claims)
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)
             self._tell_progress(update.step, False, answers)
@@ -228,7 +230,7 @@ class DiLoCo(LocalTraining[Caller]):
             if update.departed or lender.lapsed(update):
                 lender.settle(update, {}, hung=hung)
             if new := [n for n in answers if n not in hung and n not in lender.holders]:
-                self._lend(lender, update, new)
+                self._lend(lender, update, {name: answers[name] for name in new})
         if self._delegate:
             self._delegate.called(answers)
 
@@ -240,9 +242,10 @@ class DiLoCo(LocalTraining[Caller]):
         if self._delegate:
             self._delegate.put_off(verdict)
 
-    def _lend(self, lender: Lender, update: Update, names: Sequence[str]) -> None:
-        checkers = self._memory.checkers(staying(update))
-        lender.lend(update, names, self._inner_steps, self._inner_steps, checkers)
+    def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
+        memory = self._memory.heard({name: answer.claim for name, answer in answers.items()})
+        checkers = memory.checkers(staying(update))
+        lender.lend(update, answers, self._inner_steps, self._inner_steps, checkers)
 
     def _end_round(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
         tally = self._tally
@@ -254,6 +257,9 @@ class DiLoCo(LocalTraining[Caller]):
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
         applied = self._step_outer(update)
+        if applied and self._averaged.size:
+            moves = buffer_moves({name: answer.claim for name, answer in answers.items()})
+            buffers.advance(self.state.notes, ALL, self._vector.counts, moves)
         if not applied and (spoiled or update.contributors):
             log.warning("Skipped round %d: the group has no finite update.", tally.rounds + 1)
         if lender := self._lender:
@@ -263,7 +269,7 @@ class DiLoCo(LocalTraining[Caller]):
             lender.settle(
                 update, reports, ending=lender.holders, hung=hung, failed=failed, held=verdict.held
             )
-            self._lend(lender, update, [name for name in answers if name not in hung])
+            self._lend(lender, update, {n: each for n, each in answers.items() if n not in hung})
         if self._delegate:
             self._delegate.ended(update.contributors, applied, verdict)
 
@@ -313,8 +319,7 @@ class DiLoCo(LocalTraining[Caller]):
         def standing() -> Round:
             lease = self._lender.lease(core.name) if self._lender else None
             done = bool(self.sampler and self.sampler.done)
-            held = self._memory.holds(core.name)
-            return Round(self._tally.steps, self._tally.closing, lease, done, held)
+            return Round(self._tally.steps, self._tally.closing, lease, done, self._memory)
 
         return Caller(core, self.state.complete, self._inner_steps, standing, self._blank)
 
@@ -323,6 +328,7 @@ class DiLoCo(LocalTraining[Caller]):
         if not self._sets_length:
             return None
         self._vector.fill([None] * len(self._params), None)
+        self._vector.counts[:] = 0
         return self._vector.whole()
 
     # The trainer's side.
@@ -356,7 +362,9 @@ class DiLoCo(LocalTraining[Caller]):
             if not vector.finite():
                 return Offer(None, self._weight, True, report)
             offered = Offered(_norm(vector.values), self._moves)
-        return Offer(vector.whole(), self._weight, False, report, offered, self._mark)
+            vector.counts[:] = self._averaged.offer()
+            moved = float(np.abs(vector.counts).max(initial=0))
+        return Offer(vector.whole(), self._weight, False, report, offered, self._mark, moved)
 
     def _next_round(self, caller: Caller) -> bool:
         """Whether the state was reloaded."""
@@ -396,6 +404,7 @@ class DiLoCo(LocalTraining[Caller]):
             self._held = self._began_at = self._step = self._tally.steps
         if self.team:
             self.team.scatter()
+        self._averaged.restart()
         self._inner.end_write()
         if spoiled:
             self._inner.reset()

@@ -22,9 +22,11 @@ from safetensors.torch import save_file
 from swarmfill import checkpoint
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net import files
+from swarmfill.outer import buffers
 from swarmfill.state.layout import Tensor
 from swarmfill.torch import tensors
 from swarmfill.torch.exportable import ADAPTER_CONFIGURATION, CONFIGURATION, GENERATION, NOTE
+from swarmfill.torch.local import averaged
 from swarmfill.torch.restoring import OWN, is_optimizer, values_of
 from swarmfill.torch.upgrading import upgraded
 
@@ -93,6 +95,9 @@ def model_in(path: Path, ema: bool) -> Model:
     found = {name: tensor for name, tensor in saved.items() if name.startswith(_MODEL)}
     found |= _synced(saved, settings) | seeded["buffers"]
     notes = values[OWN].get("notes", {})
+    for name, flat in (buffers.by_name(notes) or buffers.by_name(values.get("outer", {}))).items():
+        if found[name].numel() == len(flat):  # Under DiLoCo, the group's replace one member's.
+            found[name] = averaged.copy_with(found[name], averaged.ALL, flat)
     note = json.loads(notes.get(NOTE, "{}"))
     found |= _evaluated(values, saved, note.get("momentum", {}))
     if ema:

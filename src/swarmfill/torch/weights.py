@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import copy
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -70,6 +70,11 @@ class Weights:
         self._require_nothing_else(model)
         self._require_small_buffers()
         self._forms = self._parameter_forms()
+
+    @property
+    def buffer_slots(self) -> Mapping[str, tuple[torch.nn.Module, str]]:
+        """The module and the attribute of each seeded buffer."""
+        return self._buffers
 
     def require_unmoved(self) -> None:
         """Otherwise a join would fill, and the group would train, what the model has lost."""

@@ -25,6 +25,7 @@ from swarmfill.torch import padding
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
+from swarmfill.torch.local.averaged import Averaged
 from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
@@ -77,6 +78,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         sampler: Sampler | None = None,
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
+        unsynced_buffers: Sequence[str] = (),
         device: torch.device | str | None = None,
         outer_device: torch.device | str = "cpu",
         after_load: Callable[[], object] | None = None,
@@ -111,6 +113,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         rows = padding.laid_out(padding.padding_in(weights.source), params)
         self._padding = [padding.within(rows, *each) for each in self._live.ranges]
         self._synced.padding = self._padding
+        self._averaged = Averaged(weights, unsynced_buffers, team, lambda: self._synced.buffers)
+        self._synced.carry_buffers(self._averaged.size)
+        settings |= self._averaged.settings
         self.reduction = rule.quantizer.reduction
         frozen = copy.copy(weights)
         frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in params}
@@ -157,8 +162,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._synced.seals.bind(None)
         self._synced.padding = self._padding
         self._take_model()
+        self._averaged.found()
+        self._synced.carry_buffers(self._averaged.size)
         self._restart()
-        self._synced.memory = self._synced.memory.among(())
         return super()._found(config, size, step)
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
@@ -178,7 +184,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         return self._synced.update_bytes
 
     def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
-        """A copy of the group's trained parameters, for `load_state_dict(..., strict=False)`.
+        """A copy of the group's parameters and buffers, for `load_state_dict(..., strict=False)`.
 
         It raises if the worker left without the syncs that were due, unless `stale` ones will do.
         A member waits for the repair of any part that it finds damaged.
@@ -186,7 +192,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         read = functools.partial(self._copy_synced, stale)
         weights = self.team.sharded("synced", read) if self.team else read()
         self._inner.mark_given(weights.values())
-        return weights
+        return weights | self._averaged.synced()
 
     def _copy_synced(self, stale: bool) -> dict[str, torch.Tensor]:
         if self._life:
@@ -197,6 +203,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 "its synced weights may differ from the other workers'. Take theirs, or call "
                 "synced(stale=True) for these."
             )
+        self._averaged.hand_out()
         copies = {
             name.removeprefix("model."): torch.empty(param.shape, dtype=param.dtype, device="cpu")
             for name, param in self._inner.params.items()
@@ -330,7 +337,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 copy = self._synced.copy_in(spare, part, self._live.dtype_of(part))
                 self._live.read(part, copy)
                 self._synced.meet()
-                if syncer.stage(sync, copy, spare, work):
+                moves = self._averaged.offer(self._synced.windows.at(sync), sync)
+                if syncer.stage(sync, copy, spare, work, moves):
                     self._work[part] = Work()
 
     def _merge(self, syncer: Syncer) -> News:
@@ -345,6 +353,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             for part, work in news.unsent.items():
                 self._work[part] = self._work[part].plus(work)
             self._shift(news.shifts)
+            windows = self._synced.windows
+            for sync in range(self._syncs, news.syncs)[-windows.syncs :] if windows.values else ():
+                self._averaged.merge(windows.at(sync), sync)
         if news.last:
             self.loss = news.last.loss
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
@@ -411,6 +422,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         return self._schedule.step_after(self._synced.syncs)
 
     def _restart(self) -> None:
+        self._averaged.restart()
         for part in range(self._schedule.parts):
             self._reset(part)
 

@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 import torch
 
+from swarmfill.outer import buffers
 from swarmfill.outer.dealer import Hand
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
@@ -57,6 +58,8 @@ class _Staged:
     work: Work
     reached: int
     """How many batches of the lease the trainer had been through."""
+    moves: buffers.Values
+    """Of the sync's window of the buffers."""
     offer: Offer | None = None
     encoded: bool = False
 
@@ -159,11 +162,13 @@ class Syncer(Delegate):
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
             return [sync for sync in range(coming, end) if sync not in self._staged]
 
-    def stage(self, sync: int, copy: torch.Tensor, spare: torch.Tensor, work: Work) -> bool:
+    def stage(
+        self, sync: int, copy: torch.Tensor, spare: torch.Tensor, work: Work, moves: buffers.Values
+    ) -> bool:
         """The part's `copy` lies in `spare`, which comes back as its shift. False if too late."""
         with self._changed:
             if in_time := sync >= self._news.syncs and not self._outsized:
-                self._staged[sync] = _Staged(copy, spare, work, self._header.report.reached)
+                self._staged[sync] = _Staged(copy, spare, work, self._header.report.reached, moves)
             return in_time
 
     def give_up_lease(self, ruined: bool) -> None:
@@ -294,7 +299,8 @@ class Syncer(Delegate):
             else:
                 work = staged.work
                 claim = self._history.claim(part, Offered(made.size, work.moves), work.mark)
-                if made.size and self._synced.memory.holds(self._core.name):
+                claim = claim._replace(buffers=float(np.abs(staged.moves).max(initial=0)))
+                if made.size and self._synced.memory.holds(self._core.name, claim.life):
                     offer = None  # With it, each sum would have to be made twice.
                 else:
                     header = header._replace(weight=self._weight(work), still=made.still)
@@ -325,6 +331,9 @@ class Syncer(Delegate):
         the model may have been trained with that."""
         if not staged.encoded:
             staged.offer, staged.encoded = self._synced.offer(staged.copy, staged.spare), True
+            if (offer := staged.offer) and math.isfinite(offer.size):
+                rows = self._synced.buffer_rows(offer.rows, offer.sync)
+                buffers.write_rows(rows, staged.moves, self._synced.bits)
         return None if self._synced.seals.broken else staged.offer
 
     def _steps_left(self) -> int:
