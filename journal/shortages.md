@@ -30,7 +30,8 @@ Reading every place that starts a thread, opens a descriptor or maps memory foun
 `in_background`), chores are skipped (`try_start`), and the rest waits (`start`, `patiently`). The sidecar also wraps
 Python's allocators and `__import__`, so that every allocation and import there waits. A file that comes over a
 socket is peeked at first, and its message is taken only once the file is mapped. Under `ulimit -v`, a thread is started
-only with 4 MiB to spare, and a pull only with 48 MiB.
+only with 4 MiB to spare, and a pull only with 48 MiB. A repair that runs short all the same counts as refused, so the
+old state is put back and it is tried again.
 
 A wait ends after ten minutes with the error that was raised at once before. Until then a warning names the cause.
 A worker whose limit is simply too low therefore takes ten minutes to fail. Nothing tells it from one whose shortage will pass,
@@ -42,6 +43,9 @@ and only the early end can lose a state.
   own `open` in the first run of the test.
 - Wrapping only the raw allocator. Python 3.11 takes frames from arenas, and reports that failure as a `SystemError`.
 - Wrapping Python's allocators does not cover numpy, which calls `malloc` itself. Its three allocations in the sums wait on their own.
+- The margin for a new thread alone. In one of eight runs with random limits on memory, another thread took the margin, and glibc aborted a sidecar.
+  Under `ulimit -v` a sidecar now has three heaps, whose addresses are reserved by its first threads. Without a limit nothing changes, since
+  the cost to a join was not measured.
 
 ## What is left
 

@@ -12,11 +12,14 @@ import threading
 import time
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+import swarmfill
 from swarmfill import shortage
 from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
+from swarmfill.transfer import Puller
 
 pytestmark = pytest.mark.timeout(180)
 
@@ -27,6 +30,8 @@ import swarmfill
 
 keys, role, neighbor, kind, length = sys.argv[1:]
 limit = getattr(resource, "RLIMIT_" + kind)
+if kind == "AS":  # A real limit is there from the start.
+    resource.setrlimit(limit, (min(1 << 40, resource.getrlimit(limit)[0] % (1 << 64)),) * 2)
 state = {"w": np.zeros(1 << 18, np.float32)}
 gradient = np.ones(int(length), np.float32)
 config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0", neighbors=neighbor.split())
@@ -121,6 +126,22 @@ def test_a_standby_outlives_a_shortage(start, kind):
     time.sleep(4)
     standby.send_signal(signal.SIGUSR2)
     assert next_line(standby) == "trains"
+
+
+def test_a_repair_that_runs_out_of_memory_is_refused_so_that_it_is_tried_again(tmp_path):
+    def no_room(*_):
+        raise MemoryError
+
+    keys, state = throwaway_run(tmp_path, ["a", "b"]), {"w": np.ones(8)}
+    config = swarmfill.Config(credentials=keys["a"], listen="127.0.0.1:0")
+    with (
+        swarmfill.found(state, id, config) as founder,
+        Puller(keys["b"], [founder.address], run=founder._engine.life.run) as puller,
+    ):
+        with pytest.raises(swarmfill.JoinRefused, match="short of memory"):
+            puller.pull(own := {"w": np.zeros(8)}, on_pinned=no_room)
+        puller.pull(own)
+    assert own["w"].all()
 
 
 @pytest.fixture

@@ -5,10 +5,12 @@ from __future__ import annotations
 import contextlib
 import mmap
 
+from swarmfill import shortage
+
 
 def zeroed(size_bytes: int) -> mmap.mmap:
     """Private pages, which take neither time nor memory until they are written."""
-    pages = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS)
+    pages = shortage.patiently(lambda: mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
     with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
         pages.madvise(mmap.MADV_HUGEPAGE)
     return pages

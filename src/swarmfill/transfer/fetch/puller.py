@@ -9,8 +9,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar
 
+from swarmfill import shortage
 from swarmfill.bulk import streams
-from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
+from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch, Misloaded
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
@@ -52,6 +53,16 @@ class Drive(Generic[J]):
         dialer.background.call(ticking.request)
 
     def run(self, task: Task[T]) -> T:
+        """A shortage refuses a pull of a known run, since a repair then reverts and tries again."""
+        try:
+            return self._run(task)
+        except Exception as error:
+            if self.join.roster.terms.run is None or not shortage.is_shortage(error):
+                raise
+            cause = f"this worker is short of memory or descriptors ({error!r})"
+            raise JoinRefused(cause, self.join.changed) from error
+
+    def _run(self, task: Task[T]) -> T:
         self._dialer.background.owner.require()
         resume, value = task.send, None
         while True:

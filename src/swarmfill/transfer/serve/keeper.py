@@ -248,7 +248,9 @@ class Keeper:
             try:
                 ended = job.work() or ()
             except Exception as error:
-                if not isinstance(error, Damaged):  # The trainer reports that, and repairs it.
+                if shortage.is_shortage(error):  # The puller is told why, and asks again.
+                    log.info("Could not read the state for now: %r", error)
+                elif not isinstance(error, Damaged):  # The trainer reports that, and repairs it.
                     log.exception("Could not read the state")
                 shared.send(self._channel, ipc.Unreadable(str(error)[:400]))
                 ended = self._miss(job.serials)

@@ -6,6 +6,7 @@ import contextlib
 import logging
 import os
 import queue
+import resource
 import socket
 import subprocess
 import sys
@@ -288,10 +289,15 @@ def _hang_up(sock: socket.socket) -> None:
 def _spawn(descriptors: list[int]) -> subprocess.Popen[bytes]:
     arguments = map(str, [os.getpid(), *descriptors])
     path = os.pathsep.join(each for each in sys.path if isinstance(each, str))
+    settings = os.environ | {"PYTHONPATH": path, "OPENBLAS_NUM_THREADS": "1"}
+    if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+        # Later threads then share the first ones' heaps. A thread that finds no addresses for a
+        # heap of its own cannot allocate its thread-local data, and glibc aborts the process.
+        settings.setdefault("MALLOC_ARENA_MAX", "3")
     return subprocess.Popen(
         [sys.executable, "-PS", str(Path(__file__).with_name("boot.py")), *arguments],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.DEVNULL,
         pass_fds=descriptors,
-        env=os.environ | {"PYTHONPATH": path, "OPENBLAS_NUM_THREADS": "1"},
+        env=settings,
     )
