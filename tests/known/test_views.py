@@ -14,7 +14,6 @@ from swarmfill import transfer
 from swarmfill.lab import scenario
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
-from swarmfill.transfer.fetch.wall import Wall
 from tests.faults.playing import Played
 from tests.net.test_tuning import eventually, followers, host  # noqa: F401
 from tests.transfer import test_stays as stays
@@ -64,14 +63,6 @@ def test_a_crowd_on_the_same_donors_costs_the_group_under_a_second(tmp_path):
 def test_2_gb_join_within_2_s():
     donors = [Donor(5, 2, pool_bytes=200_000_000) for _ in range(3)]
     assert Run(lognormal(2_000_000_000), donors, nic_gbps=5).finish(limit_s=2).ledger.landed
-
-
-@known("only a wait of 4 s tells a NAT from a partition")
-def test_the_first_joiner_from_outside_a_nat_waits_under_2_s():
-    wall = Wall()
-    wall.begin(0.0)
-    wall.watch("a", 2.0)
-    assert wall.stands
 
 
 @known("each array costs some Python, on the donor and on the joiner", strict=False)

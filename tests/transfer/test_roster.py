@@ -77,9 +77,9 @@ class Ballot(vote.Vote):
         super().__init__(roster, Shape(b"layout", (0, 100)), 5, True, 0)
         self.poll(0)
 
-    def cast(self, address, word, step=5):
+    def cast(self, address, word, step=5, sealed=b""):
         member = self._roster.members[address]
-        self.hear(member, wire.Roots(member.visit, step, b"layout", roots(word)), 0)
+        self.hear(member, wire.Roots(member.visit, step, b"layout", roots(word), b"", sealed), 0)
         return self.poll(0)
 
 
@@ -178,7 +178,7 @@ def test_roots_of_another_step_do_not_count():
     assert ballot.poll(check.LAST_VOTE_S + 1) and not ballot.root
 
 
-def test_every_order_of_every_vote_gives_the_majority_or_refuses():
+def test_every_order_of_every_vote_gives_the_root_with_most_voices_or_refuses():
     for count in (1, 2, 3, 4, 5):
         for words in itertools.product("xyz", repeat=count):
             ballot = Ballot(group("abcde"[:count]))
@@ -186,10 +186,32 @@ def test_every_order_of_every_vote_gives_the_majority_or_refuses():
                 trouble = ballot.cast(name, word)
                 if ballot.root:
                     assert cast >= min(3, count)
-                    assert 2 * words[:cast].count(ballot.roots[WHOLE].decode()) > cast
+                    (best, most), *others = Counter(words[:cast]).most_common()
+                    assert ballot.roots[WHOLE].decode() == best
+                    assert all(voices < most for _, voices in others)
                     break
             else:
-                assert "disagree" in trouble and 2 * max(Counter(words).values()) <= count
+                (_, most), (_, next_most) = Counter(words).most_common(2)
+                assert "disagree" in trouble and most == next_most
+
+
+@pytest.mark.parametrize("sealed", [b"", b"seals"])
+def test_one_ballot_with_the_logged_root_decides_and_has_the_logs_witnesses(sealed):
+    ballot = Ballot(group("abc", logged=(5, sealed or whole_root(roots("x")), ("m", "n"))))
+    ballot.cast("a", "y")
+    ballot.cast("b", "x", sealed=sealed)
+    assert (ballot.roots, ballot.witnesses, ballot.dissenters) == (roots("x"), ["m", "n"], {"a"})
+
+
+def test_the_logged_root_of_another_step_decides_nothing():
+    ballot = Ballot(group("abc", logged=(4, whole_root(roots("x")), ("m", "n"))))
+    assert not ballot.cast("a", "x") and not ballot.root
+
+
+def test_no_number_of_sealed_states_outvotes_the_log():
+    ballot = Ballot(group("abc", logged=(5, b"seals", ("m", "n"))))
+    troubles = [ballot.cast(name, "x", sealed=b"others") for name in "abc"]
+    assert "since its root was logged" in troubles[-1] and not ballot.root
 
 
 def test_two_of_three_are_a_majority_once_the_third_is_overdue():

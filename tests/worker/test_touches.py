@@ -1,9 +1,13 @@
 """Programs that say which parts an update touches, through the public API."""
 
+import time
+
 import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import checkpoint
+from swarmfill.state.tree import Tree
 from tests.worker import test_rolling
 from tests.worker.test_rolling import Group, Trainer
 from tests.worker.trickle import one_bundle_at_a_time
@@ -61,6 +65,38 @@ def test_a_joiner_takes_on_the_versions(group):
         names = [bundle.parts for bundle in own.division.bundles]
         version = own.versions.steps[names.index(("l3",))]
         assert version == max(range(4, worker.step + 1, len(trainer.parts)))
+
+
+@pytest.mark.parametrize("others", ["", "b"])
+def test_a_checkpoint_is_confirmed_if_the_log_names_two_workers_for_it(group, others, tmp_path):
+    """Whoever else computed the step has left by the time of the pull."""
+
+    def enter(name, *neighbors):
+        trainer = Turns()
+        state = Tree(trainer.state, parts=trainer.parts, touches=trainer.touches)
+        state.touches_exactly = True
+        config = swarmfill.Config(
+            credentials=group.keys[name], listen="127.0.0.1:0", neighbors=neighbors
+        )
+        return (swarmfill.join if neighbors else swarmfill.found)(state, trainer.apply, config)
+
+    def train(worker):
+        while worker.step < 10:
+            worker.commit(np.ones(4))
+        deadline = time.monotonic() + 60
+        while others and worker._engine.life.table.step < 10:
+            assert time.monotonic() < deadline
+            worker.poll()
+            time.sleep(0.01)
+
+    with enter("a") as last:
+        workers = [last, *(enter(name, last.address) for name in others)]
+        list(group.threads.map(train, workers))
+        for worker in workers[1:]:
+            worker.close()
+        config = swarmfill.Config(credentials=group.keys["x"], neighbors=[last.address])
+        pulled = checkpoint.pull(config, tmp_path / "file")[0]
+    assert (pulled.step, sorted(pulled.witnesses)) == (10, ["a", *others])
 
 
 def test_a_name_that_is_no_part_is_refused_before_apply(group):

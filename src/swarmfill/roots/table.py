@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
+import xxhash
 
 MAX_AUTHORS = 3
 MAX_PARTS = 1 << 16
@@ -14,6 +15,11 @@ Root = Annotated[bytes, msgspec.Meta(max_length=256)]
 Authors = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_AUTHORS)]
 PartRoots = Annotated[dict[int, Root], msgspec.Meta(max_length=MAX_PARTS)]
 """By the index of a bundle, which is one part or several small ones."""
+
+
+def root_of_parts(roots: Mapping[int, bytes]) -> bytes:
+    """The root of a state that is sealed part by part."""
+    return xxhash.xxh3_128_digest(b"".join(roots[part] for part in sorted(roots)))
 
 
 class Logged(msgspec.Struct, frozen=True, array_like=True):

@@ -9,6 +9,7 @@ import xxhash
 
 from swarmfill.errors import SwarmfillError
 from swarmfill.roots import Seals
+from swarmfill.roots.table import root_of_parts
 from swarmfill.state.layout import Capture, State, is_swapped
 from swarmfill.transfer.division import COMMON, Hashing
 from swarmfill.transfer.store import store_of
@@ -60,7 +61,7 @@ class Sealing:
 
     def _sealed(self) -> Sealed:
         roots, broken = self.seals.roots, sorted(self.seals.broken)
-        root = xxhash.xxh3_128_digest(b"".join(roots.values()) + b"broken" * bool(broken))
+        root = root_of_parts({**roots, len(roots): b"broken"} if broken else roots)
         return Sealed(root, roots, tuple(map(self._bundles.label, broken)))
 
 

@@ -64,9 +64,12 @@ class Donor:
 
     def credit(self, asker: str) -> status.Credit:
         credit = status.credit(self._sidecar.node, asker)
-        began, others = credit[-2:]
+        began, others, logged = credit[-3:]
         began = began and (began[0], self._as_pulled(began[1]))
-        return *credit[:-2], began, tuple((*each[:2], self._as_pulled(each[2])) for each in others)
+        others = tuple((*each[:2], self._as_pulled(each[2])) for each in others)
+        if logged and self._world.job.claim != "exact":
+            logged = logged[0], self._as_pulled(logged[1]), logged[2]
+        return *credit[:-3], began, others, logged
 
     def _as_pulled(self, root: bytes) -> bytes:
         """In the model, the group's root of a state is not the one that a pull computes."""

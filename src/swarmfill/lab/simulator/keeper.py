@@ -210,7 +210,8 @@ class Keeper:
             return refusal
         if cut is self._whole and len(roots) > 1:
             self._world.roots[whole_root(roots)] = model.root_of(state)
-        return _Reading(_READ_S, ipc.Rooted(serial, step, cut.shape.layout, roots))
+        root = b"".join(seals.roots.values()) if seals and cut is self._whole else b""
+        return _Reading(_READ_S, ipc.Rooted(serial, step, cut.shape.layout, roots, b"", root))
 
     def _describe(self, read: ipc.Describe, window: Window) -> _Reading:
         if refusal := self._refusal(read.serial, [COMMON]):

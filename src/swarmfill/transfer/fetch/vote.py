@@ -1,7 +1,7 @@
 """Has three jurors hash a state that is taken whole, and waits until the rule can judge. Pure.
 
 For a checkpoint one of them is the longest-serving. A worker has one vote, however often it is
-visited.
+visited. If the log comes to hold the step's root first, one ballot that has that root is enough.
 """
 
 from __future__ import annotations
@@ -62,6 +62,8 @@ class _Ballot(NamedTuple):
     counts: bool
     """Otherwise it only shows whether its stripes are sound."""
     credit: wire.Credit
+    sealed: bytes
+    """What the log would hold for this state, if its parts have seals."""
 
     @property
     def root(self) -> bytes:
@@ -88,6 +90,9 @@ class Vote:
         self.insists = True
         """A step that the jurors who cannot be dialled have left is given up for a later one."""
         self._seconds: list[str] = []
+        self._logged = b""
+        self._authors: tuple[str, ...] = ()
+        """The step's root in the log, and the workers that the log names for it."""
 
     @property
     def backers(self) -> list[str]:
@@ -95,11 +100,13 @@ class Vote:
 
     @property
     def witnesses(self) -> list[str]:
-        """The `backers`, without those that only repeat another."""
+        """The `backers` that do not merely repeat another, or those that the log names if more."""
         donors = {each.credit.donor for each in self._votes.values() if not each.credit.compared}
         finding = self._weigh(self._votes)
         voices = (finding if finding.root == self.root else self._weigh(self.backers)).authors
-        return [*voices, *(n for n in self._seconds if n not in donors)]
+        heard = [*voices, *(n for n in self._seconds if n not in donors)]
+        is_logged = any(self._is_logged(self._votes[name]) for name in self.backers)
+        return max(heard, [*self._authors] * is_logged, key=len)
 
     @property
     def dissenters(self) -> set[str]:
@@ -115,24 +122,26 @@ class Vote:
             and member.opened
             and answer.roots.keys() == {COMMON, WHOLE}
         ):
-            ballot = _Ballot(answer.roots, self._asked[member], member.opened.credit)
+            ballot = _Ballot(answer.roots, self._asked[member], member.opened.credit, answer.sealed)
             self._votes.setdefault(member.name, ballot)
             self._first_s = now - self._began if self._first_s is None else self._first_s
 
     def poll(self, now: float) -> str:
         """Afterwards look at `root`. Returns why there will be none, once that is clear."""
+        for logged in filter(None, (each.logged for each in self._roster.credits.values())):
+            if logged[0] == self._step:
+                _, self._logged, self._authors = logged
         if self.root:
             return ""
         roster, pending = self._roster, self._ask(now)
         votes = {name: each.root for name, each in self._votes.items() if each.counts}
-        if first := self._first_root:
-            right = [name for name, each in votes.items() if each == first]
-            if right:
-                self.root, self.roots = first, self._votes[right[0]].roots
-                return ""
+        if right := [self._votes[name] for name in votes if self._is_logged(self._votes[name])]:
+            self.root, self.roots = right[0].root, right[0].roots
+            return ""
+        if self._is_binding:
             if votes and not pending:
                 self.split = True
-                return f"step {self._step} has changed since the run was recovered from it"
+                return f"step {self._step} has changed since its root was logged"
             votes = {}
         finding = self._weigh(votes)
         root = finding.root or next(iter(votes.values()), b"")
@@ -168,12 +177,22 @@ class Vote:
     def _senior(self) -> str:
         return next(iter(self._roster.seniors), "")
 
+    def _is_logged(self, ballot: _Ballot) -> bool:
+        return bool(self._logged) and self._logged in (ballot.root, ballot.sealed)
+
     @property
-    def _first_root(self) -> bytes:
-        """What a checkpoint must hold, if the run was recovered from this very step."""
+    def _is_binding(self) -> bool:
+        """No other root than the logged one will do.
+
+        A program may change a state that has no seals within a step. So for that state it holds
+        only for a checkpoint of a step that was logged before it ended, as a recovered one is.
+        """
         terms, credits = self._roster.terms, self._roster.credits.values()
-        roots = dict(each.began for each in credits if each.began)
-        return roots.get(self._step, b"") if terms.salvage and not terms.authority else b""
+        early = terms.salvage and any(
+            each.began and each.began[0] == self._step for each in credits
+        )
+        sealed = any(each.sealed for each in self._votes.values())
+        return bool(self._logged and (early or sealed)) and not terms.authority
 
     @property
     def _hidden(self) -> set[str]:

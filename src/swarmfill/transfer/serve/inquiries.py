@@ -81,7 +81,9 @@ class Inquiries:
                 return
             case ipc.Rooted(step=step, layout=layout, roots=roots) if self._membership.verified:
                 other = wire.OtherLayout(visit.number, layout)
-                answer = wire.Roots(visit.number, step, layout, roots, reply.arrangement)
+                answer = wire.Roots(
+                    visit.number, step, layout, roots, reply.arrangement, reply.sealed
+                )
                 visit.send(answer if roots else other)
         if read.exact:
             visit.replies = {

@@ -142,6 +142,7 @@ class Rooted(Message, frozen=True):
     layout: bytes
     roots: dict[int, bytes]
     arrangement: bytes = b""
+    sealed: bytes = b""
 
 
 class Missed(Message, frozen=True):

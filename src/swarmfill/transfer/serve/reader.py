@@ -15,6 +15,7 @@ from typing import Protocol, TypeVar
 import msgspec
 
 from swarmfill.bulk import blocks
+from swarmfill.roots.table import root_of_parts
 from swarmfill.state.layout import Capture, Tensor, arrangement_of, is_swapped
 from swarmfill.state.parts import Parts
 from swarmfill.state.store import Range, Scan, Store, own_store
@@ -208,8 +209,8 @@ class Reader:
         whole = self.layout.whole
         if not isinstance(read, ipc.Describe):
             roots = self._unswapped(lambda: self._hashing(whole, (COMMON, WHOLE)).run())
-            self._require_sound(None)
-            self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots))
+            sealed = self._attest()
+            self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots, b"", sealed))
         elif division := whole if read.whole else self.layout.parted:
             encoded = msgspec.msgpack.encode(self.capture.describe())
             # Names compress well. More than they fill is a large value, which may take minutes.
@@ -253,6 +254,12 @@ class Reader:
             guard.broken or (bundles != () and not guard.verify(bundles))
         ):
             raise Damaged
+
+    def _attest(self) -> bytes:
+        """The root of the seals, if the state has any, once all of it has been checked."""
+        self._require_sound(None)
+        roots = self._guard.roots if self._guard and not is_swapped(self.capture) else None
+        return root_of_parts(roots) if roots else b""
 
     def _require_sealed(self, copy: ipc.Copy, span: Range, hashes: bytes) -> None:
         """The copy was hashed as it was made, so this reads nothing. A shard of the state taken
