@@ -26,7 +26,7 @@ def test_it_reaches_no_offer_and_is_repaired_from_a_host(configs, row):
             finally:
                 end.append(worker.step + 30)
                 repaired.set()
-            assert 0 < fetched_bytes(worker) < 1.1 * 4 * LARGE
+            assert fetched_bytes(worker) == trainer.synced.tensors["synced.0"].nbytes
         trainer.until(worker, lambda _: repaired.is_set() and worker.step >= end[0])
 
     together(configs, [each.replica for each in trainers], loop)

@@ -90,9 +90,10 @@ class Trainer:
 
 
 def fetched_bytes(worker):
-    """By its join and its repairs."""
-    total = worker.core._engine._account._total
-    return total.wire_bytes if total else 0
+    """By its last repair. A shard that two donors raced to send counts once."""
+    progress = worker.core._engine._account._total
+    assert not progress.retries
+    return sum(progress.bytes_by_source.values())
 
 
 def assert_sound(parts):

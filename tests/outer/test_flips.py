@@ -74,7 +74,6 @@ def victim(config, length, size, row, how="at its turn"):
         trainer.until(worker, lambda commit: len(commit.contributors) == size)
         trainer.run(worker, 2 * PARTS)
         if leads := not dist.get_rank():
-            before = fetched_bytes(worker)
             ahead = {"at its turn": 1, "after its offer": 0}.get(how, PARTS - 1)
             flipped = trainer.flip_soon(row, ahead)
         if how == "through the model":
@@ -88,7 +87,7 @@ def victim(config, length, size, row, how="at its turn"):
         name = config.credentials.name
         trainer.until(worker, lambda commit: name in commit.contributors)
         if leads and length == LARGE:
-            assert 0 < fetched_bytes(worker) - before < 1.1 * trainer.synced.arrays[0].nbytes
+            assert fetched_bytes(worker) == trainer.synced.arrays[0].nbytes
         name_the_end(worker)
         finish(trainer, worker)
     assert trainer.reloads == 1
