@@ -6,56 +6,16 @@ import pytest
 
 from swarmfill.lab.simulator.model import Host, Job
 from tests.simulator.staging import (
-    contributors,
-    flip,
     gaps_s,
-    group,
-    joined,
     next_step,
-    run_briskly_until,
     take_steps,
     tight_group,
-    view,
 )
-from tests.simulator.test_one_word import between_audits, keeps_its_first_state
 from tests.simulator.test_striped_sums import GAP_S, slow_down, striped
 
 
 def known(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
-
-
-@known("A large state is checked a spot at a time.")
-def test_no_gradient_from_a_large_states_flipped_bit_counts():
-    world = between_audits("aab")
-    next_step(world)
-    flip(world, "w1")
-    step = view(world).step
-    take_steps(world, 2)
-    assert "w1" not in contributors(world, step + 1)
-
-
-@known("A newcomer whose `apply` has never matched cannot stop the run.")
-def test_the_only_jurors_flip_does_not_beat_a_newcomers_right_state():
-    world = group("a", step_s=1.5)
-    joined(world, "a", proven=False)
-    step = view(world).step
-    run_briskly_until(world, lambda: world.workers["w0"].step > step)  # It is inside `apply`.
-    flip(world, "w0")
-    world.timeline.run(5)
-    assert keeps_its_first_state(world)
-
-
-@known("The longest-serving juror could make a second program with the flipped one.")
-def test_a_flip_beside_a_hung_senior_juror_costs_one_short_gap():
-    world = group("aaaa")
-    take_steps(world, 6)
-    next_step(world)
-    since = len(world.checker.step_times) - 1
-    world.pause("w0", 20.0, trainer_only=True)
-    flip(world, "w1")
-    take_steps(world, 2)
-    assert max(gaps_s(world, since)) < GAP_S
 
 
 @known("A sum that is interrupted begins again from the start.")

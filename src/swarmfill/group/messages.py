@@ -200,6 +200,8 @@ class Remark(msgspec.Struct, frozen=True, array_like=True):
     peak: Annotated[float, msgspec.Meta(ge=0)] = 0.0
     lineage: Lineage = Lineage()
     parts: PartRoots = {}
+    root: Digest = b""
+    """Only from a member that is skipped: what its trainer sealed before it hung."""
 
 
 class Part(Message, frozen=True):

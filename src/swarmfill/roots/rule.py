@@ -202,5 +202,7 @@ def _source(claim: Claim, fellows: Sequence[Claim], rivals: Sequence[Claim]) -> 
         # group too, or the rival must have had no other.
         both = (min(parted_after, each.lineage.matched) for each in fellows if each.name == donor)
         alike = (each.lineage for each in rivals if each.lineage.donor == donor)
-        parted_after = max((*both, *(e.matched for e in alike if not e.compared)), default=-1)
+        sole = {each.name for each in (*fellows, *rivals) if each.seniority < math.inf} == {donor}
+        matched = (each.matched for each in alike if sole or not each.compared)
+        parted_after = max((*both, *matched), default=-1)
     return donor if lineage.since > parted_after else claim.name

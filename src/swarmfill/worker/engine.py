@@ -52,6 +52,7 @@ T = TypeVar("T")
 
 MIN_BACKLOG_BYTES = 256 << 20
 _REPAIR_DONORS = 8
+_DISPUTED = "This worker stops with a state that may be the right one"
 _ONE_PART = "The state is one part, so serving a join takes up to two more copies of it: %s."
 
 
@@ -408,8 +409,8 @@ class Engine:
 
     def _keep_disputed_copy(self) -> None:
         """Nothing has shown that it is the wrong one, and it would end with this process."""
-        if self.life.held and self._saver.ready:
-            self.write_rescue_file("This worker stops with a state that may be the right one")
+        if self.life.held and self._saver.ready and not self._backup.held:
+            self.write_rescue_file(_DISPUTED)
 
     def _undo_repair(self, error: BaseException) -> None:
         """A verified repair stands, unless the worker stops because it never reproduces it."""
@@ -419,6 +420,9 @@ class Engine:
             self.life.step = self._kept_step
             if self._kept_outvoted and not disowned:
                 error.add_note("The state was outvoted, and not yet repaired: do not train on it.")
+            elif disowned:  # It may be the others whose `apply` has changed.
+                self._saver.publish(self._kept_step, self._state.capture())
+                self.write_rescue_file(_DISPUTED)
 
     def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> None:
         names = self._parts.names if self._parts else ()

@@ -40,7 +40,7 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
         context.outputs.append(events.Seconded(body.step, body.root))
     elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
         context.send(context.peer(name), replace(body, asker=peer.address))
-    elif name and context.lineage.compared and not context.lineage.changed:
+    elif name and _may_vouch(context):
         context.outputs.append(Examine(body.step, peer.address, body.asker))
     else:
         context.send(peer, Attest(body.step, b"", body.asker))
@@ -48,6 +48,12 @@ def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
 
 def answer(context: Context, asked: Examine, held: tuple[int, bytes] | None) -> None:
     context.send(context.peers.at(asked.via), Attest(*held or (asked.step, b""), asked.asker))
+
+
+def _may_vouch(context: Context) -> bool:
+    """A worker that has restarted has a juror's name, and perhaps only a copy of the asker's."""
+    lineage = context.lineage
+    return context.member and lineage.compared and not lineage.changed
 
 
 def _whose_turn(context: Context, peer: Peer, question: Inquire) -> str:

@@ -197,8 +197,13 @@ class Checker:
         """Only a wrong `apply` stops a worker, or a verdict, which has been judged already."""
         run = self.runs[worker.life.run or b""]
         named = any(worker in each.named for each in self.runs.values())
-        if not (worker.erred or run.tied or named):
+        if worker.erred or run.tied or named:
+            return
+        # One that has found its own state changed may stop, if nobody could repair it.
+        rescuers = (each for each in self.truth.copies(run) if self.truth.can_speak(run.view, each))
+        if not (worker.corrupt and worker.flips) or any(rescuers):
             raise Violation(f"{worker.name} is sound, and was stopped: {error}")
+        self.truth.excuse(f"{worker.name} stops", run, run.view, None, self.truth.can_speak)
 
     def fell_back(self, worker: Worker, reason: str) -> None:
         """Only a wrong `apply` or a wrong bit is a reason to stop rolling."""

@@ -36,10 +36,14 @@ class Donor:
 
     @property
     def held(self) -> tuple[int, bytes] | None:
-        """What an operator's examination finds."""
         worker = self._world.workers[self._sidecar.host.name]
         step = worker.keeper.verified_step
         return None if step is None else (step, model.root_of(worker.state))
+
+    def examine(self) -> tuple[int, bytes] | None:
+        """What an operator finds. A keeper checks the seals before it gives a whole root."""
+        held, seals = self.held, self._world.workers[self._sidecar.host.name].seals
+        return held if held and seals.verify() else None
 
     @property
     def idle(self) -> bool:

@@ -142,7 +142,7 @@ class Sidecar:
         self.exchanger.pursue(self.node.exchange)
 
     def _notify(self, notice: events.Notice) -> None:
-        if not isinstance(notice, events.Stepped | events.Standing | events.Verdict):
+        if not isinstance(notice, events.Stepped | events.Standing | events.Verdict | events.Roots):
             self._world.trace(self.host.name, notice)
         if isinstance(notice, events.Left):
             self._world.checker.left(self)

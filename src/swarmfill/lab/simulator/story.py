@@ -18,6 +18,8 @@ from swarmfill.lab.simulator.worker import Worker
 from swarmfill.lab.simulator.world import World
 
 _GAP_S = 3.0
+_IN_APPLY = 0.2
+"""Of the flips, those that no worker can find by itself, which keep the votes tested."""
 _HANG_S = 100.0
 """Longer than the group may wait for its only juror."""
 _CLAIMS: tuple[Claim, ...] = ("", "", "", "exact", "exact", "exact", "own", "wrong")
@@ -92,6 +94,7 @@ class _Story:
         self._regions = "abc"[: chance.randint(1, 3)]
         self._hosts, self._shelf = 0, Shelf(world)
         self._budget_bytes: int | None = None
+        self._timing = random.Random(str(chance.getstate()[1][:4]))
 
     def new_host(self) -> Host:
         self._hosts += 1
@@ -351,7 +354,12 @@ class _Story:
             worker.state
             and worker.flips < 2
             and not any(each.corrupt for each in world.workers.values())
+            and all(each.flips_in_apply is None for each in world.live())
         ):
+            if self._timing.random() < _IN_APPLY:
+                world.fault(worker.name, "will have a bit flipped")
+                worker.flip_in_apply(self._timing.randrange(len(worker.state)))
+                return
             world.fault(worker.name, "has a bit flipped")
             worker.wild = self._chance.random() < 0.5
             worker.flip_bit(

@@ -105,6 +105,8 @@ class Truth:
         self.pedigrees = Pedigrees()
         self.flips: list[tuple[int, tuple[int, model.Blocks]]] = []
         """Each process whose own memory or `apply` went wrong, with the step and state after it."""
+        self.checkable: list[tuple[int, model.Blocks]] = []
+        """Those of them that a worker's check of itself could find."""
         self._winners: list[tuple[int, model.Blocks]] = []
         """The wrong states that have won an audit."""
         self.led_since = 0.0
@@ -273,6 +275,27 @@ class Truth:
         wronged = self._wronged
         return run.meet((step, state), wronged) if wronged else run.is_right(step, state)
 
+    def _is_checkable(self, run: Run, wrong: tuple[int, model.Blocks]) -> bool:
+        causes = [state for _, state in self.flips if run.meet(state, wrong)]
+        return bool(causes) and all(each in self.checkable for each in causes)
+
+    def _require_checked(
+        self,
+        what: str,
+        tied: bool,
+        speakers: list[Worker],
+        heard: Callable[[View, Worker], bool],
+        no_rival: str,
+    ) -> None:
+        """Its holder could have known, so one right copy is enough, and no vote is needed.
+
+        A guarded state is not even copied or left to win where there is none. Any other may have
+        been changed by its program, which only an audit can tell.
+        """
+        audited = heard in (self.can_speak, self.has_spoken) and not no_rival
+        if (self._world.job.guarded and not tied) or (audited and speakers):
+            raise Violation(f"{what}, though its holder could have checked it")
+
     def _doubt(
         self,
         what: str,
@@ -294,6 +317,8 @@ class Truth:
         ]
         speakers = [each for each in right if heard(view, each)]
         states = [wrong] if wrong else [(each.step, each.state) for each in rivals]
+        if states and not self._wronged and all(self._is_checkable(run, s) for s in states):
+            self._require_checked(what, wrong is None, speakers, heard, no_rival)
         program = bool(self._wronged) or any(len(self._authors(run, s)) > 1 for s in states)
         claims = ([*map(self.pedigrees.claimed, side)] for side in (rivals, right))
         program &= voices(*claims) > 1  # The simulator's record must not add to the wrong side.

@@ -78,7 +78,9 @@ class Worker:
         self.owed = False
         """It has held a verified state, and nobody has outvoted that."""
         self._sent_wrong_length = False
-        self._flip_in_apply: int | None = None
+        self.flips_in_apply: int | None = None
+        self._checkable = self._has_applied = False
+        """It could have hashed this state when it was right, and could afford to hash it again."""
         self._news: list[object] = []
         self._follows = self._follows_heard = 0
         self._wait = 0
@@ -118,6 +120,11 @@ class Worker:
         """It would ruin a run that was left to it."""
         return self.defect in ("apply", "length") or self._sent_wrong_length
 
+    @property
+    def _is_small(self) -> bool:
+        job = self._world.job
+        return job.hash_s <= events.SEAL_SHARE * max(job.step_s, self._host.compute_s)
+
     def describe(self) -> str:
         node = self.sidecar.node
         index, leader = (
@@ -152,11 +159,13 @@ class Worker:
         self.corrupt = self._world.checker.flipped = True
         self.flips += 1
         self._world.checker.truth.flips.append((self.serial, (self.step, self.state)))
+        if self._checkable and (self.flips == 1 or self._world.job.guarded):
+            self._world.checker.truth.checkable.append((self.step, self.state))
         self._world.checker.published(self)
 
     def flip_in_apply(self, place: int = 0) -> None:
         """Its next `apply` gives one wrong bit, which no check of its own can find."""
-        self._flip_in_apply = place
+        self.flips_in_apply = place
 
     def _program(self, founding_size: int) -> Generator[Any, Any, None]:
         life, job, timeline = self.life, self._world.job, self._world.timeline
@@ -213,6 +222,7 @@ class Worker:
                 return self._block(timeout_s, [])
             case effects.Apply(stepped=stepped, scope=scope):
                 parts = None if scope is None else {*map(int, scope)}
+                self._checkable &= self._world.job.guarded
                 self.keeper.change(stepped, functools.partial(self._apply, stepped, parts))
                 return _BLOCKED
             case effects.Publish(step=step, spot=spot):
@@ -222,6 +232,7 @@ class Worker:
                 self._world.checker.published(self)
                 self.verified_at, self.owed = self.verified_at if donor.held else now, True
                 self.keeper.publish(step)
+                self._checkable = job.guarded or (self._has_applied and self._is_small)
                 return bool(early)
             case effects.Withdraw():
                 if self.life.credence.strikes and not self.proven and not donor.held:
@@ -244,11 +255,8 @@ class Worker:
             case effects.Inspect() if self._world.job.guarded:
                 return self.sealing.inspect()
             case effects.Seal(parts_only=parts_only):
-                job = self._world.job
-                cheap = job.hash_s <= events.SEAL_SHARE * max(job.step_s, self._host.compute_s)
-                return (
-                    effects.Sealed(model.root_of(self.state)) if cheap and not parts_only else None
-                )
+                if self._is_small and not parts_only:
+                    return effects.Sealed(model.root_of(self.state))
             case effects.Inspect():
                 return effects.Sealed(model.root_of(self.state))
             case effects.Cost():
@@ -273,6 +281,7 @@ class Worker:
         """A wrong `apply` is wrong for the common state or for just one part."""
         job = self._world.job
         self._world.checker.applied(self, stepped, scope)
+        checkable, self._checkable, self._has_applied = self._checkable, False, True
         if job.guarded:
             self.sealing.before_apply(stepped.payload)
         self.state = model.applied(job, self.state, stepped.payload, scope)
@@ -284,11 +293,12 @@ class Worker:
         if self.defect == "apply" and reached and place in model.written(job, stepped.payload):
             self.erred = True
             self.flip_bit(place, 2)  # Not the very bit that flips in a witness.
-        if self._flip_in_apply is not None and scope is None:
-            place, self._flip_in_apply = self._flip_in_apply, None
+        if self.flips_in_apply is not None and scope is None:
+            place, self.flips_in_apply = self.flips_in_apply, None
             self._world.fault(self.name, "has a bit flipped inside `apply`")
             self.flip_bit(place if place in model.written(job, stepped.payload) else COMMON)
         self.sealing.after_apply()
+        self._checkable = checkable
         self._block(_APPLY_S, None)
 
     def _revert(self) -> bool:
@@ -344,7 +354,7 @@ class Worker:
     # Pulling.
 
     def pinned(self, run: bytes, step: int, sources: Sequence[str], _: int) -> None:
-        self._hashed = {}
+        self._hashed, self._checkable, self._has_applied = {}, False, False
         self.keeper.withdraw()
         self.keeper.tracker.unloaded()
         self.sealing.clear()

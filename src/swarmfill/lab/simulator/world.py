@@ -216,12 +216,12 @@ class World:
 
     def _salvage(self) -> bool:
         """No member holds the state. True if nobody does, so that only a checkpoint can help."""
-        owed = [each for each in self.live() if each.owed]
+        owed = [each for each in self.live() if each.owed and not each.seals.broken]
         causes = (each.sidecar.status.stall_cause for each in owed)
         stopped = all(cause in recovery.STOPPED_FOR_GOOD for cause in causes)
         if owed and stopped and all(each.sidecar.donor.held for each in owed):
             for worker in self.live():
-                if worker.sidecar.node.member and not worker.owed:
+                if worker.sidecar.node.member and worker not in owed:
                     self.kill(worker.name)
             self._recover([])
         return not owed
@@ -262,7 +262,7 @@ class World:
 
     def _orphaned(self, survivors: list[Worker]) -> bool:
         """The last copy has died in the middle of the survivors' repairs, and they say so."""
-        if any(each.sidecar.node.context.testimony for each in self.live()):
+        if any(w.sidecar.node.context.testimony and not w.seals.broken for w in self.live()):
             return False
         return all(each.sidecar.stalled for each in survivors)
 
@@ -303,24 +303,27 @@ class World:
                 raise Violation(f"{worker.name} does not say that the majority is lost")
         recoveries, live = self.checker.recoveries, self.live()
         self.recover(live)
-        holders = [each for each in live if each.sidecar.donor.held]
+        holders = [each for each in live if each.sidecar.donor.examine()]
         if recoveries == self.checker.recoveries:
             # The refusal may ask the operator to choose, who takes a state that two have trained
-            # to, or else the one that most hold.
+            # to, of several such the longest-serving juror's, or else the one that most hold.
             sound = [each for each in holders if each.defect != "apply"]
             trained = Counter(each.sidecar.donor.held for each in sound if each.proven)
             copies = Counter(each.sidecar.donor.held for each in sound)
+            found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in sound]
 
-            def appeal(worker: Worker) -> tuple[bool, int, int]:
+            def appeal(worker: Worker) -> tuple[bool, float, int, int]:
                 held = worker.sidecar.donor.held
-                return trained[held] > 1, copies[held], worker.step
+                places = (each.seniority for each in found if each.held == held)
+                seniority = min(places) if trained[held] > 1 else 0
+                return trained[held] > 1, -seniority, copies[held], worker.step
 
             best = max(sorted(holders, key=lambda each: each.misbuilt), key=appeal, default=None)
             self.recover(live, best.name if best else None)
 
     def recover(self, reached: Sequence[Worker], wanted: str | None = None) -> None:
         """As `swarmfill recover` does, by an operator who asks these workers."""
-        found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in reached]
+        found = [each.sidecar.status.survivor(each.sidecar.donor.examine()) for each in reached]
         try:
             chosen = recovery.choose(found, wanted)
             origin = self.workers[chosen.name]

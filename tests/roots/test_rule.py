@@ -1,0 +1,89 @@
+"""The rule that says which root is right."""
+
+import math
+import random
+
+import pytest
+
+from swarmfill.roots import Claim, Lineage, weigh
+
+STEP = 9
+
+
+def computed(name, root, seniority=math.inf, proven=True, **lineage):
+    return Claim(name, root, proven, Lineage(**lineage), {}, seniority, True, True)
+
+
+def changed(name, seal, root, seniority=math.inf, guarded=True):
+    return computed(name, root, seniority, changed=True, seal=seal, guarded=guarded)
+
+
+def test_one_other_holder_repairs_a_state_that_has_changed():
+    finding = weigh(STEP, [changed("a", b"x", b"y", 0), computed("b", b"x", 1)])
+    assert (finding.root, finding.repaired, finding.authors) == (b"x", ("a",), ("b", "a"))
+    assert finding.firm and not finding.contested
+
+
+@pytest.mark.parametrize(("guarded", "root"), [(True, None), (False, b"y")])
+def test_only_an_unguarded_state_may_change_where_there_is_no_other_copy(guarded, root):
+    assert weigh(STEP, [changed("a", b"x", b"y", 0, guarded)]).root == root
+
+
+def test_a_state_that_was_computed_from_damage_has_no_vote():
+    senior = changed("a", b"", b"y", 0)
+    assert weigh(STEP, [senior, computed("b", b"x", proven=False)]).repaired == ("a",)
+
+
+def test_a_root_that_a_seal_contradicts_does_not_win_for_want_of_a_holder():
+    claims = [changed("a", b"x", b"y", 0), computed("b", b"z", proven=False)]
+    assert weigh(STEP, claims).root is None
+
+
+def test_the_logged_root_stands_against_any_number():
+    claims = [computed("a", b"y", 0), computed("b", b"y", 1), computed("c", b"x")]
+    finding = weigh(STEP, claims, logged=b"x")
+    assert (finding.root, finding.repaired) == (b"x", ("a", "b"))
+
+
+def test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since():
+    copy = {"since": 7, "matched": STEP, "donor": "a", "compared": False}
+    claims = [
+        computed("a", b"x", 0, matched=6),
+        computed("b", b"y", since=6, matched=8, donor="a"),
+        computed("c", b"x", **copy),
+    ]
+    assert weigh(STEP, claims).repaired == ("b",)
+
+
+def drawn(chance, count):
+    def claim(number):
+        name, root = f"w{number}", chance.choice((b"x", b"x", b"y", b"z"))
+        if chance.random() < 0.2:
+            seal = chance.choice((b"x", b"y", b""))
+            return changed(name, seal, name.encode(), number, chance.random() < 0.5)
+        return computed(name, root, number, chance.random() < 0.8)
+
+    return [claim(number) for number in range(count)]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_sound_state_is_overwritten_on_one_voice_and_the_order_does_not_matter(seed):
+    chance = random.Random(seed)
+    for _ in range(200):
+        claims = drawn(chance, chance.randint(1, 6))
+        finding = weigh(STEP, claims)
+        assert weigh(STEP, chance.sample(claims, len(claims))).root == finding.root
+        assert {each.root for each in finding.holders} == {finding.root} - {None}
+        assert not {*finding.repaired} & {*finding.stopped}
+        if any(not each.lineage.changed for each in claims if each.name in finding.repaired):
+            assert len(finding.authors) > 1
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_copy_of_this_step_changes_no_finding(seed):
+    chance = random.Random(seed)
+    for _ in range(200):
+        claims = drawn(chance, chance.randint(1, 5))
+        donor = chance.choice(claims)
+        copy = Claim("copy", donor.root, False, Lineage.of_copy(STEP, donor.name))
+        assert weigh(STEP, [*claims, copy]).root == weigh(STEP, claims).root

@@ -1,0 +1,89 @@
+"""A small state changes outside `apply` in a real worker. Each trainer is a thread."""
+
+import threading
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill.worker import hasher
+from tests.worker.test_audits import Run, run  # noqa: F401
+from tests.worker.test_rescue import rescue_files
+
+pytestmark = pytest.mark.timeout(120)
+
+
+@pytest.fixture(autouse=True)
+def folder(tmp_path, monkeypatch):
+    """The state counts as small however busy the machine is."""
+    monkeypatch.setattr(hasher, "SEAL_SHARE", 1000.0)
+    monkeypatch.setenv("TMPDIR", str(folder := tmp_path / "rescue"))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    folder.mkdir()
+    return folder
+
+
+def rescued(folder):
+    """How many values are not one half, in each file."""
+    counts = []
+    for path in rescue_files(folder):
+        swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, path)
+        counts.append(int((state["w"] != 0.5).sum()))
+    return sorted(counts)
+
+
+def take_steps(run, name, count):  # noqa: F811
+    goal = run.peers[name].step + count
+    run.wait(lambda: run.peers[name].step >= goal)
+
+
+@pytest.mark.parametrize("name", ["a", "b"])
+def test_one_of_a_pair_is_repaired_from_the_other(run, name):  # noqa: F811
+    run.start("a", swarmfill.found)
+    run.start("b", swarmfill.join)
+    run.wait(lambda: len(run.commits["b"]) > 10)
+    run.flips.add(name)
+    run.wait(lambda: any(each.reloaded for each in run.commits[name]))
+    run.wait(lambda: len(run.commits[name][-1].contributors) == 2)
+    assert all((state["w"] == 0.5).all() for state in run.states.values())
+
+
+def test_a_sole_trainer_stops_with_its_change_and_its_standby_goes_on(run, folder):  # noqa: F811
+    run.start("a", swarmfill.found)
+    run.start("b", swarmfill.standby)
+    take_steps(run, "b", 10)
+    trainer = run.jobs.pop(0)
+    run.flips.add("a")
+    with pytest.raises(swarmfill.NotReproducible, match="changed outside `apply` at step"):
+        trainer.result()
+    run.wait(lambda: len(run.commits["b"]) > 3)
+    assert (run.states["b"]["w"] == 0.5).all() and rescued(folder)[-1] == 1
+
+
+def test_a_lone_worker_may_change_its_state_and_is_told_once(run, monkeypatch, caplog):  # noqa: F811
+    monkeypatch.setattr(Run, "gradient", lambda *_: np.zeros(1000, np.float32))
+    run.start("a", swarmfill.found)
+    for _ in range(3):
+        take_steps(run, "a", 5)
+        run.flips.add("a")
+    take_steps(run, "a", 5)
+    assert caplog.text.count("changed outside `apply`") == 1 and run.states["a"]["w"][5] != 0.5
+
+
+def test_a_pair_whose_applies_differ_stops_and_both_copies_are_kept(run, folder):  # noqa: F811
+    run.start("a", swarmfill.found)
+    run.start("b", swarmfill.join)
+    run.wait(lambda: len(run.commits["b"]) > 10)
+    engine, once = run.peers["b"]._engine, threading.Event()
+    apply = engine._apply
+
+    def faulty(update):
+        apply(update)
+        run.states["b"]["w"][7] += not once.is_set()
+        once.set()
+
+    engine._apply = faulty
+    for job in run.jobs:
+        with pytest.raises(swarmfill.NotReproducible, match="none has a majority"):
+            job.result()
+    assert rescued(folder) == [0, 1]
