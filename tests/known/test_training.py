@@ -8,26 +8,12 @@ pytest.importorskip("torch")
 
 import torch
 
-from swarmfill import Sampler, Update
 from swarmfill.torch import StreamingDiLoCo
 from tests.torch.conftest import configs, lab, one_thread, parent_of_ranks  # noqa: F401
 
 
 def known(reason, raises=AssertionError):
     return pytest.mark.xfail(reason=reason, strict=True, raises=raises)
-
-
-@known("Two preemptions on one batch look like a fatal sample, and the last worker is spared.")
-def test_two_preemptions_in_a_group_of_three_cost_no_sample():
-    sampler, names, unlucky = Sampler(2000, 4, shuffle=False), ["a", "b", "c"], 1000
-    for step in range(1, 2000):
-        holders = [n for rank, n in enumerate(names) if unlucky in sampler.batch(rank, len(names))]
-        gone = {name: names.index(name) for name in holders if len(names) > 1}
-        ranks = tuple(rank for rank, name in enumerate(names) if name not in gone)
-        size, names = len(names), [name for name in names if name not in gone]
-        terms = {"ranks": ranks, "size": size, "absent": gone, "departed": tuple(gone)}
-        sampler.advance(Update(step, tuple(names), 1, b"", **terms))
-    assert not sampler.skipped
 
 
 def copies_aside(config):

@@ -288,9 +288,9 @@ def test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker(configs, c
                     raise IndexError("a label is out of range")
                 members[index][0][0][batch].sum().backward()
                 worker.commit()
-            return members[index][1].sampler.skipped
+            return members[index][1].sampler.skipped, members[index][1].sampler.owed
 
-    assert {*together(configs, [each[1] for each in members], loop)} == {None, 4}
+    assert {*together(configs, [each[1] for each in members], loop)} == {None, (0, 4)}
     assert re.search(r"IndexError ends this worker on the samples .*17", caplog.text)
 
 

@@ -20,7 +20,7 @@ from swarmfill import ConfigError
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
 from swarmfill.torch.integrations import folders, in_place, passing, stages
-from swarmfill.worker import blame
+from swarmfill.worker import spans
 from tests.torch import job
 from tests.torch.test_integrations import (
     DATA,
@@ -859,7 +859,7 @@ def test_drop_last_gives_up_only_the_end_of_an_epoch_and_keeps_batches_full(grou
 def test_drop_last_does_not_end_a_run_while_a_small_batch_is_still_out(group):
     (loop := Loop(group(), loading={"drop_last": True})).run(epochs=1)
     replica = loop.group.replica
-    replica.sampler.state["returned"] = [blame.new_case(4, 5)]
+    replica.sampler.state.update(open=4, returned=[spans.to_text(spans.Span(4, 1))])
     assert replica.steps_left() == 1
 
 
@@ -1395,7 +1395,9 @@ def test_a_worker_that_begins_while_an_epoch_waits_for_a_batch_validates_its_end
     """So it is for the replacement of the worker that died with that batch."""
 
     def found(*arguments):
-        own.replica.sampler.state.update(next=32, returned=[blame.new_case(4, 8)])
+        own.replica.sampler.state.update(
+            next=32, open=4, returned=[spans.to_text(spans.Span(4, 4))]
+        )
         Group._found(own, *arguments)
 
     own = group()

@@ -11,7 +11,8 @@ from swarmfill.outer import dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
-from swarmfill.worker import blame
+from swarmfill.worker import spans
+from swarmfill.worker.spans import Span
 from tests.torch.support import together
 
 LENGTH = 60
@@ -58,9 +59,9 @@ def test_a_member_that_has_long_been_absent_loses_its_batches_to_one_that_has_no
     def play(names, absent):
         headers = {}
         for name in names:
-            lease, _, lagging = deals.hand(name)
+            lease, lagging = deals.hand(name)
             report = Header().report._replace(lease=lease.number, reached=lease.first + 1)
-            headers[name] = Header(lead=6, report=report if lease.cases else Header().report)
+            headers[name] = Header(lead=6, report=report if lease.batches else Header().report)
             headers[name] = headers[name]._replace(lagging=lagging)
         update = Update(next(steps), tuple(names), 1, b"", size=2, absent=absent)
         deals.deal(update, Outcome(None, headers))
@@ -73,6 +74,6 @@ def test_a_member_that_has_long_been_absent_loses_its_batches_to_one_that_has_no
 
 def test_diloco_counts_the_death_of_a_worker_whose_lease_had_ended():
     replica = build(DiLoCo, sampler := Sampler(LENGTH, inner_steps=4))[1]
-    sampler.state.update(next=1, returned=[{**blame.new_case(0, 1), "missing": ["b"]}])
+    sampler.state.update(next=1, quarantine=[spans.to_text(Span(0, 1).noting(missing=("b",)))])
     replica._call_roll(Update(1, (), 0, b"", size=2, absent={"b": 1}, departed=("b",)), {})
-    assert sampler.state["returned"][0]["lost"] == 1
+    assert sampler.returned()[0].record.lost == 1

@@ -1,8 +1,9 @@
 """Batches from which an offer was too large go to a checker, and are never given up for it."""
 
 from swarmfill import Sampler
-from swarmfill.worker import blame
-from swarmfill.worker.lending import Checkers, Lender, Report
+from swarmfill.worker import quarantine
+from swarmfill.worker.hands import Checkers
+from swarmfill.worker.lending import Lender, Report
 from tests.worker.test_lending import step_of
 
 
@@ -16,13 +17,13 @@ def held_from_a(length, step=1, lender=None):
 
 
 def marked(lender, name):
-    return [case["start"] for case in lender.lease(name).cases if blame.held_size(case) == 9]
+    return [case.start for case in lender.lease(name).batches if quarantine.held_size(case) == 9]
 
 
 def test_they_wait_for_a_checker_and_hold_up_no_other_batch():
     lender = held_from_a(100)
     lender.lend(step_of(3, "abc"), "ab", 4, 4, Checkers("c", "abc"))
-    assert [len(lender.lease(name).cases) for name in "ab"] == [4, 4]
+    assert [len(lender.lease(name).batches) for name in "ab"] == [4, 4]
     assert not marked(lender, "a") + marked(lender, "b")
     lender.lend(step_of(4, "abc"), "abc", 4, 4, Checkers("c", "abc"))
     assert marked(lender, "c") == [0, 1, 2, 3]

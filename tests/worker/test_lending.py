@@ -93,7 +93,7 @@ def test_long_leases_take_little_room_and_the_last_batches_are_shared():
     lender, update = Lender(sampler), step_of(1, "abcd")
     lender.lend(update, "ab", 500, 500)
     lender.lend(update, "abcd", 500, 500)
-    assert [len(lender.lease(name).cases) for name in "abcd"] == [500, 500, 100, 100]
+    assert [len(lender.lease(name).batches) for name in "abcd"] == [500, 500, 100, 100]
     assert len(repr(sampler.state["leases"])) < 300
 
 

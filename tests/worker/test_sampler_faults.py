@@ -74,7 +74,7 @@ class Group:
         sampler = self.sampler
         wanted = set(itertools.product(range(sampler.state["epochs"]), range(sampler.length)))
         assert set(self.seen.values()) <= {1} and self.seen.keys() <= wanted
-        assert len(wanted) - len(self.seen) == sampler.skipped
+        assert len(wanted) - len(self.seen) == sampler.skipped + sampler.owed
         return sorted(wanted - self.seen.keys())
 
 
@@ -169,7 +169,9 @@ def test_a_sample_that_kills_costs_three_workers_in_all_epochs(
     group = Group(Sampler(4000, 8, epochs=2, shuffle=False, inner_steps=inner_steps), size)
     missed = group.finish(lambda _, batch: silence if bad in batch else None)
     assert group.deaths <= 3 and {(0, bad), (1, bad)} <= set(missed)
-    assert len(missed) <= 2 * 8 * inner_steps and "for the rest of the run" in caplog.text
+    assert len(missed) <= 2 * 8 * inner_steps
+    assert ("are owed" if size == 3 else "for the rest of the run") in caplog.text
+    assert group.sampler.skipped == (0 if size == 3 else len(missed))
 
 
 def test_a_batch_that_is_too_large_for_the_memory_is_trained_on_in_halves():

@@ -2,15 +2,15 @@
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from time import monotonic
 from typing import NamedTuple
 
+from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
-from swarmfill.worker import blame
-from swarmfill.worker.carrying import Ledger
-from swarmfill.worker.leases import Lease
-from swarmfill.worker.lending import Lender, staying
+from swarmfill.worker.leases import Account, Lease
+from swarmfill.worker.lending import Lender, Sync, staying
 from swarmfill.worker.results import Update
 from swarmfill.worker.sampler import Sampler
 
@@ -24,8 +24,6 @@ class Hand(NamedTuple):
     """What one worker has been dealt."""
 
     lease: Lease
-    carried: dict[int, int]
-    """By their starts, the batches that some parts have carried already, with those as a mask."""
     lagging: tuple[str, ...]
     """Some holders that have long been absent, by this worker's clock."""
 
@@ -33,59 +31,58 @@ class Hand(NamedTuple):
 class Dealer:
     def __init__(self, sampler: Sampler, lender: Lender, schedule: Schedule) -> None:
         self._sampler, self._lender, self._schedule = sampler, lender, schedule
-        self._ledger = Ledger(sampler.state)
         self._absent_at: dict[str, float] = {}
         """Not replicated. It reaches the state only through a header."""
 
     def hand(self, name: str) -> Hand:
-        lease = self._lender.lease(name)
-        masks = {case["start"]: self._ledger.carried(case) for case in lease.cases}
         lagging = [each for each, at in self._absent_at.items() if monotonic() - at > _LAG_S]
-        carried = {start: mask for start, mask in masks.items() if mask}
-        return Hand(lease, carried, tuple(lagging[:_MOST_LAGGING]))
+        return Hand(self._lender.lease(name), tuple(lagging[:_MOST_LAGGING]))
 
     def deal(self, update: Update, outcome: Outcome) -> bool:
         """Whether every batch has been trained on, and every part has carried that."""
-        lender, ledger, headers = self._lender, self._ledger, outcome.headers
-        leases = {name: lender.lease(name) for name in lender.holders}
-        self._enter(outcome, leases)
+        lender, schedule, headers = self._lender, self._schedule, outcome.headers
         working = {name: header for name, header in headers.items() if not header.hung}
         hung = headers.keys() - working.keys()
-        absent = [name for name in leases if name in update.absent]
-        self._absent_at = {name: self._absent_at.get(name, monotonic()) for name in absent}
-        lagging = {name for each in headers.values() for name in each.lagging if name in absent}
-        # A trainer that only pauses or lags keeps its batches, unless another has none.
-        starved = any(not leases[name].cases for name in working.keys() & leases.keys())
-        given_up = {n for n, h in headers.items() if n in leases and h.void == leases[n].number}
-        most = _MOST_ROUNDS_OWED * self._schedule.inner_steps
-        ending = {*given_up, *(hung | lagging if starved else ()), *lender.lapsed(update)}
-        ending |= {name for name in leases if ledger.owed_by(name) > most}
-        ending |= outcome.verdict.held.keys()
-        unsent = {name: ledger.recall(name) for name in leases if name in ending}
-        for name, size in outcome.verdict.held.items():
-            blame.mark_held(unsent.get(name, ()), name, size)
-        ruined = {name: unsent.pop(name) for name in sorted(given_up) if headers[name].spoiled}
-        lender.settle(
-            update,
-            {name: header.report for name, header in headers.items()},
-            ending=ending,
-            hung=hung,
-            unsent=[case for cases in unsent.values() for case in cases],
-            ruined=ruined,
-        )
-        # Each asks for its own `overlap`, but they are served alike.
-        least = max((header.lead for header in working.values()), default=0)
-        checkers = outcome.verdict.memory.checkers(staying(update))
-        lender.lend(update, working, least, least + least // 2, checkers)
-        ledger.forget_before(self._sampler.first_open())
+        part = None if outcome.sync is None else schedule.part(outcome.sync)
+        offered = {name: header.offered for name, header in headers.items() if header.weight}
+        with lender.changing() as (_, accounts):
+            void = {
+                name
+                for name, header in headers.items()
+                if header.void is not None
+                and name in accounts
+                and header.void == accounts[name].number
+            }
+            lender.settle(
+                update,
+                {name: header.report for name, header in headers.items()},
+                ending=void | self._overdue(update, headers, hung, accounts),
+                hung=hung,
+                ruined={name for name in void if headers[name].spoiled},
+                held=outcome.verdict.held,
+                sync=Sync(schedule.parts, part, offered),
+            )
+            # Each asks for its own `overlap`, but they are served alike.
+            least = max((header.lead for header in working.values()), default=0)
+            checkers = outcome.verdict.memory.checkers(staying(update))
+            lender.lend(update, working, least, least + least // 2, checkers)
         return self._sampler.done and {header.pending for header in working.values()} == {False}
 
-    def _enter(self, outcome: Outcome, leases: dict[str, Lease]) -> None:
-        """A report comes with or before any offer that holds its batches."""
-        schedule = self._schedule
-        for name, header in outcome.headers.items():
-            if name in leases and header.report.lease == leases[name].number:
-                trained = self._lender.trained(leases[name], header.report)
-                self._ledger.record(name, trained, schedule.parts)
-                if header.weight and outcome.sync is not None:
-                    self._ledger.carry(name, schedule.part(outcome.sync), header.offered)
+    def _overdue(
+        self,
+        update: Update,
+        headers: Mapping[str, Header],
+        hung: set[str],
+        accounts: Mapping[str, Account],
+    ) -> set[str]:
+        """The holders whose leases end although they are still members."""
+        absent = [name for name in update.absent if name in accounts]
+        self._absent_at = {name: self._absent_at.get(name, monotonic()) for name in absent}
+        lagging = {n for each in headers.values() for n in each.lagging if n in self._absent_at}
+        most = _MOST_ROUNDS_OWED * self._schedule.inner_steps
+        overdue = {name for name, account in accounts.items() if account.unsent() > most}
+        # A trainer that only pauses or lags keeps its batches, unless another has none.
+        empty = (name for name, account in accounts.items() if account.first == account.end)
+        if (hung or lagging) and any(name in headers and name not in hung for name in empty):
+            overdue |= hung | lagging
+        return overdue

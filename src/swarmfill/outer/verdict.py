@@ -16,7 +16,7 @@ import statistics
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
 
-from swarmfill.worker.lending import Checkers
+from swarmfill.worker.hands import Checkers
 
 log = logging.getLogger(__name__)
 

@@ -14,10 +14,10 @@ from swarmfill.outer.verdict import History, Memory, Offered, Verdict
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.roll_call import Answer, Timetable
-from swarmfill.worker import api, blame
-from swarmfill.worker.blame import Case
+from swarmfill.worker import api, quarantine
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.lending import Report
+from swarmfill.worker.spans import Span
 
 
 class Round(NamedTuple):
@@ -194,17 +194,17 @@ class Caller(Delegate):
         missed = self._end is not None and timetable.busy_s(now) > 0
         return now if self._stopped or missed else timetable.give_up_at(now)
 
-    def _in_hand(self) -> Case | None:
+    def _in_hand(self) -> Span | None:
         lease = self._round.lease if self._end is None else None
-        return lease.case(lease.first + self._inner_steps - self._left) if lease else None
+        return lease.batch(lease.first + self._inner_steps - self._left) if lease else None
 
     def _commit(self) -> None:
         with self._changed:
-            now, case = time.monotonic(), self._in_hand()
-            answer = self._timetable.answer(now, self._left, blame.patience_s(case))
+            now, batch = time.monotonic(), self._in_hand()
+            answer = self._timetable.answer(now, self._left, quarantine.patience_s(batch))
             self._sent = closing = self._round.closing and self._core.ranked
             offer = self._offer if closing else Offer()
-            stuck_on = case["start"] if case and self._timetable.overruns(now) else -1
+            stuck_on = batch.start if batch and self._timetable.overruns(now) else -1
             claim = self._history.claim(0, offer.offered, offer.mark)
             held = self._round.memory.holds(self._core.name, claim.life)
             withheld = held and bool(offer.offered and offer.offered.size)

@@ -34,7 +34,7 @@ from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
 from swarmfill.torch.vector import Vector
-from swarmfill.worker import api, blame
+from swarmfill.worker import api, quarantine
 from swarmfill.worker.lending import Lender, staying
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
@@ -165,7 +165,7 @@ class DiLoCo(LocalTraining[Caller]):
         if self._delegate.over:
             return self._finish_step(self._delegate, used=False)
         moves = any(param.grad is not None for param in self._inner.params.values())
-        mark = blame.held_size(self._borrower.in_hand)
+        mark = quarantine.held_size(self._borrower.in_hand)
         if used := self._step_inner(core, loss, self._idle):
             self._moves, self._mark = self._moves + moves, max(self._mark, mark)
             self._weight += weight

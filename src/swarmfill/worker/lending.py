@@ -6,17 +6,19 @@
 from __future__ import annotations
 
 import contextlib
-import itertools
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from swarmfill.group.events import MAX_NOTE_BYTES
-from swarmfill.worker import blame
-from swarmfill.worker.blame import Case
-from swarmfill.worker.carrying import Ledger
-from swarmfill.worker.leases import Lease
+from swarmfill.worker import batch_notes, quarantine, spans
+from swarmfill.worker.batch_notes import Note
+from swarmfill.worker.hands import Checkers, Hands
+from swarmfill.worker.leases import Account, Lease
+from swarmfill.worker.pool import Pool
 from swarmfill.worker.results import Update
 from swarmfill.worker.sampler import Sampler
+from swarmfill.worker.settling import Settlement
+from swarmfill.worker.spans import Span
 
 _FULL_BYTES = MAX_NOTE_BYTES // 4
 """Of notes. One more of the longest still fits a report."""
@@ -32,42 +34,64 @@ class Report(NamedTuple):
     """The start of the batch over which its trainer is taking far too long."""
 
 
-class Checkers(NamedTuple):
-    """The workers that may get a batch from which another's offer was too large."""
+class Sync(NamedTuple):
+    """What a step of streaming DiLoCo has carried."""
 
-    usual: Collection[str] = ()
-    last: Collection[str] = ()
-    """Once the batch's epoch has no fresh one left."""
+    parts: int
+    part: int | None
+    """None if no part has synced."""
+    offered: Mapping[str, int]
+    """For each worker whose offer counted, how many batches of its lease that held."""
+
+
+def staying(update: Update) -> set[str]:
+    """The workers that had a rank in this step, and have not gone."""
+    return {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
 
 
 class Lender:
     def __init__(self, sampler: Sampler) -> None:
         self._sampler = sampler
+        self._open: tuple[Pool, dict[str, Account]] | None = None
+        self._written: tuple[dict[str, str], dict[str, Account]] | None = None
+        """The texts that it last wrote, and their accounts, which it need not parse again."""
 
     @property
     def holders(self) -> Collection[str]:
         return list(self._sampler.state["leases"])
 
     def lease(self, name: str) -> Lease:
-        entry = self._sampler.state["leases"].get(name)
-        return Lease.of(entry) if entry else Lease()
+        if not (text := self._sampler.state["leases"].get(name)):
+            return Lease()
+        account = Account.from_text(text)
+        return Lease(account.number, account.first, tuple(account.ahead()))
 
     def lapsed(self, update: Update) -> set[str]:
         """The holders that have gone, or are not of this run."""
         return set(self.holders) - staying(update)
 
-    def trained(self, lease: Lease, report: Report) -> dict[int, Case]:
-        """By their places in the lease, the batches whose gradients a report newly tells of.
-
-        Each is `without` the samples that `settle` counts as skipped for that report.
-        """
-        notes, count = blame.decode_notes(report.notes), max(report.reached - lease.first, 0)
-        cases = enumerate(lease.cases[:count], lease.first)
-        return {
-            at: {**case, "without": case["without"] + self._sampler.banned_in(case)}
-            for at, case in cases
-            if at not in notes and not self._sampler.is_empty(case)
-        }
+    @contextlib.contextmanager
+    def changing(self) -> Iterator[tuple[Pool, dict[str, Account]]]:
+        """Reads the state, and writes it at the end. Calls inside share that work."""
+        if self._open:
+            yield self._open
+            return
+        state, pool = self._sampler.state, self._sampler.open_pool()
+        written, self._written = self._written, None
+        if written and list(written[0].items()) == list(state["leases"].items()):
+            accounts = written[1]
+        else:
+            accounts = {name: Account.from_text(text) for name, text in state["leases"].items()}
+        self._open = pool, accounts
+        try:
+            yield self._open
+        finally:
+            self._open = None
+        texts = {name: account.to_text() for name, account in accounts.items()}
+        state["leases"], self._written = dict(texts), (texts, accounts)
+        lent = [span for account in accounts.values() for span in account.spans]
+        plain = [span.start for span in lent if not span.noted]
+        pool.commit([span for span in lent if span.noted], min(plain, default=None))
 
     def settle(
         self,
@@ -77,90 +101,70 @@ class Lender:
         ending: Collection[str] = (),
         hung: Collection[str] = (),
         failed: Collection[str] = (),
-        unsent: Sequence[Case] = (),
-        ruined: Mapping[str, Sequence[Case]] | None = None,
+        ruined: Collection[str] = (),
         held: Mapping[str, float] | None = None,
+        sync: Sync | None = None,
     ) -> None:
-        """Marks what was reported as used, unless its worker has `failed`.
+        """Marks what was reported as trained on, unless its worker has `failed`.
 
         The leases of `ending` are taken back, and so are those that have lapsed. What a worker
-        held when it died or `hung` may be to blame. Of the batches that were reported earlier,
-        those that are `unsent` come back, and so do those on which a worker `ruined` its weights.
-        What the `held` report comes back too, with no blame, and is marked with their sizes.
+        held when it died or `hung` may be to blame, and so may the unsent batches of one that has
+        `ruined` its weights. Those of the `held` are not, and are marked with their offers' sizes.
         """
-        ending, silent = {*ending, *self.lapsed(update)}, {*hung, *update.absent, *update.departed}
-        shares: list[dict[int, Case]] = []
-        reported: dict[str, int] = {}
-        absent = {n: -1 for n in self._sampler.state["record"]["absent"] if n in silent}
-        notes, rest = {}, list(unsent)
-        with self._changing() as leases:
-            for name, lease in list(leases.items()):
-                report = reports.get(name, Report())
-                if report.lease == lease.number and (count := report.reached - lease.first) > 0:
-                    share = dict(enumerate(lease.cases[:count], lease.first))
-                    if held and name in held:
-                        trained = [share.pop(at) for at in self.trained(lease, report)]
-                        blame.mark_held(trained, name, held[name])
-                        rest += trained
-                    reported[name], notes[len(shares)] = len(shares), report.notes
-                    shares.append(share)
-                    leases[name] = lease = Lease(lease.number, report.reached, lease.cases[count:])
-                if name in ending:
-                    del leases[name]
-                    for case in lease.cases:
-                        case["overruns"] += case["start"] == report.stuck_on
-                    if name in silent:
-                        absent[name] = len(shares)
-                        # One that hangs has told which batch it is on.
-                        known = name in hung and report.lease == lease.number
-                        count = 1 if known else len(lease.cases)
-                        shares.append(dict(enumerate(lease.cases[:count])))
-                        rest += lease.cases[count:]
-                    else:
-                        rest += lease.cases
-            used = {name: at for name, at in reported.items() if name not in failed}
-            spoiled = {at: name for name, at in reported.items() if name in failed}
-            for name, cases in (ruined or {}).items():
-                spoiled[len(shares)] = name
-                shares.append(dict(enumerate(cases)))
-            # Each share stands in for a rank, so that it is judged like one of a step.
-            outcome = Update(
-                *(update.step, tuple(used), update.weight, b""),
-                ranks=tuple(used.values()),
-                size=update.size,
-                nonfinite=tuple(spoiled.values()),
-                nonfinite_ranks=tuple(spoiled),
-                declared=tuple(spoiled.values()),
-                notes=notes,
-                absent=absent,
-                departed=update.departed,
-                farewells=update.farewells,
-            )
-            leased = [case for each in leases.values() for case in each.cases]
-            self._sampler.account(outcome, shares, rest, hung=hung, leased=leased)
-            if update.size - len(update.departed) == 1:
-                # Without a report, it has most likely been through such a batch already.
-                ahead = (each.cases for name, each in leases.items() if name in reports)
-                self._sampler.spare_lent(itertools.chain(*ahead))
+        held, failed = held or {}, set(failed)
+        ending = {*ending, *held, *self.lapsed(update)}
+        silent = {*hung, *update.absent, *update.departed}
+        with self.changing() as (pool, accounts):
+            settlement, banned = self._sampler.settlement(pool, update), pool.banned
+            absent = dict.fromkeys(name for name in pool.health.absent if name in silent)
+            for name, account in list(accounts.items()):
+                report = reports.get(name)
+                if is_current := report is not None and report.lease == account.number:
+                    assert report
+                    failure = Note(faulty=False) if name in failed else None
+                    _take_report(pool, settlement, name, account, report, failure, name not in held)
+                    if sync:
+                        account.carried = account.carried or [0] * sync.parts
+                        if sync.part is not None:
+                            account.carry(sync.part, sync.offered.get(name, 0))
+                if name not in ending:
+                    account.forget_used()
+                    continue
+                unsent, ahead = accounts.pop(name).uncarried(), account.ahead()
+                if name in held and not sync:
+                    unsent = account.between(0, account.first)
+                if name in ruined:
+                    settlement.tried(name, unsent, {}, Note(faulty=False))
+                elif size := held.get(name):
+                    pool.put(span.noting(held=(name, size)) for span in unsent)
+                else:
+                    pool.put(unsent)
+                if report and report.stuck_on >= 0:
+                    ahead = _with_overrun(ahead, report.stuck_on)
+                if name in silent:
+                    absent[name] = None
+                    suspects, rest = _suspects(
+                        pool, ahead, update, name, is_current and name in hung
+                    )
+                    settlement.unheard(name, suspects)
+                    pool.put(rest)
+                else:
+                    pool.put(ahead)
+            _count_deaths(settlement, accounts, absent, hung)
+            if update.departed or pool.banned != banned:
+                alone = update.size - len(update.departed) == 1
+                _end_dangerous_leases(pool, accounts, pool.banned - banned, alone)
 
     def adopt(self, name: str, lease: int, reached: int, unused: Collection[int]) -> None:
         """That worker's own weights become the group's, with all that it had trained on.
 
         It had been through so many batches of that lease, but for those at the `unused` places.
         """
-        if (held := self.lease(name)).number != lease or lease < 0:
+        if self.lease(name).number != lease or lease < 0:
             return
-        with self._changing() as leases:
-            rest = []
-            for at, case in enumerate(held.cases, held.first):
-                if at >= reached or at in unused:
-                    rest.append(case)
-                else:
-                    self._sampler.count_banned(case)
-            state = self._sampler.state
-            state["returned"] = sorted([*state["returned"], *rest], key=lambda case: case["start"])
-            state["owed"].pop(name, None)
-            del leases[name]
+        with self.changing() as (pool, accounts):
+            ahead = (batch for span in accounts.pop(name).ahead() for batch in span.batches())
+            pool.put(each for each in ahead if each.serial >= reached or each.serial in unused)
 
     def lend(
         self,
@@ -170,90 +174,141 @@ class Lender:
         most: int,
         checkers: Checkers | None = None,
     ) -> None:
-        """Each of them that holds fewer than `least` batches gets `most`, or a fair share."""
-        with self._changing() as leases:
-            held = {
-                name: leases.setdefault(name, Lease(update.step))
-                for name in names
-                if name not in update.departed
-            }
-            wants = {
-                n: most - len(each.cases) for n, each in held.items() if len(each.cases) < least
-            }
-            size = max(update.size - len(update.departed), 1)
-            checks = self._draw_held(size, wants, checkers or Checkers(names, names))
-            wants = {name: count - len(checks[name]) for name, count in wants.items()}
-            witnesses = self._witnesses(update)
-            risky = sum(count for name, count in wants.items() if name in witnesses)
-            cases = self._sampler.draw(sum(wants.values()), size, risky)
-            for name, hand in _divided(cases, wants, witnesses).items():
-                leases[name] = held[name]._replace(cases=(*held[name].cases, *checks[name], *hand))
+        """Each of them that holds fewer than `least` batches gets `most`, or a fair share.
 
-    def _draw_held(
-        self, size: int, wants: Mapping[str, int], checkers: Checkers
-    ) -> dict[str, list[Case]]:
-        """A batch that was held waits for a checker, and for another worker if there is one."""
-        hands: dict[str, list[Case]] = {name: [] for name in wants}
-
-        def takes(case: Case, pressing: bool) -> bool:
-            allowed = set(checkers.last if pressing else checkers.usual)
-            allowed = allowed - {case["held"][0]} or allowed
-            free = [n for n, hand in hands.items() if n in allowed and len(hand) < wants[n]]
-            if free:
-                hands[min(free, key=lambda name: len(hands[name]))].append(case)
-            return bool(free)
-
-        self._sampler.draw_held(size, takes)
-        return hands
-
-    def _witnesses(self, update: Update) -> set[str]:
-        """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
-        record = self._sampler.state["record"]
-        present = {*update.contributors, *update.nonfinite} - {*update.departed, *record["absent"]}
-        likely = present.intersection(record["proven"]) or present.difference(record["unfit"])
-        return likely or {*update.contributors, *update.nonfinite}
-
-    @contextlib.contextmanager
-    def _changing(self) -> Iterator[dict[str, Lease]]:
-        """The trainer may ask for the epoch meanwhile, and must not miss a batch on the move."""
-        sampler, state = self._sampler, self._sampler.state
-        state["open"] = sampler.first_open()
-        leases = {name: Lease.of(entry) for name, entry in state["leases"].items()}
-        yield leases
-        state["leases"] = {name: lease.entry() for name, lease in leases.items()}
-        out = itertools.chain(state["returned"], *(lease.cases for lease in leases.values()))
-        starts = itertools.chain((case["start"] for case in out), Ledger(state).starts())
-        state["open"] = min(starts, default=state["next"])
+        Under streaming a new lease begins with a fresh batch, which no part has carried. So the
+        worker has something to offer in each sync, whichever batches follow.
+        """
+        with self.changing() as (pool, accounts):
+            departed, wants, joiners = set(update.departed), {}, []
+            is_streaming = any(account.carried for account in accounts.values())
+            for name in names:
+                if name not in departed:
+                    if not (account := accounts.get(name)):
+                        account = accounts[name] = Account(update.step)
+                        joiners += [name] if is_streaming and least else []
+                    if (count := account.end - account.first) < least:
+                        wants[name] = most - count
+            pool.set_size(update.size - len(departed))
+            if not wants:
+                return
+            ready = pool.take_ready(_with_records(accounts), self._sampler.state["inner_steps"])
+            for name in joiners:
+                accounts[name].add(first := pool.take(1, fresh_only=True))
+                wants[name] -= len(first)
+            hands = Hands(wants)
+            if ready:
+                _deal_again(
+                    pool, hands, ready, _witnesses(pool, update), checkers or Checkers(names, names)
+                )
+            hands.deal_evenly(pool.take(sum(wants.values())))
+            for name, hand in hands.dealt.items():
+                accounts[name].add(hand)
 
 
-def staying(update: Update) -> set[str]:
-    """The workers that had a rank in this step, and have not gone."""
-    return {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
-
-
-def _divided(
-    cases: Sequence[Case], wants: Mapping[str, int], witnesses: Collection[str]
-) -> dict[str, list[Case]]:
-    """Batches that have failed go apart, and to other workers, so that the culprit shows."""
-    hands: dict[str, list[Case]] = {name: [] for name in wants}
-    fresh = []
-    for case in sorted(cases, key=lambda case: not case["lost"]):
-        if case == blame.new_case(case["start"], case["stop"]):
-            fresh.append(case)
+def _deal_again(
+    pool: Pool, hands: Hands, ready: Sequence[Span], witnesses: Collection[str], checkers: Checkers
+) -> None:
+    """Deals the quarantine's batches that are `ready`, and puts back those that nobody takes."""
+    suspects, held, pressing, others = (list[Span]() for _ in range(4))
+    for span in ready:
+        if span.record.lost:
+            suspects.append(span)
+        elif quarantine.held_size(span):
+            (pressing if pool.is_pressing(span) else held).append(span)
         else:
-            tried = [*case["workers"], *case["faults"]]
-            free = [name for name, hand in hands.items() if len(hand) < wants[name]]
-            free = [name for name in free if name in witnesses or not case["lost"]]
-            hands[min(free, key=lambda name: (tried.count(name), len(hands[name])))].append(case)
-    for hand in hands.values():  # A round waits for a slow batch only while it is in hand.
-        hand.sort(key=lambda case: (not blame.patience_s(case), case["start"]))
-    start = 0
-    for place, name in enumerate(sorted(wants, key=lambda name: wants[name] - len(hands[name]))):
-        even = -((start - len(fresh)) // (len(wants) - place))
-        count = min(wants[name] - len(hands[name]), even)
-        hands[name] += fresh[start : start + count]
-        start += count
-    return hands
+            others.append(span)
+    pool.put(hands.deal_held(pressing, checkers.last))
+    pool.put(hands.deal_held(held, checkers.usual))
+    pool.put(hands.deal_suspects(suspects, witnesses))
+    pool.put(hands.deal_failed(others))
+
+
+def _with_records(accounts: Mapping[str, Account]) -> list[Span]:
+    return [s for account in accounts.values() for s in account.spans if s.noted]
+
+
+def _take_report(
+    pool: Pool,
+    settlement: Settlement,
+    name: str,
+    account: Account,
+    report: Report,
+    failure: Note | None,
+    proves: bool,
+) -> None:
+    first, reached = account.first, min(report.reached, account.end)
+    if reached <= first:
+        return
+    account.first = reached
+    reported = account.spans[account.overlapping(first, reached)]
+    suspects = [s for s in reported if s.noted and (s.noted.lost or s.noted.missing)]
+    if report.notes or failure or suspects:
+        share, notes = account.between(first, reached), batch_notes.decode_notes(report.notes)
+        account.rewrite(
+            first, reached, settlement.tried(name, share, notes, failure, proves=proves)
+        )
+    elif proves:
+        pool.health.note_success(name)
+
+
+def _with_overrun(ahead: Sequence[Span], start: int) -> list[Span]:
+    batches = (batch for span in ahead for batch in span.batches())
+    return [b.noting(overruns=b.record.overruns + 1) if b.start == start else b for b in batches]
+
+
+def _suspects(
+    pool: Pool, ahead: list[Span], update: Update, name: str, is_on_first: bool
+) -> tuple[list[Span], list[Span]]:
+    """The batches that a silent worker may be on, and the rest. A hang or a farewell names one."""
+    if is_on_first:
+        first, rest = spans.divided(ahead, (1, spans.total(ahead)))
+        return first, rest
+    if (seed := update.farewells.get(name)) is None:
+        return ahead, []
+    batches = [batch for span in ahead for batch in span.batches()] if seed >= 0 else []
+    if not any(pool.order.seed(batch) == seed for batch in batches):
+        return [], ahead
+    named = [batch for batch in batches if pool.order.seed(batch) == seed]
+    return named, [batch for batch in batches if batch not in named]
+
+
+def _count_deaths(
+    settlement: Settlement,
+    accounts: Mapping[str, Account],
+    absent: Collection[str],
+    hung: Collection[str],
+) -> None:
+    """A batch that is lent again may still be blamed for the death of its earlier holder."""
+    places = [
+        (account.spans, at)
+        for account in (accounts.values() if settlement.awaits_workers else ())
+        for at, span in enumerate(account.spans)
+        if span.record.missing
+    ]
+    judged = settlement.finish(absent, hung, [held[at] for held, at in places])
+    for (held, at), span in zip(places, judged, strict=True):
+        held[at] = span
+
+
+def _end_dangerous_leases(
+    pool: Pool, accounts: dict[str, Account], banned: frozenset[int], alone: bool
+) -> None:
+    """Ends each lease with a batch ahead that would not be dealt now. That costs only time."""
+    out = (*pool.quarantine, *_with_records(accounts))
+    feared = [s for s in out if s.record.raised or (alone and s.record.spared)]
+    samples = banned.union(*map(pool.order.samples, feared))
+    for name, account in list(accounts.items()) if samples else ():
+        ahead = account.ahead()
+        if any(pool.order.find(span, samples) for span in ahead if alone or not span.record.raised):
+            pool.put([*accounts.pop(name).uncarried(), *ahead])
+
+
+def _witnesses(pool: Pool, update: Update) -> set[str]:
+    """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
+    health, heard = pool.health, {*update.contributors, *update.nonfinite}
+    present = heard - {*update.departed, *health.absent}
+    return present & health.proven or present.difference(health.unfit) or heard
 
 
 class Borrower:
@@ -273,8 +328,8 @@ class Borrower:
         return lease.number == self._lease.number
 
     @property
-    def in_hand(self) -> Case | None:
-        return self._lease.case(self.reached)
+    def in_hand(self) -> Span | None:
+        return self._lease.batch(self.reached)
 
     @property
     def has_begun(self) -> bool:

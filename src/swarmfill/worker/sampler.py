@@ -3,29 +3,28 @@
 from __future__ import annotations
 
 import copy
-import functools
 import itertools
 import logging
 import operator
 import threading
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
-
-import xxhash
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
 
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
-from swarmfill.worker import blame, resuming
-from swarmfill.worker.bans import Bans
-from swarmfill.worker.blame import Case, Note
-from swarmfill.worker.leases import Lease, packed
+from swarmfill.worker import batch_notes, resuming, spans
+from swarmfill.worker.batch_notes import Note
+from swarmfill.worker.leases import Lease
+from swarmfill.worker.pool import Pool
 from swarmfill.worker.results import Update
-from swarmfill.worker.shuffle import shuffled
+from swarmfill.worker.settling import Settlement
+from swarmfill.worker.shuffle import Order
+from swarmfill.worker.spans import Span
 
 log = logging.getLogger(__name__)
 
-_LEAST_HALF = 2
-"""BatchNorm refuses a batch of one."""
+_MOST_STEPS_WAITING = 4
+"""If so many steps' batches have failed everywhere, no further fresh ones are tried."""
 
 
 class Batch(list[int]):
@@ -46,9 +45,8 @@ class Batch(list[int]):
 class Sampler:
     """Put `state` in the replicated state, and call `advance` in `apply`.
 
-    The orders of all epochs lie end to end, and a batch is a range of positions in them. A share is
-    the `inner_steps` batches that one worker trains on for one step of the group. A batch that was
-    not used is handed out again.
+    A share is the `inner_steps` batches that one worker trains on for one step of the group. A
+    batch that was not used is handed out again.
     """
 
     def __init__(
@@ -73,6 +71,7 @@ class Sampler:
         self._named = self._settings
         self.state = resuming.first_state(self._settings)
         """Plain values only. A join loads it in place, settings included."""
+        self.order = Order(self.state)
         self.lease: Lease | None = None
         """This worker's, under DiLoCo. Its batches then come from there, whatever its rank."""
         self.reads = 0
@@ -89,13 +88,14 @@ class Sampler:
         self._name_replaced()
         inner_step = self._asked_for(inner_step)
         if self.lease:
-            return self._indices(case) if (case := self.lease.case(inner_step)) else Batch()
+            return self._indices(self.lease.batch(inner_step))
         if not 0 <= rank < size:
             raise ValueError(f"There is no rank {rank} among {size} workers.")
         if not 0 <= inner_step < self.state["inner_steps"]:
             raise ValueError(f"A step has {self.state['inner_steps']} batches, not {inner_step}.")
-        case = self._case(self._ready(size), self._turn(rank, size) + inner_step)
-        return self._indices(case) if case and not self._barring()(case) else Batch()
+        dealt = Lease(spans=tuple(spans.numbered(self._deal(self.open_pool(), size), 0)))
+        first = self._turn(rank, size) * self.state["inner_steps"]
+        return self._indices(dealt.batch(first + inner_step))
 
     @staticmethod
     def put_back(
@@ -105,7 +105,7 @@ class Sampler:
 
         `faulty` blames the batch, and `samples` only those of its indices. Notes can be joined.
         """
-        return blame.encode_note(inner_step, faulty or len(samples) > 0, samples)
+        return batch_notes.encode_note(inner_step, faulty or len(samples) > 0, samples)
 
     def advance(self, update: Update, *, applied: bool = True) -> int:
         """Call it once for each update, in `apply`, with `applied=False` if that skipped it.
@@ -113,10 +113,21 @@ class Sampler:
         Gives the number of overflows that it now knows to have been a bad batch's doing.
         """
         self._require_length(self.state)
-        shares = self._deal(update.size)
-        free = {case["start"] for case in self._withdraw([*itertools.chain(*shares)])}
-        dealt = [{at: c for at, c in enumerate(each) if c["start"] in free} for each in shares]
-        return self.account(update, dealt, applied=applied)
+        pool, size, count = self.open_pool(), update.size, self.state["inner_steps"]
+        dealt = list(spans.divided(self._deal(pool, size), [count] * size))
+        shares = {rank: dealt[self._turn(rank, size)] for rank in range(size)}
+        settlement, used = self.settlement(pool, update), set(update.ranks)
+        for rank, name, failure in sorted(_outcomes(update, applied)):
+            share = list(spans.numbered(shares.pop(rank, ()), 0))
+            notes = batch_notes.decode_notes(update.notes.get(rank, b""))
+            settlement.tried(name, share, notes, failure, spans.total(share) > 1 or rank in used)
+        for name, rank in update.absent.items():
+            settlement.unheard(name, shares.pop(rank, ()))
+        for share in shares.values():  # Their gradients were left out for their workers' faults.
+            pool.put(share)
+        settlement.finish(update.absent)
+        pool.commit()
+        return settlement.overflows
 
     def forecast(self, rank: int, size: int, inner_step: int | None = None) -> Iterator[Batch]:
         """For prefetching: this batch and the next ones, if nobody comes, goes or misses a step."""
@@ -128,15 +139,21 @@ class Sampler:
 
     @property
     def done(self) -> bool:
-        """Every epoch is complete."""
-        shown = self._shown()
-        return not shown._exists(shown.first_open())
+        """Every epoch is complete, but for the samples that are `owed` to a lone worker."""
+        state = self._shown().state
+        return self.epoch == state["epochs"] and not state["retrying"]
 
     @property
     def epoch(self) -> int:
         """How many epochs are complete."""
         shown = self._shown()
-        return int(shown.state["epochs"] if shown.done else shown.first_open() // self.length)
+        epoch, epochs = shown.first_open() // self.length, shown.state["epochs"]
+        return epoch if epochs is None else min(epoch, int(epochs))
+
+    @property
+    def owed(self) -> int:
+        """How many samples were kept from the last worker, and wait until it has company."""
+        return int(self._shown().state["owed"])
 
     @property
     def skipped(self) -> int:
@@ -144,7 +161,7 @@ class Sampler:
         return int(self._shown().state["skipped"])
 
     def state_dict(self) -> dict[str, Any]:
-        return copy.deepcopy({**self.state, "returned": packed(self.state["returned"])})
+        return resuming.copied(self.state)
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         self._require_length(state_dict)
@@ -163,328 +180,62 @@ class Sampler:
         shown = self.shown
         return shown[1] if shown and shown[0] == threading.get_ident() else self
 
-    # Dealing. A `Lender` uses the first five.
+    # Dealing. A `Lender` uses the first two.
 
-    def draw(self, count: int, size: int, risky: int) -> list[Case]:
-        """Takes out up to so many of the next batches, which `account` must be given later.
+    def open_pool(self) -> Pool:
+        return Pool(self.state, self.order)
 
-        At most `risky` of them have lost a worker.
-        """
-        drawn, end = list[Case](), self.state["next"] + self.length
-        while len(drawn) < count and self.state["next"] <= end:  # Some may have been barred.
-            ready = [case for case in self._ready(size, drawn) if not blame.held_size(case)]
-            left = risky - sum(case["lost"] > 0 for case in drawn)
-            extra = {case["start"] for case in [each for each in ready if each["lost"]][left:]}
-            ready = [case for case in ready if case["start"] not in extra]
-            cases = list(filter(None, (self._case(ready, at) for at in range(count - len(drawn)))))
-            if not cases:
-                break
-            drawn += self._withdraw(cases, drawn)
-        return drawn
-
-    def draw_held(self, size: int, takes: Callable[[Case, bool], bool]) -> None:
-        """Takes out each held batch that is wanted. `takes` is also told if it is pressing."""
-        if any(map(blame.held_size, self.state["returned"])):
-            held = filter(blame.held_size, self._ready(size))
-            self._withdraw([case for case in held if takes(case, self._is_pressing(case))])
-
-    def account(
-        self,
-        update: Update,
-        shares: Sequence[Mapping[int, Case]],
-        untouched: Iterable[Case] = (),
-        applied: bool = True,
-        hung: Collection[str] = (),
-        leased: Sequence[Case] = (),
-    ) -> int:
-        """For each rank's share, by inner step, takes back what was not used. Like `advance`.
-
-        A batch that is `leased` again may still be blamed for the death of its earlier holder.
-        """
-        state, outcomes, overflows = self.state, _outcomes(update, applied), 0
-        cases = {case["start"]: case for case in (*state["returned"], *untouched)}
-        for rank, share in enumerate(shares):
-            for case, convicting in self._unused(update, rank, share, outcomes.get(rank)):
-                rest = self._convict(case, convicting) if convicting else [case]
-                overflows = overflows if rest else max(overflows, case["doubts"])
-                cases |= {each["start"]: each for each in rest}
-        self._settle(cases, update, sum(map(len, shares)), hung, leased)
-        state["steps"] += 1
-        return overflows
+    def settlement(self, pool: Pool, update: Update) -> Settlement:
+        return Settlement(pool, update, bool(self.length % self.state["batch_size"]))
 
     def first_open(self) -> int:
-        """The first position that has yet to be used."""
-        state = self.state
-        if state["open"] is not None:
-            return int(state["open"])
-        return int(state["returned"][0]["start"] if state["returned"] else state["next"])
+        """The first position that has yet to be used, and is not merely owed."""
+        state = self.state.copy()  # Another thread may be advancing it.
+        return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
 
-    def is_empty(self, case: Case) -> bool:
-        """Whether all of its samples have been given up."""
-        return bool(self._left_out(case)) and not self._indices(case)
+    def returned(self) -> list[Span]:
+        """The batches that were handed out and are back, but for those that are owed."""
+        found = map(spans.from_text, (*self.state["returned"], *self.state["quarantine"]))
+        return [span for span in found if not span.record.owed]
 
-    def _withdraw(self, dealt: Sequence[Case], drawn: Sequence[Case] = ()) -> list[Case]:
-        """Those that are barred stay behind."""
-        state, is_barred = self.state, self._barring(drawn)
-        free = {c["start"]: c for c in dealt if not is_barred(c)}
-        kept = {c["start"]: c for c in (*state["returned"], *dealt) if c["start"] not in free}
-        state["returned"] = [kept[start] for start in sorted(kept)]
-        state["next"] = max([state["next"], *(case["stop"] for case in dealt)])
-        return list(free.values())
-
-    def _deal(self, size: int) -> list[list[Case]]:
-        """Each rank's share."""
-        ready, count = self._ready(size), self.state["inner_steps"]
-        turns = (self._turn(rank, size) for rank in range(size))
-        shares = ((self._case(ready, at) for at in range(turn, turn + count)) for turn in turns)
-        return [list(filter(None, share)) for share in shares]
+    def _deal(self, pool: Pool, size: int) -> list[Span]:
+        """Takes out one step's batches: those that are ready again, and then fresh ones."""
+        pool.set_size(size)
+        # A voter that leaves is absent for some steps before the record that says why. The only
+        # worker that is present must not get a batch that may just have ended the other.
+        ready = pool.take_ready(wary=size - len(pool.health.absent) == 1)
+        wanted = size * self.state["inner_steps"]
+        retries, waiting = wanted, spans.total(ready)
+        if (
+            waiting <= _MOST_STEPS_WAITING * wanted
+            and pool.has_fresh
+            and pool.health.all_look_broken()
+        ):
+            # They may only have had bad batches. Fresh ones show whether that is so.
+            retries = (wanted + pool.step % 2) // 2 if size == 1 else wanted // 2
+        dealt, left = spans.divided(ready, (retries, waiting))
+        pool.put(left)
+        return dealt + pool.take(wanted - spans.total(dealt))
 
     def _turn(self, rank: int, size: int) -> int:
-        """Where its share begins. The deal turns, or a slow rank would get its own for ever."""
-        return int((rank + self.state["steps"]) % size * self.state["inner_steps"])
-
-    def _ready(self, size: int, drawn: Sequence[Case] = ()) -> list[Case]:
-        record, step, is_barred = self.state["record"], self.state["steps"], self._barring(drawn)
-        leased = self.state["open"] is not None  # A lease is kept until its worker has gone.
-        batches = self.state["inner_steps"] if leased else 1
-        ready = [
-            case
-            for case in self.state["returned"]
-            if self._exists(case["start"])
-            and not blame.waits(record, case, step, size, self._is_pressing(case), batches)
-            and (leased or not blame.awaits_farewell(record, case, size))
-            and not is_barred(case)
-            and not (case["raised"] and self._is_lent_in_another_epoch(case, drawn))
-        ]
-        return self._with_one_half(ready, drawn)
-
-    def _is_lent_in_another_epoch(self, case: Case, drawn: Sequence[Case]) -> bool:
-        """Whether any of its samples is. The two batches could end two workers at once."""
-        leased = (each for entry in self.state["leases"].values() for each in Lease.of(entry).cases)
-        return self._recurs(case, itertools.chain(drawn, leased))
-
-    def _recurs(self, case: Case, among: Iterable[Case]) -> bool:
-        """Whether any of those is another epoch's, and has one of its samples."""
-        epoch, samples = case["start"] // self.length, set(self._indices(case))
-        others = (each for each in among if each["start"] // self.length != epoch)
-        return any(not samples.isdisjoint(self._indices(each)) for each in others)
-
-    def _with_one_half(self, ready: list[Case], drawn: Sequence[Case]) -> list[Case]:
-        """Halves that were tried at once could end every worker that is left."""
-        if not (halves := list(filter(blame.is_deadly_half, ready))):
-            return ready
-        leased = (case for each in self.state["leases"].values() for case in Lease.of(each).cases)
-        missed = (case for case in self.state["returned"] if case["missing"])
-        is_out = any(map(blame.is_deadly_half, itertools.chain(drawn, leased, missed)))
-        return [case for case in ready if case not in halves[not is_out :]]
-
-    def _case(self, ready: Sequence[Case], number: int) -> Case | None:
-        """The batches of a step are those that are `ready` again, and then fresh ones."""
-        if number < len(ready):
-            return ready[number]
-        number, size = number - len(ready), self.state["batch_size"]
-        epoch, place = divmod(self.state["next"], self.length)
-        if number >= (left := -(-(self.length - place) // size)):
-            later, number = divmod(number - left, -(-self.length // size))
-            epoch, place = epoch + 1 + later, 0
-        start = epoch * self.length + place + number * size
-        stop = min(start + size, (epoch + 1) * self.length)
-        return blame.new_case(start, stop) if self._exists(start) else None
+        """Which share is this rank's. The deal turns, or a slow rank would get its own for ever."""
+        return int((rank + self.state["steps"]) % size)
 
     def _play(self, rank: int, size: int, inner_step: int) -> Iterator[Batch]:
-        state = self.state
         while indices := self.batch(rank, size, inner_step):
             yield indices
-            inner_step = (inner_step + 1) % state["inner_steps"]
+            inner_step = (inner_step + 1) % self.state["inner_steps"]
             if not inner_step:
-                dealt = {c["start"]: c["stop"] for share in self._deal(size) for c in share}
-                state["returned"] = [c for c in state["returned"] if c["start"] not in dealt]
-                state["next"] = max(state["next"], *dealt.values())
-                state["steps"] += 1
+                self._deal(pool := self.open_pool(), size)
+                pool.step += 1
+                pool.commit()
 
-    def _left_out(self, case: Case) -> set[int]:
-        return {*case["without"], *Bans(self.state).at(case["start"])}
-
-    def _indices(self, case: Case) -> Batch:
-        left_out = self._left_out(case)
-        batch = Batch(index for index in self._order(case) if index not in left_out)
-        batch.epoch = case["start"] // self.length
-        batch.seed = self._seed(case)
-        return batch
-
-    def _seed(self, case: Case) -> int:
-        return xxhash.xxh32_intdigest(f"{self.state['seed']} {case['start']}".encode())
-
-    def _order(self, case: Case) -> Sequence[int]:
-        state, (epoch, start) = self.state, divmod(case["start"], self.length)
-        earlier = (order for end, *order in state["orders"] if epoch < end)
-        shuffle, seed = next(earlier, (state["shuffle"], state["seed"]))
-        stop = start + case["stop"] - case["start"]
-        return (
-            shuffled(start, stop, self.length, f"{seed} {epoch}") if shuffle else range(start, stop)
-        )
-
-    def _exists(self, position: int) -> bool:
-        return self.state["epochs"] is None or position < self.state["epochs"] * self.length
-
-    def _barring(self, drawn: Sequence[Case] = ()) -> Callable[[Case], bool]:
-        """Tells the batches that have a sample of an earlier epoch's that may be killing workers.
-
-        Those would cost more workers before the verdict. A batch on which one has raised an
-        exception bars them while it is lent too.
-        """
-        suspects = list(filter(blame.is_suspect, self.state["returned"]))
-        lent = itertools.chain(drawn, *(each["batches"] for each in self.state["leases"].values()))
-        suspects += (case for case in lent if not isinstance(case, list) and case["raised"])
-
-        @functools.cache
-        def samples_before(epoch: int) -> set[int]:
-            earlier = (case for case in suspects if case["start"] < epoch * self.length)
-            return {index for case in earlier for index in self._indices(case)}
-
-        def is_barred(case: Case) -> bool:
-            samples = samples_before(case["start"] // self.length) if suspects else None
-            return bool(samples and not samples.isdisjoint(self._indices(case)))
-
-        return is_barred
-
-    def _is_pressing(self, case: Case) -> bool:
-        return bool(case["start"] // self.length < self.state["next"] // self.length)
-
-    # Batches that were not used.
-
-    def _unused(
-        self, update: Update, rank: int, share: Mapping[int, Case], outcome: _Outcome | None
-    ) -> Iterator[tuple[Case, Note | None]]:
-        """Those of one share, each with the note that convicts it, if one does."""
-        record, step = self.state["record"], self.state["steps"]
-        if outcome is None or outcome.absent:
-            for case in share.values():
-                if outcome:
-                    blame.note_absence(record, case, outcome.name, step)
-                yield case, None
-            return
-        notes, used, failed = blame.decode_notes(update.notes.get(rank, b"")), [], []
-        for inner_step, case in share.items():
-            if (note := notes.get(inner_step, outcome.failure)) and self._indices(case):
-                failed.append((case, note))
-            else:
-                used.append(case)
-                self.count_banned(case)
-                # A batch from before the trial must still be counted without them.
-                if self.state["spared"] and Bans(self.state).on_trial(self.first_open()):
-                    Bans(self.state).acquit(self._on_trial(case))
-        blame.note_share(record, outcome.name, used, [case for case, _ in failed])
-        for case, note in failed:
-            convicted = blame.note_failure(record, case, outcome.name, note, update.size)
-            if note is outcome.failure and (len(share) > 1 or rank in update.ranks):
-                blame.scatter(case, step)
-            yield case, note if convicted else None
-
-    def _settle(
-        self,
-        cases: dict[int, Case],
-        update: Update,
-        dealt: int,
-        hung: Collection[str],
-        leased: Sequence[Case],
-    ) -> None:
-        """Keeps the batches that are still out, unless workers have been dying on them."""
-        state, record = self.state, self.state["record"]
-        terms = update, state["steps"], dealt, hung, self._seed
-        awaited = (case for case in leased if case["missing"])
-        for case in (hit := blame.note_departures(record, [*cases.values(), *awaited], *terms)):
-            tried = Bans(state).tried(case["start"])
-            if again := tried and sorted(tried.intersection(self._order(case))):
-                log.warning("Another worker died on these samples, so they stay out: %s", again)
-                Bans(state).ban(again)
-        for case in list(cases.values()):
-            cases |= {half["start"]: half for half in self._halves_to_try(case, case in hit)}
-        fatal = [cases.pop(at) for at in sorted(cases) if self._is_fatal(cases[at], update, leased)]
-        for case in fatal:
-            self._ban(case)
-        blame.note_fatal(record, fatal)
-        state["returned"] = [cases[at] for at in sorted(cases)]
-        Bans(state).note_company(update.size - len({*update.absent, *update.departed}))
-
-    def _convict(self, case: Case, note: Note) -> list[Case]:
-        """Gives up as little of it as it can, and gives what is to be tried again."""
-        indices = self._indices(case)
-        named = [index for index in indices if index in note.samples]
-        where = " and ".join(case["workers"])
-        if 0 < len(named) < len(indices):
-            self._skip(named, f"which failed on {where}")
-            return [
-                {**blame.new_case(case["start"], case["stop"]), "without": case["without"] + named}
-            ]
-        # A program whose batches are all full may rely on that, and would crash on a half.
-        if not named and self.length % self.state["batch_size"] and (halves := self._halves(case)):
-            return halves
-        self._skip(indices, f"whose batch failed on {where}")
-        self.count_banned(case)
-        return []
-
-    def _halves(self, case: Case) -> list[Case]:
-        start, stop = case["start"], case["stop"]
-        middle = (start + stop) // 2
-        if middle - start < _LEAST_HALF:
-            return []
-        return [blame.part_of(case, start, middle), blame.part_of(case, middle, stop)]
-
-    def _halves_to_try(self, case: Case, hit: bool) -> list[Case]:
-        """A batch that is too large for the memory may fit in halves.
-
-        A program may need full batches, though. Two preemptions often hit the same one of a long
-        lease, so that is cut only in place of a verdict, and its halves get one try each.
-        """
-        convicted = blame.is_convicted(self.state["record"], case)
-        if self.state["open"] is None or case["among"] == 1:
-            return self._halves(case) if hit and case["lost"] > 1 and not convicted else []
-        halves = self._halves(case) if convicted and not case["half"] else []
-        return [{**half, "reprieved_at": case["lost"]} for half in halves]
-
-    def _is_fatal(self, case: Case, update: Update, leased: Sequence[Case]) -> bool:
-        """A verdict cannot wait for company if the last worker holds one of its samples already."""
-        state, size = self.state, update.size
-        if case["raised"] and size - len(update.departed) == 1 and self._recurs(case, leased):
-            return True
-        return blame.is_fatal(state["record"], case, state["steps"], size, self._is_pressing(case))
-
-    def _ban(self, case: Case) -> None:
-        """For the later epochs too, or it would cost as many workers in each."""
-        indices, bans = self._indices(case), Bans(self.state)
-        convicted = blame.is_convicted(self.state["record"], case)
-        until = "for the rest of the run" + ("" if convicted else " unless a worker joins")
-        self.count_banned(case)
-        self._skip(indices, f"{until}, since {case['lost']} workers died on them")
-        (bans.ban if convicted else bans.spare)(indices)
-
-    def spare_lent(self, cases: Iterable[Case]) -> None:
-        """Empties those of the last worker's batches on which another has raised an exception.
-
-        They were lent while it had company. Their samples are counted when they are reported.
-        """
-        for case in cases:
-            if case["raised"] and (indices := self._indices(case)):
-                log.warning("The last worker leaves out samples that ended another: %s", indices)
-                Bans(self.state).spare(indices)
-
-    def _on_trial(self, case: Case) -> list[int]:
-        tried = Bans(self.state).on_trial(case["start"])
-        return sorted(tried.intersection(self._indices(case))) if tried else []
-
-    def banned_in(self, case: Case) -> list[int]:
-        """Those of its samples that it leaves out, and that have yet to be counted as skipped."""
-        banned = self._left_out(case).difference(case["without"])
-        return sorted(banned.intersection(self._order(case))) if banned else []
-
-    def count_banned(self, case: Case) -> None:
-        self.state["skipped"] += len(self.banned_in(case))
-
-    def _skip(self, indices: list[int], why: str) -> None:
-        if indices:
-            self.state["skipped"] += len(indices)
-            log.warning("Skipped %d samples, %s: %s", len(indices), why, indices)
+    def _indices(self, batch: Span | None) -> Batch:
+        if not batch:
+            return Batch()
+        indices = Batch(self.order.samples(batch))
+        indices.epoch, indices.seed = batch.start // self.length, self.order.seed(batch)
+        return indices
 
     def _name_replaced(self) -> None:
         """A join has loaded the run's settings over this worker's."""
@@ -503,23 +254,12 @@ class Sampler:
             )
 
 
-class _Outcome(NamedTuple):
-    """What became of one worker's gradient."""
-
-    name: str
-    failure: Note | None = None
-    """Why it was not used. It stands for each batch that has no note of its own."""
-    absent: bool = False
-
-
-def _outcomes(update: Update, applied: bool) -> dict[int, _Outcome]:
-    """By rank. None is there for a gradient that was left out for its worker's own fault."""
-    found = {rank: _Outcome(name, absent=True) for name, rank in update.absent.items()}
+def _outcomes(update: Update, applied: bool) -> Iterator[tuple[int, str, Note | None]]:
+    """Each rank that gave a gradient, its name, and why that was not used, if it was not."""
     for rank, name in zip(update.ranks, update.contributors, strict=False):
-        found[rank] = _Outcome(name, None if applied else Note(faulty=False))
+        yield rank, name, None if applied else Note(faulty=False)
     for rank, name in zip(update.nonfinite_ranks, update.nonfinite, strict=True):
-        found[rank] = _Outcome(name, Note(faulty=name not in update.declared))
-    return found
+        yield rank, name, Note(faulty=name not in update.declared)
 
 
 def _whole(name: str, value: int, least: int = 1) -> int:

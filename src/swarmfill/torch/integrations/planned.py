@@ -17,9 +17,10 @@ from swarmfill.torch import stepping, tensors
 from swarmfill.torch.integrations.hooked import choose
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.replica import Replica
-from swarmfill.worker import api, blame
+from swarmfill.worker import api, batch_notes
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
+from swarmfill.worker.shuffle import Order
 
 _IDLE, _STOP, _TOLD, _HOOKED = b"\2i", b"\2s", b"\2t", b"\2h"
 """How a note begins: its worker had no batch, ends the run, or tells a tally or hooks' state."""
@@ -45,10 +46,7 @@ class TrimmedSampler(Sampler):
 
     def __init__(self, dropped: int, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
-        self._kept = self.length - dropped
-
-    def _order(self, case: blame.Case) -> Sequence[int]:
-        return super()._order(case)[: max(self._kept - case["start"] % self.length, 0)]
+        self.order = Order(self.state, dropped)
 
 
 class PlannedReplica(Replica):
@@ -124,7 +122,7 @@ class PlannedReplica(Replica):
             epoch, rest = divmod(position, self.sampler.length)
             return epoch * kept + min(rest, kept)
 
-        out = sum(before(case["stop"]) - before(case["start"]) for case in state["returned"])
+        out = sum(before(each.stop) - before(each.start) for each in self.sampler.returned())
         return Fraction(before(state["next"]) - out, kept)
 
     @property
@@ -225,7 +223,7 @@ class PlannedReplica(Replica):
             self._sits_out = False
 
     def send(self, core: api.Worker, gradient: Any, weight: float) -> Commit:
-        if gradient is not None and not blame.decode_notes(self.note):
+        if gradient is not None and not batch_notes.decode_notes(self.note):
             head = _IDLE if self._sits_out else b""
             for kind, told in ((_TOLD, self.telling), (_HOOKED, self.telling_hooked)):
                 if told:
@@ -302,7 +300,7 @@ def _leader_of(update: Update) -> str:
     idle = {
         name
         for name, rank in zip(update.contributors, update.ranks, strict=False)
-        if (note := update.notes.get(rank, b"")).startswith(_IDLE) or blame.decode_notes(note)
+        if (note := update.notes.get(rank, b"")).startswith(_IDLE) or batch_notes.decode_notes(note)
     }
     working = set(update.contributors) - idle
     return min(working or update.nonfinite or update.absent or idle, default="")

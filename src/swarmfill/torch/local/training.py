@@ -213,8 +213,11 @@ class LocalTraining(Training, Generic[D]):
 
         A bad batch is tried many times, which must not cost the loss scale a halving each.
         """
-        inner, case = self._inner, self._borrower.in_hand
-        overflows, retried = may_be_overflow(inner.scaler, loss), bool(case and case["workers"])
+        inner, batch = self._inner, self._borrower.in_hand
+        overflows, retried = (
+            may_be_overflow(inner.scaler, loss),
+            bool(batch and batch.record.workers),
+        )
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
         if not (used := inner.step(self._step, core.name, idle, backs_off, muted)):
             self.put_back(core, faulty=not overflows)

@@ -17,6 +17,8 @@ from swarmfill.worker.sampler import Sampler
 
 log = logging.getLogger(__name__)
 
+_Sent = tuple[dict[str, Any], Lease | None, int]
+
 
 class Feed:
     """The samplers of the other ranks mirror rank 0's."""
@@ -67,13 +69,9 @@ class Feed:
     def hand_out(self) -> None:
         if sampler := self._sampler:
             # One call copies it all, so no other thread runs in between.
-            state = msgspec.msgpack.encode(
-                {**sampler.state, "leases": {}, "owed": {}, "partial": []}
-            )
-            lease = sampler.lease and sampler.lease.entry()
-            if (
-                packed := msgspec.msgpack.encode([msgspec.Raw(state), lease, sampler.in_hand])
-            ) != self._sent:
+            state = {**sampler.state, "leases": {}}
+            packed = msgspec.msgpack.encode([state, sampler.lease, sampler.in_hand])
+            if packed != self._sent:
                 self._take(packed)
                 self._sent = packed
 
@@ -90,9 +88,9 @@ class Feed:
 
     def _take_state(self, packed: bytes) -> None:
         assert self._mirror
-        state, lease, self._mirror.in_hand = msgspec.msgpack.decode(packed)
+        state, lease, self._mirror.in_hand = msgspec.msgpack.decode(packed, type=_Sent)
         self._mirror.state.update(state)
-        self._mirror.lease = lease and Lease.of(lease)
+        self._mirror.lease = lease
 
     def _load_own(self, rank: int, size: int, inner_step: int) -> list[int] | None:
         self.batch = self.loader.load(rank, size, inner_step)

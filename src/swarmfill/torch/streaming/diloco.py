@@ -36,7 +36,7 @@ from swarmfill.torch.streaming.live import Live
 from swarmfill.torch.streaming.rule import Rule
 from swarmfill.torch.streaming.synced import Synced
 from swarmfill.torch.streaming.syncer import News, Syncer, Work
-from swarmfill.worker import api, blame
+from swarmfill.worker import api, quarantine
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
@@ -244,10 +244,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         if syncer.lease and not self._borrower.holds(syncer.lease):
             return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
         idle = all(param.grad is None for param in inner.params.values())
-        case = self._borrower.in_hand
-        carried = syncer.carried.get(case["start"], 0) if case else 0
+        batch = self._borrower.in_hand
+        carried = batch.mask if batch else 0
         if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
-            step = Work(1, weight, int(not idle), blame.held_size(case))
+            step = Work(1, weight, int(not idle), quarantine.held_size(batch))
             for part, work in enumerate(self._work):
                 self._work[part] = work if carried >> part & 1 else work.plus(step)
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)

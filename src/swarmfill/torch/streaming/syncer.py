@@ -27,7 +27,7 @@ from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.streaming.pace import Pace
 from swarmfill.torch.streaming.synced import Offer, Synced
-from swarmfill.worker import api, blame
+from swarmfill.worker import api, quarantine
 from swarmfill.worker.leases import Lease
 
 FLUSH_S = 30.0
@@ -98,8 +98,6 @@ class Syncer(Delegate):
         super().__init__(core, settle)
         self._synced, self._schedule, self._read_hand = synced, schedule, hand
         self.lease: Lease | None = None
-        self.carried: dict[int, int] = {}
-        """See `Hand`."""
         self._void: int | None = None
         self._ruined = False
         self._history = History(core.step)
@@ -246,7 +244,7 @@ class Syncer(Delegate):
             self._lagging = hand.lagging
             if hand.lease.number != self._void:
                 self._void, self._ruined = None, False
-            self.carried, self.lease = hand.carried, hand.lease if self._void is None else Lease()
+            self.lease = hand.lease if self._void is None else Lease()
 
     def _forget(self) -> None:
         self._staged.clear()
@@ -275,10 +273,10 @@ class Syncer(Delegate):
             step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
             report = self._header.report
             lease = self.lease or Lease()
-            case = lease.case(report.reached if leased else lease.first)
-            hung = self._pace.hangs(now) and self._pace.busy_s(now) > blame.patience_s(case)
+            batch = lease.batch(report.reached if leased else lease.first)
+            hung = self._pace.hangs(now) and self._pace.busy_s(now) > quarantine.patience_s(batch)
             header = self._header._replace(
-                report=report._replace(stuck_on=case["start"] if case and hung else -1),
+                report=report._replace(stuck_on=batch.start if batch and hung else -1),
                 lagging=self._lagging,
                 step_s=step_s,
                 left_s=left_s,

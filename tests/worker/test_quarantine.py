@@ -1,8 +1,10 @@
 """What a worker's going says against the batches that it held."""
 
+import itertools
 import random
 import struct
 import sys
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,9 +13,9 @@ import swarmfill
 from swarmfill import Sampler, Update
 from swarmfill.group.events import IN_ORDER
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import sampler as sampler_module
+from swarmfill.worker import shuffle, spans
 from swarmfill.worker.lending import Lender, Report
-from tests.worker.test_sampler import pulled
+from tests.worker.test_sampler import pulled, update
 from tests.worker.test_sampler_faults import restored
 
 
@@ -35,7 +37,7 @@ class Leases:
         for name in staying:
             self.hung |= {name} if hangs(self.in_hand(name)) else set()
             lease = self.lender.lease(name)
-            count = min(len(lease.cases), self.pace) * (name not in self.hung)
+            count = min(len(lease.batches), self.pace) * (name not in self.hung)
             reports[name] = Report(lease.number, lease.first + count)
         said = {name: each for name, each in going.items() if each is not None}
         ranks = {"ranks": tuple(range(len(staying))), "size": len(self.names)}
@@ -43,6 +45,10 @@ class Leases:
         self.names = staying
         self.lender.settle(update, reports, ending=self.hung, hung=self.hung)
         self.lender.lend(update, set(staying) - self.hung, self.held, self.held)
+
+
+def unused(group):
+    return group.sampler.skipped + group.sampler.owed
 
 
 @pytest.mark.parametrize("farewell", [IN_ORDER, None], ids=["in order", "killed"])
@@ -53,7 +59,7 @@ def test_workers_that_go_by_chance_cost_no_sample_of_their_leases(farewell):
         goings = {20: "e", second: "d", second + dice.randrange(33, 50): "c"}
         for step in range(200):
             group.play({goings[step]: farewell} if step in goings else None)
-        assert group.sampler.skipped == 0, seed
+        assert not unused(group), seed
 
 
 def test_a_leave_in_good_order_holds_no_batch_back():
@@ -69,14 +75,14 @@ def test_batches_that_wait_leave_no_lease_short():
     group = Leases(Sampler(25_600, 64, epochs=8, inner_steps=20), "abcd", held=20, pace=20)
     for step in range(30):
         group.play({5: {"d": None}, 6: {"c": None}}.get(step))
-        assert {len(group.lender.lease(name).cases) for name in group.names} == {20}, step
+        assert {len(group.lender.lease(name).batches) for name in group.names} == {20}, step
 
 
 def test_a_sample_that_hangs_its_trainers_is_held_back_for_as_long_as_they_hang():
     group = Leases(Sampler(2000, 4, shuffle=False), "abcdef")
     for _ in range(3000):
         group.play(hangs=lambda batch: 1234 in batch)
-    assert len(group.hung) == 2 and len(group.sampler.state["returned"]) == 1
+    assert len(group.hung) == 2 and len(group.sampler.returned()) == 1
     for _ in range(300):
         group.play(dict.fromkeys(group.hung & {*group.names}), lambda batch: 1234 in batch)
     assert (len(group.hung), group.sampler.done, group.sampler.skipped) == (3, True, 2)
@@ -93,7 +99,7 @@ def test_the_last_worker_is_spared_a_batch_that_has_cost_the_other(raises):
         group.play()
     for _ in range(40):
         group.play()
-    assert group.sampler.done and group.sampler.skipped == 4 * raises
+    assert group.sampler.done and (group.sampler.skipped, group.sampler.owed) == (0, 4 * raises)
 
 
 def test_an_exception_speaks_only_against_the_batch_in_hand():
@@ -101,12 +107,12 @@ def test_an_exception_speaks_only_against_the_batch_in_hand():
     group.play()
     start = (batch := group.in_hand("c"))[0]
     group.play({"c": batch.seed})
-    assert [case["start"] for case in group.sampler.state["returned"] if case["lost"]] == [start]
+    assert [each.start for each in group.sampler.returned() if each.record.lost] == [start]
 
 
 def test_one_death_makes_no_batchs_samples_be_worked_out(monkeypatch):
     sampler, names = Sampler(10**9, 32, inner_steps=5), list("abcd")
-    monkeypatch.setattr(sampler_module, "shuffled", None)
+    monkeypatch.setattr(shuffle, "shuffled", None)
     for step in range(5):
         dead = {names.pop(): 3} if step == 1 else {}
         ranks = {"ranks": tuple(range(len(names))), "size": len(names) + len(dead)}
@@ -135,20 +141,6 @@ def test_a_joiner_is_told_once_of_each_setting_that_the_runs_replaces(caplog):
     joiner.load_state_dict(pulled(Sampler(100, 32)).state)
     assert len(joiner.batch(0, 1)) == len(joiner.batch(0, 1)) == 32
     assert caplog.text.count("batch_size = 2, and takes on the run's 32") == 1
-
-
-def test_a_suspect_that_028297a_saved_is_still_one():
-    group = Leases(Sampler(400, 4), "abc")
-    group.play()
-    group.play({"c": None})
-    saved = group.sampler.state_dict()
-    for case in saved["returned"]:
-        del case["among"], case["raised"]
-    group = Leases(restored(saved, Sampler(400, 4)), "ab")
-    assert sum(case["lost"] for case in group.sampler.state["returned"]) == 15
-    for step in range(100):
-        group.play({"b": IN_ORDER} if step == 50 else None)
-    assert group.sampler.done
 
 
 def exit_after_an_error():
@@ -207,7 +199,7 @@ def after_a_batch_was_spared(seed):
     group.play()
     batch = group.in_hand("b")
     group.play({"b": batch.seed})
-    while not group.sampler.skipped:
+    while not group.sampler.owed:
         group.play()
     return group, batch
 
@@ -220,14 +212,13 @@ def test_a_batch_that_was_only_kept_from_the_last_worker_returns_with_company(se
         held = [group.in_hand(name) for name in group.names]
         used += [(each.epoch, index) for each in held for index in each if index in batch]
         group.play()
-    assert len(used) == len({*used}) == 6 * 4 - group.sampler.skipped
-    assert {*used} >= {(epoch, index) for epoch in range(2, 6) for index in batch}
-    assert not group.sampler.state["spared"]
+    assert sorted(used) == sorted((epoch, index) for epoch in range(6) for index in batch)
+    assert not unused(group)
 
 
 @pytest.mark.parametrize("seed", range(10))
 @pytest.mark.parametrize("stay", [3, 60, 10**6])
-def test_such_a_batch_never_costs_the_last_worker_and_at_most_one_other(seed, stay):
+def test_such_a_batch_never_costs_the_last_worker_and_three_in_all(seed, stay):
     (group, batch), deaths = after_a_batch_was_spared(seed), 0
     for step in range(700):
         if step % 100 == 0 and len(group.names) == 1:
@@ -237,24 +228,31 @@ def test_such_a_batch_never_costs_the_last_worker_and_at_most_one_other(seed, st
         leaving = dict.fromkeys(group.names[1:] if step % 100 == stay else (), IN_ORDER)
         group.play(dict.fromkeys(dying) or leaving)
         deaths += len(dying)
-    assert group.sampler.done and deaths <= 1
+    assert group.sampler.done and 1 + deaths <= 3
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_a_death_bans_no_spared_sample_that_its_batch_left_out(seed):
-    group, batch = after_a_batch_was_spared(seed)
+def test_the_last_worker_trains_on_all_but_the_owed_samples_and_a_restore_makes_up_for_those(seed):
+    group, seen = Leases(Sampler(400, 4, epochs=6, seed=seed), "ab", held=3), Counter()
 
-    def leaves_one_out():
-        cases = group.lender.lease("a").cases
-        return any({*batch} & {*group.sampler._order(case)} for case in cases[2:])
+    def finish():
+        while not group.sampler.done:
+            seen.update((b.epoch, i) for b in map(group.in_hand, group.names) for i in b)
+            epoch = group.sampler.epoch
+            group.play()
+            assert group.sampler.epoch >= epoch
 
-    while not leaves_one_out():
-        group.play()
-    group.names.append("c")
-    group.pace = 0  # So all that it holds was dealt while it was alone.
     group.play()
-    group.play({"a": None})
-    assert group.sampler.state["spared"] == sorted(batch)
+    batch = group.in_hand("b")
+    seen.update((0, index) for index in group.in_hand("a"))
+    group.play({"b": batch.seed})
+    finish()
+    everything = dict.fromkeys(itertools.product(range(6), range(400)), 1)
+    assert {index for _, index in everything.keys() - seen.keys()} == {*batch}
+    assert (group.sampler.owed, group.sampler.skipped, group.sampler.epoch) == (24, 0, 6)
+    group = Leases(restored(group.sampler.state, Sampler(400, 4, epochs=6, seed=seed)), "cd")
+    finish()
+    assert seen == everything and not unused(group)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -265,7 +263,7 @@ def test_two_preemptions_cut_no_batch_in_half(seed):
     for step in range(400):
         assert {len(group.in_hand(name)) for name in group.names} <= {0, 8}
         group.play({goings[step]: None} if step in goings else None)
-    assert group.sampler.done and not group.sampler.skipped
+    assert group.sampler.done and not unused(group)
 
 
 @pytest.mark.parametrize("size", [4, 5, 6, 9])
@@ -278,14 +276,14 @@ def test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches(size, he
         dying = {name: b for name, b in hands.items() if 9000 in b or 0 < len(b) < 8}
         assert len(dying) < len(hands)
         group.play({name: batch.seed if raises else None for name, batch in dying.items()})
-    assert group.sampler.done and 0 < group.sampler.skipped <= (8 if raises or held == 1 else 32)
+    assert group.sampler.done and 0 < unused(group) <= (8 if raises or held == 1 else 32)
 
 
 def beside_two_fatal_samples(gap, raises):
     """Five workers meet them so many batches apart. The last must not die."""
     group = Leases(Sampler(12_000, 8, shuffle=False), "abcde", held=1)
     outlasts(group, {800, 800 + 8 * gap}, raises)
-    assert group.sampler.skipped <= 16
+    assert unused(group) <= 16
 
 
 def outlasts(group, fatal, raises=True):
@@ -298,8 +296,12 @@ def outlasts(group, fatal, raises=True):
 
 
 def holders_of(group, evidence, least=1):
-    leases = {name: group.lender.lease(name).cases for name in group.names}
-    return {name for name, cases in leases.items() if any(c[evidence] >= least for c in cases)}
+    leases = {name: group.lender.lease(name).batches for name in group.names}
+    return {
+        name
+        for name, cases in leases.items()
+        if any(getattr(c.record, evidence) >= least for c in cases)
+    }
 
 
 def test_the_last_worker_leaves_out_a_batch_that_raised_and_was_lent_while_it_had_company():
@@ -311,7 +313,7 @@ def test_the_last_worker_leaves_out_a_batch_that_raised_and_was_lent_while_it_ha
         group.play()
     group.play(dict.fromkeys({*"ab"} - holders, IN_ORDER))
     outlasts(group, {batch[0]})
-    assert group.sampler.skipped == 4
+    assert (group.sampler.skipped, group.sampler.owed) == (0, 4)
 
 
 @pytest.mark.parametrize("gap", [1, 4, 8])
@@ -338,7 +340,7 @@ def test_a_batch_whose_samples_the_last_worker_does_not_hold_still_waits_for_com
     for step in range(300):
         group.names += ["c"] * (step == 20)
         group.play()
-    assert group.sampler.done and not group.sampler.skipped
+    assert group.sampler.done and not unused(group)
 
 
 @pytest.mark.parametrize("gap", [3, 10, 20, 40, 80])
@@ -351,7 +353,7 @@ def test_a_leased_batch_that_silently_takes_too_much_memory_is_trained_on_in_hal
     for _ in range(1500):
         hands = {name: group.in_hand(name) for name in group.names}
         group.play({name: None for name, b in hands.items() if 9000 in b and len(b) > 4})
-    assert group.sampler.done and not group.sampler.skipped
+    assert group.sampler.done and not unused(group)
 
 
 @pytest.mark.parametrize("broken", ["xxxxxx", "xyzxyz"])
@@ -367,7 +369,7 @@ def test_machines_that_crash_on_any_batch_cost_no_sample(broken):
     group.pace = 100
     for _ in range(60):
         group.play()
-    assert group.sampler.done and not group.sampler.skipped
+    assert group.sampler.done and not unused(group)
 
 
 def test_a_machine_that_goes_on_crashing_beside_one_other_costs_only_its_first_batch():
@@ -376,7 +378,7 @@ def test_a_machine_that_goes_on_crashing_beside_one_other_costs_only_its_first_b
         group.names += ["x"] * (step % 50 == 10 and step < 500)
         batch = group.in_hand("x")
         group.play({"x": batch.seed} if batch else None)
-    assert group.sampler.done and group.sampler.skipped <= 8
+    assert group.sampler.done and unused(group) <= 8
 
 
 @pytest.mark.parametrize("size", [3, 4, 5, 6, 8])
@@ -386,8 +388,8 @@ def test_a_sample_that_kills_silently_never_ends_the_last_worker(size, held, pac
     sampler = Sampler(8 * (place + 4 * size * held + 200), 8, shuffle=False, inner_steps=held)
     group = Leases(sampler, "abcdefgh"[:size], held, pace)
     while not sampler.done and group.step < 5000:
-        coming = {name: group.lender.lease(name).cases[:pace] for name in group.names}
-        dying = [n for n in coming if any(c["start"] <= 8 * place < c["stop"] for c in coming[n])]
+        coming = {name: group.lender.lease(name).batches[:pace] for name in group.names}
+        dying = [n for n in coming if any(c.start <= 8 * place < c.stop for c in coming[n])]
         assert dying != group.names
         group.play(dict.fromkeys(dying))
     assert sampler.done and size - len(group.names) <= 6
@@ -395,7 +397,6 @@ def test_a_sample_that_kills_silently_never_ends_the_last_worker(size, held, pac
 
 def test_a_broken_machine_costs_no_sample_before_any_other_is_proven():
     group = Leases(Sampler(8000, 8, inner_steps=100), "abc", held=100, pace=0)
-    group.sampler.state["record"]["dealt"] = 10_000  # As after a restore.
     for _ in range(6):
         group.names.append("x")
         group.play()
@@ -409,7 +410,7 @@ def test_the_leases_that_a_restore_takes_back_take_little_room():
     restored, joiner = Sampler(10**8, 8), Sampler(10**8, 8)
     restored.load_state_dict(restored.resumed(group.sampler.state_dict()))
     joiner.load_state_dict(sent := restored.state_dict())
-    assert len(restored.state["returned"]) == 20_000 and joiner.state == restored.state
+    assert spans.total(restored.returned()) == 20_000 and joiner.state == restored.state
     assert len(repr(sent)) < 20_000
 
 
@@ -433,18 +434,17 @@ def test_a_death_counts_although_its_batch_is_in_another_lease_by_then(held):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_a_spared_sample_that_stalls_before_it_kills_is_tried_only_once_more(seed):
-    group, batch = after_a_batch_was_spared(seed)
+def test_an_owed_sample_that_stalls_before_it_kills_costs_three_workers_in_all(seed):
+    (group, batch), deaths = after_a_batch_was_spared(seed), 1
     for name in "cdef":
         group.names += [name] * (len(group.names) == 1)
         while not group.sampler.done and len(group.names) == 2:
-            holder = next((n for n in group.names if batch[0] in group.in_hand(n)), None)
-            if holder:
+            if holder := next((n for n in group.names if batch[0] in group.in_hand(n)), None):
                 group.play(hangs=lambda each: batch[0] in each)
                 group.play({holder: None})
-                assert batch[0] in group.sampler.state["fatal"]
+                deaths += 1
             group.play()
-    assert batch[0] in group.sampler.state["fatal"]
+    assert batch[0] in group.sampler.state["fatal"] and deaths == 3
 
 
 def test_a_founders_own_batches_count_the_samples_that_they_left_out():
@@ -452,4 +452,92 @@ def test_a_founders_own_batches_count_the_samples_that_they_left_out():
     group.sampler.state["fatal"] = [1, 5, 30]
     group.play()
     group.lender.adopt("a", group.lender.lease("a").number, 3, ())
-    assert group.sampler.skipped == 2
+    for _ in range(200):
+        group.play()
+    assert group.sampler.done and group.sampler.skipped == 3
+
+
+def finished(group):
+    while not group.sampler.done:
+        group.play()
+    return group.sampler.skipped, group.sampler.owed
+
+
+def test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample():
+    group = Leases(Sampler(400, 4), "ab", held=1)
+    group.play()
+    group.play({"b": group.in_hand("b").seed})
+    for _ in range(200):
+        group.play()
+    assert (group.sampler.done, group.sampler.skipped, group.sampler.owed) == (True, 0, 4)
+    group.names.append("c")
+    group.play()
+    assert finished(group) == (0, 0)
+
+
+def test_exceptions_that_no_sample_caused_cost_the_last_of_four_workers_no_sample():
+    group = Leases(Sampler(400, 4), "abcd", held=1)
+    for name in "bcd":
+        group.play()
+        group.play({name: group.in_hand(name).seed})
+    for _ in range(200):
+        group.play()
+    assert (group.sampler.done, group.sampler.skipped, group.sampler.owed) == (True, 0, 12)
+    assert finished(Leases(restored(group.sampler.state, Sampler(400, 4)), "xy")) == (0, 0)
+
+
+def test_two_preemptions_in_a_group_of_three_cost_no_sample():
+    sampler, names, unlucky = Sampler(2000, 4, shuffle=False), ["a", "b", "c"], 1000
+    for step in range(1, 2000):
+        holders = [n for rank, n in enumerate(names) if unlucky in sampler.batch(rank, len(names))]
+        gone = {name: names.index(name) for name in holders if len(names) > 1}
+        ranks = tuple(rank for rank, name in enumerate(names) if name not in gone)
+        size, names = len(names), [name for name in names if name not in gone]
+        terms = {"ranks": ranks, "size": size, "absent": gone, "departed": tuple(gone)}
+        sampler.advance(Update(step, tuple(names), 1, b"", **terms))
+    assert (sampler.done, sampler.skipped, sampler.owed) == (True, 0, 4)
+    sampler, seen = restored(sampler.state, Sampler(2000, 4, shuffle=False)), []
+    while not sampler.done:
+        seen += sampler.batch(0, 2) + sampler.batch(1, 2)
+        sampler.advance(update(2, [0, 1]))
+    assert sorted(seen) == [1000, 1001, 1002, 1003]
+
+
+def test_two_samples_that_kill_silently_leave_a_state_from_which_the_run_can_be_finished():
+    """Their deaths look like preemptions, so the last worker tries them. It has a rescue file."""
+    settings, fatal = (12_000, 8), {800, 960}
+    group = Leases(Sampler(*settings, shuffle=False), "abcde", held=1)
+    while len(group.names) > 1:
+        group.play({name: None for name in group.names if fatal & {*group.in_hand(name)}})
+    rescued = restored(group.sampler.state_dict(), Sampler(*settings, shuffle=False))
+    outlasts(group := Leases(rescued, "vwxyz", held=1), fatal, raises=False)
+    assert unused(group) <= 16
+
+
+def test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company():
+    group = Leases(Sampler(4000, 4), "abcd", held=2)
+    group.play()
+    fatal = group.in_hand("d")[0]
+    while len(group.names) > 2:
+        group.play({name: None for name in group.names if fatal in group.in_hand(name)})
+    while not (holders := holders_of(group, "lost", 2)):
+        group.play()
+    group.play(dict.fromkeys({*group.names} - holders, IN_ORDER))
+    outlasts(group, {fatal}, raises=False)
+
+
+def test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipped():
+    group = Leases(Sampler(400, 4), "ab")
+    group.play()
+    group.sampler.state["fatal"] = group.in_hand("a")[:1]
+    group.play()
+    assert finished(group) == (0, 0)
+
+
+def test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures():
+    sampler, bad = Sampler(1203, 8), set(range(0, 1203, 93))
+    for _ in range(400):  # The sound batches take 76 steps.
+        failed = [rank for rank in range(2) if bad & {*sampler.batch(rank, 2)}]
+        used = [rank for rank in range(2) if rank not in failed]
+        sampler.advance(update(2, used, failed), applied=bool(used))
+    assert sampler.done

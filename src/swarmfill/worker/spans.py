@@ -1,0 +1,168 @@
+"""The sampler's unit of bookkeeping: a span of batches, and the record of what befell them.
+
+The orders of all epochs lie end to end, and a batch is a range of positions in them. Batches stay
+together in one span until their fates differ, so that no step has to visit each of them.
+"""
+
+from __future__ import annotations
+
+import functools
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+MAX_CARRIED = 255
+"""The most batches in a span that some parts have carried, since a byte counts them."""
+
+
+class Record(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """What is known of each batch of a span. `quarantine` has the rules that read it."""
+
+    without: tuple[int, ...] = ()
+    """Its samples that have been given up, or moved to another batch."""
+    only: tuple[int, ...] = ()
+    """The samples of a batch that was put together from others. Its start gives only its epoch."""
+    half: bool = False
+    """It was cut from a larger batch."""
+    owed: bool = False
+    """The last worker was spared it, so its epoch does not wait for it."""
+
+    faults: tuple[str, ...] = ()
+    """The workers on which it last failed for no other reason."""
+    doubts: int = 0
+    """Its other failures that count."""
+    excused: int = 0
+    """Its failures on broken workers since the last one that counted."""
+    workers: tuple[str, ...] = ()
+    """The first two workers on which it failed in any way."""
+    due: int = 0
+    """It is not handed out before this step."""
+
+    missing: tuple[str, ...] = ()
+    """The workers that have been absent since they got it, and may yet turn out to be late."""
+    lost: int = 0
+    """How many workers died while they had it."""
+    strikes: int = 0
+    """What those deaths count for."""
+    counted: int = 0
+    """How many of them are also in the group's count of deaths."""
+    spared: bool = False
+    """There is so much against it that the last worker does not get it."""
+    raised: bool = False
+    """One of those workers said that it had raised an exception on this batch."""
+    since: int = 0
+    """The step at which `missing` or `lost` last grew."""
+    overruns: int = 0
+    """How often it was taken from a trainer that was stuck on it, since it last lost a worker."""
+
+    held: tuple[str, float] | None = None
+    """The last worker whose offer from it was too large, and that offer's size. It is no failure,
+    and never counts towards giving the batch up."""
+
+
+_EMPTY = Record()
+
+
+class Span(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Batches of one size that lie end to end in one epoch."""
+
+    start: int
+    size: int
+    count: int = 1
+    serial: int = 0
+    """The first batch's place in the lease or share that holds it."""
+    carried: bytes = b""
+    """For each part of the model, how many of the leading batches it got under earlier leases."""
+    noted: Record | None = None
+    """None in place of an empty record, which is the usual case."""
+
+    @property
+    def record(self) -> Record:
+        return self.noted or _EMPTY
+
+    @property
+    def stop(self) -> int:
+        return self.start + self.size * self.count
+
+    def cut(self, first: int, stop: int) -> Span:
+        """Its batches from number `first` up to `stop`, or to its end."""
+        if not first and stop >= self.count:
+            return self
+        count, carried = min(stop, self.count) - first, self.carried
+        if carried:
+            carried = trimmed(carried.translate(_shifted(first, count)))
+        start = self.start + first * self.size
+        return Span(start, self.size, count, self.serial + first, carried, self.noted)
+
+    def batches(self) -> Iterator[Span]:
+        return (self.cut(at, at + 1) for at in range(self.count))
+
+    def isolated(self, numbers: Iterable[int]) -> Iterator[tuple[int, Span]]:
+        """Pieces in which each of those batches is alone, with the number of each piece's first."""
+        edges = sorted({0, self.count}.union(*((at, at + 1) for at in numbers)))
+        return ((a, self.cut(a, b)) for a, b in itertools.pairwise(edges))
+
+    def noting(self, **changes: Any) -> Span:
+        return self.with_record(replace(self.record, **changes))
+
+    def with_record(self, record: Record) -> Span:
+        return replace(self, noted=None if record == _EMPTY else record)
+
+    @property
+    def mask(self) -> int:
+        """The parts in which its first batch must not count again, one bit for each."""
+        return sum(1 << part for part, count in enumerate(self.carried) if count)
+
+
+def trimmed(carried: bytes) -> bytes:
+    """Parts past the end have carried nothing."""
+    return carried.rstrip(b"\0")
+
+
+def total(spans: Iterable[Span]) -> int:
+    return sum(span.count for span in spans)
+
+
+def divided(spans: Iterable[Span], counts: Iterable[int]) -> Iterator[list[Span]]:
+    """For each count in turn, so many of the next batches, for as long as there are any."""
+    source = iter(spans)
+    span, taken = next(source, None), 0
+    for count in counts:
+        share, left = [], count
+        while left and span:
+            share.append(piece := span.cut(taken, taken + left))
+            left, taken = left - piece.count, taken + piece.count
+            if taken == span.count:
+                span, taken = next(source, None), 0
+        yield share
+
+
+def numbered(spans: Iterable[Span], serial: int) -> Iterator[Span]:
+    for span in spans:
+        yield replace(span, serial=serial)
+        serial += span.count
+
+
+@functools.lru_cache(4096)
+def _shifted(first: int, count: int) -> bytes:
+    """A table for `bytes.translate`, which turns a span's `carried` into a piece's."""
+    return (bytes(first) + bytes(range(count)) + bytes([count]) * 256)[:256]
+
+
+# The state holds spans as text. Copying, encoding or hashing a string costs next to nothing, where
+# each number in a list would cost a microsecond in every step. See journal/sampler-at-scale.md.
+
+_KEY_DIGITS = 24
+_encode, _decode = msgspec.json.Encoder().encode, msgspec.json.Decoder(Span).decode
+
+
+def to_text(span: Span) -> str:
+    """Texts sort as their spans' starts do."""
+    return str(span.start).zfill(_KEY_DIGITS) + _encode(span).decode()
+
+
+def from_text(text: str) -> Span:
+    return _decode(text[_KEY_DIGITS:])
