@@ -15,6 +15,7 @@ import swarmfill
 from swarmfill import Sampler, checkpoint
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.local import checksum
+from swarmfill.worker.lending import Lender
 from tests.torch.support import replicated, together
 from tests.torch.test_bad_data import LENGTH, Samples
 from tests.torch.test_streaming import PATIENCE_S, wait_for
@@ -114,9 +115,51 @@ def test_a_trainer_that_pauses_keeps_its_batches_when_another_joins(configs):
         lender, pace = founder.replica._lender, founder.replica._delegate._pace
         lease = lender.lease("w0")
         wait_for(lambda: pace.hangs(time.monotonic()))
-        with joiner.replica.join(configs[1]):
-            assert lender.lease("w0") == lease and joiner.sampler.batch(1, 2)
+        with joiner.replica.join(configs[1]) as other:
+            assert len(next(other.batches(range(403)))) and lender.lease("w0") == lease
         assert next(worker.batches(range(403))).tolist() == founder.sampler.batch(0, 1)
+
+
+@pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
+def test_a_join_returns_before_its_lease_and_the_first_batch_waits_for_it(
+    configs, scheme, monkeypatch
+):
+    models = [torch.nn.Linear(4, 4) for _ in range(2)]
+    founder, joiner = (
+        scheme(
+            m, torch.optim.SGD(m.parameters()), inner_steps=4, sampler=Sampler(400, inner_steps=4)
+        )
+        for m in models
+    )
+    lend, last_step = Lender.lend, [math.inf]
+
+    def withholding(self, update, names, *terms):
+        lend(self, update, [n for n in names if n == "w0" or update.step > last_step[0]], *terms)
+
+    monkeypatch.setattr(Lender, "lend", withholding)
+    with founder.found(configs[0]), joiner.join(configs[1]) as worker:
+        assert torch.equal(models[0].weight, models[1].weight)
+        assert not joiner.sampler.batch(worker.rank, worker.size)
+        last_step[0] = worker.core.step + 2
+        assert len(next(worker.batches(range(400)))) == 1
+
+
+def test_a_joiner_gets_its_lease_in_the_step_that_ranks_it(configs):
+    founder, joiner, leased = Trainer(403), Trainer(403), []
+    deal = founder.replica._dealer.deal
+
+    def noting(update, outcome):
+        finished = deal(update, outcome)
+        if "w1" in update.arrived:
+            leased.append(
+                ("w1" in outcome.headers, bool(founder.replica._lender.lease("w1").spans))
+            )
+        return finished
+
+    founder.replica._dealer.deal = noting
+    with founder.replica.found(configs[0]), joiner.replica.join(configs[1]):
+        wait_for(lambda: leased)
+    assert leased == [(False, True)]
 
 
 def test_the_others_finish_a_hung_trainers_batches(configs):

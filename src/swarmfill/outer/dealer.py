@@ -65,7 +65,9 @@ class Dealer:
             # Each asks for its own `overlap`, but they are served alike.
             least = max((header.lead for header in working.values()), default=0)
             checkers = outcome.verdict.memory.checkers(staying(update))
-            lender.lend(update, working, least, least + least // 2, checkers)
+            # A joiner gets its lease with its rank, one step before its first header.
+            names = dict.fromkeys((*working, *(update.arrived if least else ())))
+            lender.lend(update, names, least, least + least // 2, checkers)
         return self._sampler.done and {header.pending for header in working.values()} == {False}
 
     def _overdue(

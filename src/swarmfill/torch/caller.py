@@ -124,6 +124,11 @@ class Caller(Delegate):
                 self._resume()
             return self._end is None
 
+    def step_aside(self) -> None:
+        """The trainer is in no round yet, so none may wait for it."""
+        with self._changed:
+            self._resume()
+
     def _goes_on(self) -> bool:
         return not self._sent and self._timetable.fits(time.monotonic(), self._left)
 

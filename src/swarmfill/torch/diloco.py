@@ -35,6 +35,7 @@ from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
 from swarmfill.torch.vector import Vector
 from swarmfill.worker import api, quarantine
+from swarmfill.worker.leases import Lease
 from swarmfill.worker.lending import Lender, staying
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
@@ -334,7 +335,18 @@ class DiLoCo(LocalTraining[Caller]):
     # The trainer's side.
 
     def _begin(self, delegate: Caller) -> None:
-        self._next_round(delegate)
+        """A joiner does not wait for its lease here. It has no batch, and so sits a step out."""
+        if self.sampler and self._core.report is not None:
+            if self._outdated:
+                self._take_load()
+            else:
+                self._restart()
+            self._borrower.take(Lease())
+            self._share = delegate.share
+            self._wind(self._step)
+            delegate.step_aside()
+        else:
+            self._next_round(delegate)
 
     def _finish_step(self, caller: Caller, used: bool, resting: bool = False) -> Commit:
         self._inner.zero_grad()

@@ -99,6 +99,8 @@ class Update:
     _means: Means = field(default_factory=Means, repr=False, compare=False)
     farewells: Mapping[str, int] = field(default_factory=dict, repr=False)
     """For the `Sampler`: what those of `departed` that were not killed said as they went."""
+    arrived: tuple[str, ...] = field(default=(), repr=False)
+    """For the `Sampler`: the members that get their ranks with this step."""
 
     _lifted: tuple[bytes, float] | None = field(default=None, repr=False, compare=False)
     """The sum and the weight times a power of two, if the weights are too small for `payload`."""
@@ -129,6 +131,7 @@ class Update:
             stepped.reduction,
             means,
             stepped.farewells,
+            stepped.arrived,
             lifted,
         )
 

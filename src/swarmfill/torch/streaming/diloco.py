@@ -37,6 +37,7 @@ from swarmfill.torch.streaming.rule import Rule
 from swarmfill.torch.streaming.synced import Synced
 from swarmfill.torch.streaming.syncer import News, Syncer, Work
 from swarmfill.worker import api, quarantine
+from swarmfill.worker.leases import Lease
 from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 
@@ -256,6 +257,11 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def sit_out(self, core: api.Worker) -> Commit:
         assert self._delegate
         self._delegate.await_repair()
+        if self.sampler and self._borrower.holds(Lease()):
+            self._delegate.await_lease()
+            news = self._merge(self._delegate)
+            self._resume(self._delegate)
+            return Commit(self._step, False, (), news.reloaded)
         return self._finish_step(self._delegate, Header(), False, not self._borrower.step())
 
     def apply(self, update: Update) -> None:
@@ -279,8 +285,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         )
 
     def _begin(self, delegate: Syncer) -> None:
+        """A joiner does not wait for its lease here, but when it first finds no batch."""
         self._step = 0
-        delegate.await_lease()
+        if self._core.report is None:
+            delegate.await_lease()
         self._merge(delegate)
         self._round_began = time.monotonic()
         self._resume(delegate)
