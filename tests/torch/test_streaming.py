@@ -568,17 +568,17 @@ def test_a_worker_that_left_without_the_syncs_that_were_due_says_so(configs, mon
     assert trainer.replica.synced(stale=True)
 
 
-def test_a_joins_report_covers_the_wait_for_its_first_batches(configs, monkeypatch):
+def test_a_joins_report_covers_the_adapters_own_work(configs, monkeypatch):
     founder, joiner = (Trainer(sampler=swarmfill.Sampler(100)) for _ in range(2))
-    waits_s, await_lease = [], syncer.Syncer.await_lease
+    waits_s, collect = [], syncer.Syncer.collect
 
     def slowly(self):
         waits_s.append(self._core.report.join_s + 0.2)
         time.sleep(0.2)
-        await_lease(self)
+        return collect(self)
 
     with founder.replica.found(configs[0]):
-        monkeypatch.setattr(syncer.Syncer, "await_lease", slowly)
+        monkeypatch.setattr(syncer.Syncer, "collect", slowly)
         with joiner.replica.join(configs[1]) as worker:
             assert worker.report.join_s >= waits_s[0]
 

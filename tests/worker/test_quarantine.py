@@ -534,10 +534,10 @@ def test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipp
     assert finished(group) == (0, 0)
 
 
-def test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures():
-    sampler, bad = Sampler(1203, 8), set(range(0, 1203, 93))
-    for _ in range(400):  # The sound batches take 76 steps.
+def test_bad_batches_that_make_all_workers_look_broken_hold_up_no_fresh_one():
+    sampler, bad = Sampler(1203, 8, shuffle=False), {80, 88}
+    for _ in range(120):  # The sound batches take 76 steps.
         failed = [rank for rank in range(2) if bad & {*sampler.batch(rank, 2)}]
         used = [rank for rank in range(2) if rank not in failed]
         sampler.advance(update(2, used, failed), applied=bool(used))
-    assert sampler.done
+    assert sampler.done and sampler.skipped == 4

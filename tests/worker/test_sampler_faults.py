@@ -192,6 +192,15 @@ def test_a_wave_of_preemptions_that_leaves_one_worker_costs_no_sample(seed):
     assert group.finish() == []
 
 
+@pytest.mark.parametrize("size", [2, 3, 8])
+@pytest.mark.parametrize("left", [1, 40])
+def test_a_spell_in_which_no_gradient_is_finite_costs_no_sample(size, left):
+    group = Group(Sampler(4 * size * (10 + left), 4), size)
+    for step in range(40):
+        group.step(lambda *_, step=step: "nan" if step >= 10 else None)
+    assert group.finish() == []
+
+
 def test_a_batch_that_is_only_slow_is_kept():
     group, tries = Group(Sampler(400, 4, shuffle=False), 4), iter(range(10, -1, -1))
     assert group.finish(lambda _, batch: "late" if 9 in batch and next(tries) else None) == []

@@ -122,13 +122,8 @@ class Health:
     def all_look_broken(self) -> bool:
         return bool(self.proven) and all(map(self.looks_broken, self.proven))
 
-    def count_failure(
-        self, batch: Span, name: str, note: Note, size: int, has_fresh: bool
-    ) -> tuple[Span, bool]:
-        """The batch with this failure, and whether it has now failed enough, on enough workers.
-
-        Once no fresh batch is left, a worker has nothing on which to show that it is sound.
-        """
+    def count_failure(self, batch: Span, name: str, note: Note, size: int) -> tuple[Span, bool]:
+        """The batch with this failure, and whether it has now failed enough, on enough workers."""
         record = batch.record
         faults, doubts, excused = record.faults, record.doubts, record.excused
         healthy = self.trained and not self.looks_broken(name)
@@ -136,8 +131,7 @@ class Health:
             doubts += len(faults) == MAX_FAULTS  # The oldest still counts.
             faults = (*faults, name)[-MAX_FAULTS:]
         else:
-            lenient = not healthy and (has_fresh or name not in self.proven)
-            excused = (excused + 1) % _LENIENCE if lenient else 0
+            excused = 0 if healthy else (excused + 1) % _LENIENCE
             doubts += not excused
         workers, witnesses = tuple(dict.fromkeys((*record.workers, name)))[:2], min(size, 2)
         batch = batch.noting(faults=faults, doubts=doubts, excused=excused, workers=workers)

@@ -62,8 +62,7 @@ class Settlement:
         elif failed and not used:
             pool.health.note_no_success(name, failed[0][0].start)
         for piece, note in failed:
-            terms = name, note, self._update.size, pool.has_fresh
-            batch, convicted = pool.health.count_failure(piece, *terms)
+            batch, convicted = pool.health.count_failure(piece, name, note, self._update.size)
             if convicted:
                 pool.put(rest := self._give_up(batch, note))
                 self.overflows = max(self.overflows, 0 if rest else batch.record.doubts)
