@@ -76,7 +76,7 @@ def _uncarried(debt: Mapping[str, Any]) -> Iterator[Span]:
 def _span(batch: Mapping[str, Any], mask: int) -> Span:
     lists = "without", "faults", "workers", "missing"
     numbers = "half", "doubts", "excused", "due", "lost", "since", "overruns"
-    known = {name: tuple(batch[name]) for name in lists if name in batch}
+    known: dict[str, Any] = {name: tuple(batch[name]) for name in lists if name in batch}
     known |= {name: batch[name] for name in numbers if name in batch}
     lost, raised = batch.get("lost", 0), bool(batch.get("raised"))
     # Its deaths did not convict it under the rules of the time, so they do not now.
