@@ -23,6 +23,10 @@ the first step makes has no digest at the join, so it can only be declared as `i
 the weights just then. Each look walks the state's keys, and reads 256 values from about eight tensors under each key. So its cost does not grow with the tensors' size, and an optimizer with no state
 has nothing read. The distance is measured against the weights' spread around their mean, and not their norm. Otherwise a preconditioner of ones would resemble a norm's gains, which begin as ones.
 
+**Measured.** Building `StreamingDiLoCo` for a 6.7B model on `meta`, with a third party's optimizer, took 2.8 to 3.3 s at 3bb0b7c and takes 13 to 21 ms (three alternating runs each, on three cores of a
+busy machine). With two tensors of state for each of its 290 parameters, a look after a step takes 3 to 7 ms. PyTorch's own optimizers are not looked at. The optimizers of `pytorch_optimizer` and four of `schedulefree` ran
+150 steps with and without weight decay. Of those that can step plainly, 232 runs ended with no declaration, and only FTRL was refused.
+
 **What it gives up.** The trials could see an optimizer that hides the weights in sums, as FTRL does. The table refuses that one by name, and an unknown one passes. So does a copy
 in another shape, such as one flat buffer, which the trials also missed where they could not step it. The table's entries for libraries other than `pytorch_optimizer` and `schedulefree` come from
 reading published sources, and have not been run. A missing entry is a refusal that names the argument.

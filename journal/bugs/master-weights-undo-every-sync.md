@@ -5,7 +5,7 @@ Subject: Training. Rank 1. Fixed.
 Found by an independent test of the adapter, by a model. With float32 masters in the optimizer's state, each step wrote the stale master
 over the group's result, so the workers trained apart. Nothing was logged.
 
-Both DiLoCos wrote only the parameters. `torch/local/anchors.py` now tries a third party's optimizer on tiny parameters, and takes each
+Both DiLoCos wrote only the parameters. The first fix tried a third party's optimizer on tiny parameters, and took each
 tensor of its state that resembles the weights for a copy. Every write to the model moves those by the same amount. A second trial moves the
 weights and the copies, and an optimizer that still pulls back is refused, as is one that holds a copy outside its state.
 
