@@ -6,7 +6,15 @@ import pytest
 
 from swarmfill import NotReproducible
 from tests.device.support import DEVICE
-from tests.outer.flipping import LARGE, MOMENTUM, PARTS, WEIGHTS, Model, Trainer, fetched_bytes
+from tests.outer.flipping import (
+    LARGE,
+    MOMENTUM,
+    PARTS,
+    WEIGHTS,
+    Model,
+    Trainer,
+    assert_fetched_one_part,
+)
 from tests.torch.support import replicated, together
 
 pytestmark = pytest.mark.parametrize("row", [WEIGHTS, MOMENTUM], ids=["weights", "momentum"])
@@ -23,10 +31,11 @@ def test_it_reaches_no_offer_and_is_repaired_from_a_host(configs, row):
             trainer.flip_soon(row)
             try:
                 trainer.until(worker, lambda commit: commit.reloaded)
+                trainer.until(worker, lambda commit: "w0" in commit.contributors)
             finally:
                 end.append(worker.step + 30)
                 repaired.set()
-            assert fetched_bytes(worker) == trainer.synced.tensors["synced.0"].nbytes
+            assert_fetched_one_part(worker)
         trainer.until(worker, lambda _: repaired.is_set() and worker.step >= end[0])
 
     together(configs, [each.replica for each in trainers], loop)

@@ -89,11 +89,17 @@ class Trainer:
         assert_sound(self.synced.tensors.values())
 
 
-def fetched_bytes(worker):
-    """By its last repair. A shard that two donors raced to send counts once."""
+def received_bytes(worker):
+    """By its join and its repairs."""
     progress = worker.core._engine._account._total
-    assert not progress.retries
-    return sum(progress.bytes_by_source.values())
+    return progress.wire_bytes if progress else 0
+
+
+def assert_fetched_one_part(worker, received_before=0):
+    """Donors may race to send the same shard, so each may have sent all of the part."""
+    part_bytes, progress = 4 * LARGE, worker.core._engine._account._total
+    assert 0 < sum(progress.bytes_by_source.values()) <= part_bytes
+    assert progress.wire_bytes - received_before <= (worker.size - 1) * part_bytes
 
 
 def assert_sound(parts):

@@ -21,8 +21,9 @@ from tests.outer.flipping import (
     WEIGHTS,
     Model,
     Trainer,
+    assert_fetched_one_part,
     assert_sound,
-    fetched_bytes,
+    received_bytes,
 )
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell, told
@@ -74,6 +75,7 @@ def victim(config, length, size, row, how="at its turn"):
         trainer.until(worker, lambda commit: len(commit.contributors) == size)
         trainer.run(worker, 2 * PARTS)
         if leads := not dist.get_rank():
+            before = received_bytes(worker)
             ahead = {"at its turn": 1, "after its offer": 0}.get(how, PARTS - 1)
             flipped = trainer.flip_soon(row, ahead)
         if how == "through the model":
@@ -87,7 +89,7 @@ def victim(config, length, size, row, how="at its turn"):
         name = config.credentials.name
         trainer.until(worker, lambda commit: name in commit.contributors)
         if leads and length == LARGE:
-            assert fetched_bytes(worker) == trainer.synced.arrays[0].nbytes
+            assert_fetched_one_part(worker, before)
         name_the_end(worker)
         finish(trainer, worker)
     assert trainer.reloads == 1
