@@ -19,6 +19,7 @@ from swarmfill.lab.model import BLANK_BYTE, BYTES_PER_THREAD, cores, spread
 from swarmfill.lab.origin import CHUNK_BYTES, DrawnParts
 from swarmfill.lab.schedule import Schedule
 from swarmfill.lab.workload import STREAMING_PARTS, Workload, digest_of
+from swarmfill.state.tree import Tree
 
 MANTISSAS = np.uint32(0x007F007F)
 """Those of the two bfloat16 values in a word."""
@@ -127,6 +128,16 @@ class StreamingModel:
 
     def _chunk(self, part: int, start: int) -> Bytes:
         return self._parts[part, start : start + CHUNK_BYTES]
+
+
+class DeclaredTree(Tree):
+    """Swarmfill trusts what this says it touches, as it trusts `StreamingDiLoCo`'s state."""
+
+    touches_exactly = True
+
+    def __init__(self, model: StreamingModel) -> None:
+        parts = model.division.declared
+        super().__init__(model.state, None, parts, lambda update: model.touched(update.step))
 
 
 class _Snapshot:

@@ -1,4 +1,7 @@
-"""The synthetic trainer. It uses only Swarmfill's public API, and records all that it sees."""
+"""The synthetic trainer. It records all that it sees.
+
+It uses only the public API, except that the `streaming` workload passes for a state of the library.
+"""
 
 from __future__ import annotations
 
@@ -21,7 +24,7 @@ from swarmfill.lab.change import Change
 from swarmfill.lab.division import Scope
 from swarmfill.lab.history import Account, Hashed, Occasion, Record, Role, now_s
 from swarmfill.lab.model import Model
-from swarmfill.lab.streaming import StreamingModel
+from swarmfill.lab.streaming import DeclaredTree, StreamingModel
 from swarmfill.lab.workload import Defect, Flaw, Gradients, Workload, digest_of
 
 MEASURE_EVERY_S = 0.5
@@ -143,8 +146,11 @@ class Trainer:
             on_progress(progress.verified_bytes / progress.total_bytes)
 
         job, (found, join, standby) = self._job, self._api
-        arguments = self._model.state, self._apply, config
+        state: object = self._model.state
         parts = self._model.division.declared if job.workload.parts else None
+        if isinstance(self._model, StreamingModel):
+            state, parts = DeclaredTree(self._model), None
+        arguments = state, self._apply, config
         self._record(history.Called(job.role))
         if job.role == "found":
             worker = found(*arguments, parts=parts, size=job.size, reduction=job.workload.reduction)
