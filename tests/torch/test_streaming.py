@@ -696,3 +696,37 @@ def test_a_last_word_in_a_step_with_a_newcomer_does_not_end_that_one():
     replica = Trainer(sampler=swarmfill.Sampler(100)).replica
     replica._apply_any(step_of(1, {"a": last_word.note(7), "b": Header(lead=2)}))
     assert replica._lender.holders == ["b"]
+
+
+def work_on_the_device(config):
+    """In order: what each of the two threads has asked of the device, and where it has waited."""
+    from tests.device.stand_in import PLACE, StandIn
+
+    model, seen = nn.Linear(8, 8), []
+    optimizer = torch.optim.SGD(model.parameters())
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=2, overlap=0, outer_device=PLACE)
+
+    def watch(owner, name):
+        def spy(*arguments, real=getattr(owner, name)):  # noqa: B008
+            seen.append((threading.current_thread().name == "swarmfill-sync", name))
+            return real(*arguments)
+
+        setattr(owner, name, spy)
+
+    for each in [(StandIn, "aside"), (StandIn, "mark"), (StandIn, "meet"), (Rule, "offer")]:
+        watch(*each)
+    for each in [(Rule, "apply"), (replica._live, "read"), (syncer.Syncer, "stage")]:
+        watch(*each)
+    watch(syncer.Syncer, "applied")
+    with replica.found(config) as worker:
+        model.bias.sum().backward()
+        worker.commit()
+    return [[name for syncs, name in seen if syncs == own] for own in (False, True)]
+
+
+def test_the_thread_that_syncs_does_not_queue_behind_the_training(lab):
+    ((trainer, thread),) = lab.run(1, work_on_the_device, lab.config("a"))
+    assert thread[0] == "aside" and "offer" in thread and "meet" not in thread
+    assert "mark" in trainer[trainer.index("read") : trainer.index("stage")]
+    stepped = thread[thread.index("apply") :]
+    assert "mark" in stepped[: stepped.index("applied")]

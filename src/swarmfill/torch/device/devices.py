@@ -115,12 +115,14 @@ def aside(used: Iterable[Device]) -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for device in used:
             stack.enter_context(device.aside())
-            stack.callback(_finish, device)
+            stack.callback(finish, [device])
         yield
 
 
-def _finish(device: Device) -> None:
-    device.mark().synchronize()
+def finish(used: Iterable[Device]) -> None:
+    """Waits until they have done all that this thread has asked, so another may take over."""
+    for device in used:
+        device.mark().synchronize()
 
 
 @functools.cache

@@ -11,11 +11,12 @@ import math
 import threading
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from swarmfill import shortage
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
+from swarmfill.torch.device import devices
 from swarmfill.torch.member import GaveUp
 from swarmfill.worker import api, notice
 
@@ -43,11 +44,15 @@ class Delegate(ABC):
         """Its last wait ended on a notice, so the worker leaves without another."""
         self._failure: BaseException | None = None
         self._last_note = b""
+        self._devices: Collection[devices.Device] = ()
         self._thread = threading.Thread(target=self._run, name="swarmfill-sync", daemon=True)
 
     # The training thread.
 
-    def start(self) -> None:
+    def start(self, used: Collection[devices.Device]) -> None:
+        """On the devices that hold the state, the thread does not queue behind the training."""
+        self._devices = used
+        devices.finish(used)
         self._core._on_revert(self._after_revert)
         shortage.start(self._thread)
 
@@ -147,10 +152,12 @@ class Delegate(ABC):
 
     def _run(self) -> None:
         try:
-            with self._core:
+            with self._core, devices.aside(self._devices):
                 while self._await_turn():
                     self._commit()
                     self._settle()
+                    if self._reloading:
+                        devices.finish(self._devices)
                     with self._changed:
                         self.share, self._reverted = self._share(), False
                         if self._reloading:

@@ -18,6 +18,7 @@ from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.outer.progress import Progress, Timing
 from swarmfill.state.layout import Description, Load
+from swarmfill.torch.device.devices import Device
 from swarmfill.torch.inner import Inner
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import GaveUp, Training, Worker
@@ -46,6 +47,10 @@ class LocalState(TorchState):
     """Seeded: where the inner schedulers were lately."""
     in_step = False
     """No load has begun since the trainer last took the group's news. One may fail half way."""
+
+    @property
+    def devices(self) -> set[Device]:
+        return self._devices
 
     def load(self, description: Description) -> Load:
         if self.before_load:
@@ -148,7 +153,7 @@ class LocalTraining(Training, Generic[D]):
         self.gave_up = False
         self._delegate = delegate = self._new_delegate(self._core)
         self.state.before_load = delegate.before_reload
-        delegate.start()
+        delegate.start(self.state.devices)
         atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
             with self._inner.guarded(), kept_from_children(self._own_tensors):

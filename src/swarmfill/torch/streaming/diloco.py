@@ -351,7 +351,6 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     def _merge(self, syncer: Syncer) -> News:
         news = syncer.collect()
-        self._synced.meet()
         schedule = self._schedule
         if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
             self._step = 0  # The group has gone back, as to the state of a recovery.

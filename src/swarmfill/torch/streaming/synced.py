@@ -71,9 +71,14 @@ class Synced(OuterState):
     # The training thread.
 
     def meet(self) -> None:
-        """Comes whenever the trainer hands tensors to the thread that syncs, or takes them back."""
+        """Comes before the trainer hands tensors to the thread that syncs.
+
+        That thread has a stream of its own, and waits for no other. So each of the two finishes
+        its work on a tensor before it lets the other have it.
+        """
         for device in self._devices:
             device.meet()
+        devices.finish(self._devices)
 
     def new_spare(self) -> torch.Tensor:
         """Memory for a copy of any part's live weights, and later for their shift."""
@@ -109,7 +114,9 @@ class Synced(OuterState):
         with self.lock:
             self.meet()
             self.missed.pop(part, None)
-            return self.weights(part).clone()
+            weights = self.weights(part).clone()
+            self.meet()
+            return weights
 
     # The thread that syncs.
 
@@ -166,4 +173,5 @@ class Synced(OuterState):
         self.seals.wrote(name)
         if offer:
             rule.shift(weights, offer.spare)
+        devices.finish(self._devices)
         return sound
