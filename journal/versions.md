@@ -61,7 +61,7 @@ A store of block hashes by version was built for donors and deleted within the h
 The joiner hashes bundles as they land, in batches of a thirty-second of the state, since each hash walks the state. A bundle that the log
 contradicts is fetched again only once the rest has landed, because a new sink would cut off the bundles in flight.
 
-A step's roots reach the log with the next record, or after half a second. Waiting for that would add up to a step to every join, and a lone founder's roots are not
+A step's roots reach the log with the next record, or after a second. Waiting for that would add up to a step to every join, and a lone founder's roots are not
 logged early at all. So jurors are still asked, and answer from their seals without hashing. Whichever comes first decides.
 
 - **One juror's word was taken at first,** if no other could be dialled. But a worker then has a second juror confirm it, and that one hashes its whole state.
