@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import shutil
 import threading
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -188,3 +190,24 @@ def test_a_second_run_takes_no_room_that_the_files_own_needs(
         site.pull(real)
         for _ in range(3):
             assert site.pull(stray, real) == (5, saved)
+
+
+def test_a_folder_of_3bb0b7c_loses_no_file_to_a_fresh_run_or_a_restored_one(site):
+    """It holds two pulls of one run, and two of a run that was restored from it."""
+    folder = site.file.parent
+    shutil.copytree(Path(__file__).parent / "data/3bb0b7c/folder", folder, dirs_exist_ok=True)
+    site.file, before = folder / "checkpoint.safetensors", contents_of(folder)
+    state = {"w": np.zeros(4, np.float32)}
+    steps = {swarmfill.restore(state, path): state["w"][0] for path in folder.iterdir()}
+    assert steps == {1: 1, 2: 2, 3: 3, 4: 4}
+    for is_restored in False, True:
+        step = swarmfill.restore(state, site.file) if is_restored else 90
+        with swarmfill.found(state, id, site.config("a"), step=step) as worker:
+            worker.commit(np.ones(4))
+            _, placed = checkpoint.pull(site.config("timer", worker), site.file)
+        assert (placed.path == site.file, placed.disputed) == (is_restored, not is_restored)
+        assert before <= contents_of(folder)
+
+
+def contents_of(folder):
+    return {path.read_bytes() for path in folder.iterdir()}
