@@ -12,6 +12,7 @@ import xxhash
 from torch.distributed.fsdp import fully_shard
 
 from swarmfill import NotReproducible, SwarmfillError, checkpoint, restore
+from swarmfill.outer.passes import Passes
 from tests.outer.flipping import (
     LARGE,
     MOMENTUM,
@@ -252,3 +253,65 @@ def test_it_reaches_no_checkpoint_and_no_joiner(lab, kind, size, row):  # noqa: 
         assert_sound(parts)
     else:
         assert parts is None and ends == [None] and not Path("pulled").exists()
+
+
+def interrupted_in_a_repair(config, row):
+    trainer, worker = entered(config, LARGE, 2)
+    engine = worker.core._engine
+    pinned = engine._pinned
+
+    def failing(*arguments):
+        pinned(*arguments)
+        raise InterruptedError
+
+    engine._pinned = failing
+    with pytest.raises(InterruptedError), worker:
+        trainer.run(worker, 2 * PARTS)
+        trainer.flip_soon(row)
+        trainer.until(worker, lambda _: False)
+    name_the_end(worker)
+    with pytest.raises(NotReproducible, match="Restore a checkpoint"):
+        trainer.replica.found(config)
+    with pytest.raises(SwarmfillError):
+        trainer.replica.synced()
+
+
+@rows
+def test_a_repair_that_fails_leaves_the_part_marked(lab, row):  # noqa: F811
+    other = lab.start(1, bystander, lab.config("a"), LARGE, 2)
+    lab.run(1, interrupted_in_a_repair, lab.config("b", "a"), row)
+    lab.results(other)
+
+
+class Straying(Passes):
+    def step(self, part, step, own=None):
+        return super().step(part, step._replace(momentum=0.1), own)
+
+
+def interrupted_with_damage_unseen(config):
+    """Its `apply` goes wrong, so it is outvoted. The copy from before its repair is put back."""
+    trainer, worker = entered(config, LARGE, 3)
+    engine = worker.core._engine
+    pinned = engine._pinned
+
+    def failing(*arguments):
+        trainer.flip(MOMENTUM)
+        pinned(*arguments)
+        raise InterruptedError
+
+    engine._pinned = failing
+    with pytest.raises(InterruptedError), worker:
+        trainer.run(worker, 2 * PARTS)
+        trainer.synced._passes = Straying()
+        trainer.until(worker, lambda _: False)
+    name_the_end(worker)
+    assert not trainer.synced.seals.damaged
+    with pytest.raises(NotReproducible, match="Restore a checkpoint"):
+        trainer.replica.found(config)
+
+
+def test_a_copy_that_is_put_back_gets_its_own_seals_back(lab):  # noqa: F811
+    configs = lab.config("a"), lab.config("b", "a")
+    others = [lab.start(1, bystander, config, LARGE, 3) for config in configs]
+    lab.run(1, interrupted_with_damage_unseen, lab.config("c", "a"))
+    assert lab.results(others[0]) == lab.results(others[1])

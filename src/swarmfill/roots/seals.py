@@ -7,7 +7,7 @@ other worker has to be asked.
 from __future__ import annotations
 
 import threading
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
 
 COMMON = 0
@@ -51,6 +51,8 @@ class Seals:
         self._scrub_at = 0.0
         self._written: dict[int, bytes | None] = {}
         self._broken: set[int] = set()
+        self._unrepaired = False
+        """A bundle was broken when a pull began, and no load has been completed since."""
 
     # For the state.
 
@@ -66,7 +68,7 @@ class Seals:
         """
         with self._lock:
             if not (self._source and self._roots):
-                return True
+                return not self._unrepaired
             bundle, alone = self._source.home(tensor)
             if hashes is None or not alone or bundle in self._written:
                 return self.verify([bundle])
@@ -83,6 +85,11 @@ class Seals:
                 bundle, alone = self._source.home(tensor)
                 self._written[bundle] = hashes if alone else None
 
+    @property
+    def damaged(self) -> bool:
+        """Unlike `broken`, it holds all through a repair, and after one that has failed."""
+        return bool(self._broken) or self._unrepaired
+
     # For the worker.
 
     @property
@@ -96,15 +103,32 @@ class Seals:
             return dict(sorted(self._roots.items()))
 
     def bind(self, source: Source | None) -> None:
+        """With None, whoever is about to write the state answers for all of it."""
         with self._lock:
             self._source = source
             self.clear()
+            self._unrepaired &= source is not None
 
     def clear(self) -> None:
         """A pull is about to write the state."""
         with self._lock:
+            self._unrepaired = self.damaged
             self._roots, self._hashes, self._checked_at = {}, {}, {}
             self._written, self._broken = {}, set()
+
+    def set_aside(self) -> Callable[[], None]:
+        """Goes with a copy of the state. Gives what to call once that copy has been put back, since
+        new seals would vouch for any damage that it has."""
+        with self._lock:
+            sealed = dict(self._roots), dict(self._hashes), dict(self._checked_at)
+            broken, unrepaired = set(self._broken), self._unrepaired
+
+        def put_back() -> None:
+            with self._lock:
+                self._roots, self._hashes, self._checked_at = sealed
+                self._written, self._broken, self._unrepaired = {}, broken, unrepaired
+
+        return put_back
 
     def seal(self, touched: Collection[int] = ()) -> None:
         """After an `apply` that may have written these. After a load it seals every bundle.
@@ -123,6 +147,7 @@ class Seals:
             for bundle, each in hashes.items():
                 self._roots[bundle], self._hashes[bundle] = source.root(each), each
                 self._checked_at[bundle] = source.now()
+            self._unrepaired = False
 
     def verify(self, bundles: Iterable[int] | None = None, wary: bool = False) -> bool:
         """Hashes these, or all of them, and says whether they are as they were sealed.
@@ -131,7 +156,7 @@ class Seals:
         """
         with self._lock:
             if not (self._source and self._roots):
-                return True
+                return not self._unrepaired
             wanted = sorted(self._roots if bundles is None else {*bundles})
             sealed = [bundle for bundle in wanted if bundle not in self._written]
             source, wary = self._source, bundles is None or wary

@@ -397,14 +397,16 @@ class Engine:
 
     def _revert(self) -> bool:
         self._release_puller()
-        if self._backup.held:
+        if written := self._backup.held:
             self._withdraw()
             self._torn = True
         whole = self._backup.revert(self._state)
         self._torn &= not whole
         if whole:
             self._versioning.loaded(self._kept_step, self._kept_versions)
-            self._forget_hashes()
+            self._pulls.hashes = {}
+            if self._sealing and written:
+                self._sealing.put_back()
         return whole
 
     def _keep_disputed_copy(self) -> None:
@@ -498,15 +500,13 @@ class Engine:
         self._reseeder.close()
         self._withdraw()
         self._follow(run, step, sources, state_bytes)
+        copied_before = self._backup.held
         self._backup.before_write(self._state)
-        self._versioning.unloaded()
-        self._forget_hashes()
-        self._torn = self._repairing = True
-
-    def _forget_hashes(self) -> None:
-        self._pulls.hashes = {}
         if self._sealing:
-            self._sealing.seals.clear()
+            self._sealing.before_load(copied=self._backup.held and not copied_before)
+        self._versioning.unloaded()
+        self._pulls.hashes = {}
+        self._torn = self._repairing = True
 
     def _require_sound(self) -> None:
         if self._sealing:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import xxhash
 
@@ -27,6 +27,13 @@ class Sealing:
         self._bundles = _Bundles(state, versioning, pulls)
         self._touched: set[int] = set()
         self.seals.bind(self._bundles)
+        self.put_back: Callable[[], None] = self.seals.clear
+        """For when the copy that was taken before a load has been put back."""
+
+    def before_load(self, copied: bool) -> None:
+        if copied:
+            self.put_back = self.seals.set_aside()
+        self.seals.clear()
 
     def before_apply(self, touched: frozenset[int] | None) -> None:
         if self.seals.roots:

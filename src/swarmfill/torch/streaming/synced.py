@@ -98,7 +98,7 @@ class Synced(OuterState):
     def is_sound_at_rest(self) -> bool:
         """Once the worker has left. The program may since have changed its frozen weights, so a
         small part that was hashed together with others is checked only on suspicion."""
-        parts = [at for at, n in enumerate(self.names) if self.seals.broken or self.seals.takes(n)]
+        parts = [at for at, n in enumerate(self.names) if self.seals.damaged or self.seals.takes(n)]
         return all(map(self.check, parts))
 
     def take_missed(self, part: int) -> torch.Tensor:

@@ -139,7 +139,7 @@ class Syncer(Delegate):
     def await_sound(self) -> bool:
         """Until the damaged parts are repaired. False if a notice of preemption comes first."""
         with self._changed, contextlib.suppress(GaveUp):
-            self._wait(lambda: not self._synced.seals.broken)
+            self._wait(lambda: not self._synced.seals.damaged)
             return True
         return False
 
@@ -332,7 +332,7 @@ class Syncer(Delegate):
             if (offer := staged.offer) and math.isfinite(offer.size):
                 rows = self._synced.buffer_rows(offer.rows, offer.sync)
                 buffers.write_rows(rows, staged.moves, self._synced.bits)
-        return None if self._synced.seals.broken else staged.offer
+        return None if self._synced.seals.damaged else staged.offer
 
     def _steps_left(self) -> int:
         """A trainer that is behind skips ahead to the last sync with its present step."""
