@@ -9,6 +9,8 @@ import pytest
 import torch
 
 import swarmfill
+from swarmfill.outer import last_word
+from swarmfill.outer.state import OuterState
 from swarmfill.state import codec
 from swarmfill.torch.quantizer import Quantizer
 from tests.outer import follower
@@ -52,6 +54,12 @@ def test_a_process_with_no_torch_follows_a_run_to_the_trainers_own_state(kind, c
     values = codec.decode(values)
     assert (outer, sampler, arrays) == (values["outer"], values["sampler"], contents)
     assert outer["syncs"] > 9 and outer["padding"] and arrays != first[2]
+
+
+def test_a_worker_with_no_model_reads_a_last_word_as_no_offer():
+    state, said = OuterState([5], "float32", 4), {0: last_word.note(7)}
+    update = swarmfill.Update(1, (), 0.0, b"", nonfinite=("a",), nonfinite_ranks=(0,), notes=said)
+    assert not state.touches(update) and state.apply(update).sync is None
 
 
 @pytest.mark.parametrize("paddings", [(3, None), (None, 3), (3, 4)])

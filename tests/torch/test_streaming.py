@@ -22,10 +22,10 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
-from swarmfill.outer import progress
+from swarmfill.outer import last_word, progress
 from swarmfill.outer.header import Header
 from swarmfill.outer.passes import Passes
-from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo, last_word
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.local import delegate
 from swarmfill.torch.streaming import diloco, syncer
 from swarmfill.torch.streaming.pace import Pace

@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 
 from swarmfill.errors import ProtocolError
-from swarmfill.outer import buffers
+from swarmfill.outer import buffers, last_word
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.momentum import for_group
@@ -83,11 +83,13 @@ class OuterState:
 
     def touches(self, update: Update) -> list[str]:
         """The parts that `apply` may write."""
-        due = any(header.due for header in notes_of(update, Header).values())
+        headers = notes_of(last_word.heard(update)[0], Header)
+        due = any(header.due for header in headers.values())
         return [self.names[self.syncs % len(self.names)]] if due else []
 
     def apply(self, update: Update, in_scope: Callable[[str], bool] = lambda _: True) -> Outcome:
         """During a join, a part that is not yet `in_scope` is left alone."""
+        update, _ = last_word.heard(update)
         outcome = self._decide(update)
         turn, part = divmod(self.syncs, len(self.names))
         if outcome.sync is not None:

@@ -12,7 +12,7 @@ from torch.optim import Optimizer
 from swarmfill.state.layout import Tensor
 from swarmfill.state.parts import Parts
 from swarmfill.state.placement import Places
-from swarmfill.torch import buffers, last_word, separable, stepping
+from swarmfill.torch import buffers, separable, stepping
 from swarmfill.torch.average import Average
 from swarmfill.torch.components import Stateful
 from swarmfill.torch.separable import Inseparable, Separable
@@ -59,7 +59,7 @@ class Division:
         """`writes` names the tensors that an update changes. Nothing else ever changes any."""
 
         def touches(update: Update) -> set[str]:
-            parts = map(self._part_of, writes(last_word.heard(update)[0]))
+            parts = map(self._part_of, writes(update))
             return {part for part in parts if part is not None}
 
         self._state.touches, self._state.touches_exactly = touches, True

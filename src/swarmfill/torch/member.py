@@ -22,7 +22,7 @@ from swarmfill import shortage
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
-from swarmfill.torch import last_word
+from swarmfill.outer import last_word
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.loader import Loader, Seen, Unreadable
