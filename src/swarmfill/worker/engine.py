@@ -9,7 +9,7 @@ import logging
 import math
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -243,6 +243,20 @@ class Engine:
         It never raises. If the state is not whole or no disk has room, it logs that instead.
         """
         return rescue.write(self._saver, reason)
+
+    @contextlib.contextmanager
+    def serving_paused(self) -> Iterator[None]:
+        """For a trainer that puts other values in the state, and then puts the same ones back.
+
+        Nothing is served, hashed or saved meanwhile. Pulls under way go on from their copies.
+        """
+        whole = self._published_step == self.life.step and not (self._repairing or self._torn)
+        self._hasher.drop()
+        self._saver.withdraw()
+        self._keeper.pause()
+        yield
+        if whole and not self.closed:
+            self._publish(self.life.step, events.NOTHING)
 
     def note_ending(self) -> None:
         """An exception on this thread, or an exit with a bad status, keeps the rescue file."""
