@@ -23,6 +23,7 @@ from swarmfill import shortage
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.group import events
+from swarmfill.inbox import Inbox
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, frames, revocation
 from swarmfill.net.advertising import advertised, labelled
@@ -50,8 +51,8 @@ class Launcher:
     def __init__(self, config: Config) -> None:
         self._behind: events.Behind | None = None
         self._uncrowded = threading.Event()
-        self._news: queue.SimpleQueue[tuple[int, object]] = queue.SimpleQueue()
-        self._addresses: queue.SimpleQueue[tuple[str, ...]] = queue.SimpleQueue()
+        self._news = Inbox[tuple[int, object]]()
+        self._addresses = Inbox[tuple[str, ...]]()
         self.on_fingerprints: Callable[[pipe.Fingerprints], None] = lambda _: None
         self.on_revoked: Callable[[list[revocation.Revocation]], None] = lambda _: None
         self._follows = 0
