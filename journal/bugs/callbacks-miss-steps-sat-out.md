@@ -1,6 +1,6 @@
 # A program's own callbacks lack what only other workers' hooks have seen
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** A reading of the connectors, by a model.
 
@@ -28,4 +28,6 @@ Both make a program wrong that is right today and was at 028297a, so both were u
 equal states at every commit. One means the group's steps and must be taken, and the other means this worker's batches and must not. No rule
 that sees only the states can serve both. Neither rule mended a run's last step either, since no commit follows its hooks.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it`
+**Fix.** A registered state now always means the group's. A worker with no batch runs its loop on a repeated one, and a late worker takes the states that were the same as another's. A late worker still keeps a state that is large or that differed, and the manual says so. See [the design](../callbacks-states.md).
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it` and `test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted`

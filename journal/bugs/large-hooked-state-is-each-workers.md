@@ -1,6 +1,6 @@
 # A joiner lacks a large state of a program's own callback or registered object
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** The fix for [small states](own-callbacks-state-is-each-workers.md), by a model.
 
@@ -14,7 +14,8 @@ only with the next step.
 the joiner's count was still 1 or 2 short in 5 of 5 runs, against 5 or 6, since it misses the steps that are replayed. Every worker paid for the
 copies at every step, with or without a joiner: a step of 28 ms took 36 ms with 12 MB of such state, and 274 ms with 100 MB. To run `on_step_end` for a step that was sat out would break callbacks that pair it with
 `on_step_begin`. To refuse such objects would end runs that no worker ever joins late. Given as `extra` and changed in
-`after_step`, they are right. A fix is possible, and was not built: it needs a transfer of the state from a member at a step
-that both agree on.
+`after_step`, they are right.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object`
+**Fix.** A joiner asks for such states, and fetches them from one worker at a known point of the loop, up to 768 MiB. See [the design](../callbacks-states.md#large-states).
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner`

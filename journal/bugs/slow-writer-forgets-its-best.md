@@ -9,11 +9,11 @@ Subject: Connectors. Rank 2. Fixed.
 **Cause.** [A worker that had missed steps loaded another's state](own-callbacks-state-is-each-workers.md). The writer is the one
 that misses steps, and only its hooks had noted the best. That rule had caused three other bugs.
 
-**Fix.** The rule is gone. A worker loads only while it joins, up to its first commit that passes no step.
+**Fix.** The rule is gone. A worker that has joined now loads only [a state that was the same as another's](../callbacks-states.md#a-step-that-was-missed-by-being-late).
 
 **Options that lost.** A merge by entry cannot tell a count that both have raised from a note that one has made, and would add a rule
 where each rule so far had brought a bug. To share nothing would start each joiner's callbacks afresh again.
 
-**Cost.** [A running worker's state lacks the steps that it has sat out](callbacks-miss-steps-sat-out.md), as in 028297a.
+**Cost.** A state that it keeps [lacks the steps that it has missed](callbacks-miss-steps-sat-out.md).
 
 **Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_falls_behind_keeps_what_only_it_has_noted`

@@ -1,6 +1,6 @@
 # A loader that keeps a clock in the object that collates is refused
 
-Subject: Connectors. Rank 4. Open.
+Subject: Connectors. Rank 4. Limit.
 
 **Found by.** An independent test of the fixes, by a model. 028297a did not have it.
 
@@ -10,4 +10,6 @@ Subject: Connectors. Rank 4. Open.
 
 **Tried.** Nothing was built. The same comparison catches a counter that changes only later batches, and without it such a run would train on other batches in silence.
 
-**Test.** `tests/torch/test_integrations_alone.py::test_a_loader_may_keep_a_clock_in_the_object_that_collates` is expected to fail.
+**Outcome.** The refusal names the loader and comes before the run, so nothing is lost. The same loader trains once its clock is in another object, and the manual says so.
+
+**Test.** `tests/torch/test_integrations_alone.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run`

@@ -1,5 +1,6 @@
 """A lone worker does what the plain tool does, or refuses by name."""
 
+import copy
 import functools
 import itertools
 import math
@@ -598,8 +599,9 @@ def test_a_loader_that_only_reads_its_collator_trains(group, collate):
     assert_near(fit(group(), loader=loader), fit(None, loader=loader))
 
 
-@pytest.mark.xfail(reason="Any change to that object counts.", raises=ConfigError, strict=True)
-def test_a_loader_may_keep_a_clock_in_the_object_that_collates(group):
+def test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run(group):
+    """Nothing tells the clock from a count that changes later batches. Elsewhere it may be kept."""
+
     class Data:
         waited_s = 0.0
 
@@ -609,10 +611,14 @@ def test_a_loader_may_keep_a_clock_in_the_object_that_collates(group):
     class Timed(torch.utils.data.DataLoader):
         def __iter__(self):
             for batch in super().__iter__():
-                data.waited_s += 0.01
+                clock.waited_s += 0.01
                 yield batch
 
-    data = Data()
+    clock = data = Data()
+    with pytest.raises(ConfigError, match=r"Timed.*Nothing was started"):
+        fit(own := group(), loader=Timed(DATA, 2, collate_fn=data.collate))
+    assert not own.began
+    clock = Data()
     assert_near(*(fit(g, loader=Timed(DATA, 2, collate_fn=data.collate)) for g in (group(), None)))
 
 
@@ -1474,7 +1480,6 @@ def test_a_parameter_in_a_plain_list_is_validated_with_its_average(group, kind):
     assert validated_through(group(), *way) == validated_through(None, *way)
 
 
-@pytest.mark.xfail(reason="The average is lent by name.", raises=AssertionError, strict=True)
 def test_a_parameter_in_a_plain_object_is_validated_with_its_average(group):
     way = lambda named: SimpleNamespace(**named), lambda held: vars(held).values()
     assert validated_through(group(), *way) == validated_through(None, *way)
@@ -1630,3 +1635,17 @@ def test_a_passing_loader_may_collate_with_a_method_of_its_data_set(group, colla
     loader = collating(lambda self: None)
     loader = type(loader)(rows := Rows(DATA), 2, collate_fn=collate(rows))
     assert_near(fit(group(), loader=loader), fit(None, loader=loader))
+
+
+def test_an_error_in_a_validation_leaves_the_trained_weights_in_the_model(group):
+    class Failing(Judged):
+        def on_train_batch_end(self, *_):
+            self.trained = copy.deepcopy(self.state_dict())
+
+        def validation_step(self, batch):
+            raise ZeroDivisionError
+
+    module, options = Failing(), {"callback": callbacks.EMAWeightAveraging}
+    with pytest.raises(ZeroDivisionError):
+        fit(group(), lambda: module, num_sanity_val_steps=0, **options)
+    torch.testing.assert_close(module.state_dict(), module.trained, rtol=0, atol=0)

@@ -104,7 +104,6 @@ def test_a_joiner_has_the_state_of_a_programs_own_callback(together, under):  # 
     assert shortfalls(together, under) == [{0}, {0}]
 
 
-@pytest.mark.xfail(reason="A note has no room for it.", strict=False)
 def test_a_joiner_has_a_large_state_of_a_registered_object(together):  # noqa: F811
     assert shortfalls(together, functools.partial(under_accelerate, kind=Large)) == [{0}, {0}]
 
@@ -145,7 +144,6 @@ def test_a_worker_that_falls_behind_keeps_what_only_it_has_noted(alone):  # noqa
     assert steps.count == -1
 
 
-@pytest.mark.xfail(reason="Its hooks do not run, and its state is its own.", strict=False)
 def test_a_worker_that_sits_a_step_out_has_counted_it(together):  # noqa: F811
     def work(group, _):
         loop, steps = Loop(own := group(), list(torch.ones(5, 2))), Steps()
@@ -278,16 +276,28 @@ def test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once(alone):  # n
     assert counts == [1, 2]
 
 
-@pytest.mark.parametrize("state", [torch.zeros(1000), [0.5] * 1000, print])
-def test_a_state_that_cannot_be_told_is_named_and_costs_no_other(state, caplog):
+@pytest.mark.parametrize(
+    ("state", "arrives"),
+    [
+        (torch.ones(1000), True),
+        ([0.5] * 1000, True),
+        (print, False),
+        ({"the model's": (WEIGHTS := torch.ones(1000))[1:]}, False),
+        (torch.ones(20_000), False),
+    ],
+)
+def test_a_state_arrives_or_is_named_and_costs_no_other(state, arrives, caplog, monkeypatch):
+    monkeypatch.setattr("swarmfill.torch.integrations.hooked.MAX_LARGE_BYTES", 50_000)
     hooked = Hooked([Kept(odd := Large(), lambda: state, id), Kept.of(steps := Steps())], 0)
     hooked.after_commit(1, (0, b""))
-    steps.count = 1
-    Hooked([Kept.of(odd), Kept.of(theirs := Steps())], None).catch_up(
-        hooked.before_commit(0, (0, b""))
-    )
+    steps.count, loaded = 1, []
+    joiner = Hooked([Kept(odd, dict, loaded.append), Kept.of(theirs := Steps())], None)
+    joiner.catch_up(told := hooked.before_commit(0, (0, b"")))
+    if joiner.lacks_large(told):
+        joiner.load_large(hooked.pack_large({WEIGHTS.untyped_storage().data_ptr()}))
     assert theirs.count == 1
-    assert caplog.text.count("A joiner will lack the state of Large") == 1
+    torch.testing.assert_close(loaded, [state] * arrives)
+    assert caplog.text.count("A joiner will lack the state of Large") == (not arrives)
 
 
 def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners(together):  # noqa: F811
@@ -355,3 +365,109 @@ def test_a_joiner_whose_teller_leaves_in_its_first_step_takes_the_later_state():
     theirs.count = 9
     late.after_commit(10, (1, teller.before_commit(0, (0, b""))[1]))
     assert ours.count == 9
+
+
+class Average:
+    """Of a model's weights, kept by the loop. It also holds what the group's steps change."""
+
+    def __init__(self, loop):
+        self.loop, self.values = loop, torch.zeros(100_000, 2)
+
+    def update(self):
+        self.values.lerp_(self.loop.models[0].bias.detach(), 0.1)
+
+    def state_dict(self):
+        return {"values": self.values, "schedule": self.loop.scheduler.state_dict()}
+
+    def load_state_dict(self, state):
+        self.values.copy_(state["values"])
+        self.loop.scheduler.load_state_dict(state["schedule"])
+
+
+@pytest.mark.parametrize("resumed", [False, True], ids=["joins", "is there for a resume"])
+def test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner(together, alone, resumed):  # noqa: F811
+    def run(group, steps, resume):
+        loop, seen = Loop(group, list(torch.ones(200, 2))), {}
+        loop.accelerator.register_for_checkpointing(average := Average(loop))
+        if resume:
+            loop.accelerator.load_state("saved")
+        for _ in loop.accelerator.epochs(steps=steps):
+            for batch in loop.loader:
+                if not resumed:
+                    meet(group)
+                loop.usual(batch)
+                average.update()
+                seen[group.step] = average.values[-1].tolist()
+        return loop, seen
+
+    def work(group, index):
+        if index and not resumed:
+            hear("under way")
+        return run(group(), 30, resumed and not index)[1]
+
+    if resumed:
+        run(alone(), 3, False)[0].accelerator.save_state("saved")
+    founder, joiner = together(work, size=1 + resumed)
+    assert joiner[min(joiner)] == founder[min(joiner)]
+
+
+@pytest.mark.parametrize("tool", ["trainer", "accelerate", "lightning"])
+def test_hooks_run_for_a_step_with_no_batch_and_its_gradient_is_thrown_away(together, alone, tool):  # noqa: F811
+    """Three batches for two workers, so one has none for the last step."""
+
+    class Batches(Steps, lightning.Callback):
+        def on_train_batch_end(self, *_):
+            self.count += 1
+
+    def run(group, counts):
+        if tool == "trainer":
+            trainer = trainer_of(group, dataset=DATA[:12], num_train_epochs=1, save_strategy="no")
+            counting = Counting()
+            trainer.add_callback(counting if counts else hooks())
+            trainer.train()
+            return counting.ended, trainer.model.state_dict()
+        if tool == "lightning":
+            steps, options = Batches(), {"accumulate_grad_batches": 1, "limit_val_batches": 0}
+            callback = (lambda: steps) if counts else None
+            module = fit(
+                group, loader=loader_of(DATA[:6]), callback=callback, max_epochs=1, **options
+            )
+            return steps.count, module.state_dict()
+        loop, steps = Loop(group, list(torch.arange(12.0).view(6, 2) / 10)), Steps()
+        loop.accelerator.register_for_checkpointing(*[steps] * counts)
+        loop.run(lambda loop, batch: (loop.usual(batch), steps.step(0)), epochs=1)
+        return steps.count, loop.models.state_dict()
+
+    def work(group, _):
+        return run(group(), False), run(group(), True)
+
+    (plain, ours), (other_plain, other) = together(work)
+    assert sorted([plain[0], other_plain[0]]) == ([1, 2] if tool == "accelerate" else [0, 0])
+    assert ours[0] == other[0] == 2
+    torch.testing.assert_close(ours[1], plain[1])
+
+
+def test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted(together):  # noqa: F811
+    """The second worker notes a best metric at step 6, and is then slow to write it."""
+
+    def work(group, index):
+        loop, steps, best = Loop(own := group(), list(torch.ones(400, 2))), Steps(), Steps()
+        loop.accelerator.register_for_checkpointing(steps, best)
+        seen = []
+        for _ in loop.accelerator.epochs(steps=30):
+            for batch in loop.loader:
+                loop.usual(batch)
+                steps.count += 1
+                seen.append((own.step, steps.count))
+                if index and own.step == 6:
+                    best.count = -1
+                    hear("went on")
+                    tell("back")
+                elif not index and own.step == 10:
+                    tell("went on")
+                    hear("back")
+        return best.count, seen
+
+    (_, theirs), (best, ours) = together(work)
+    assert best == -1 and len(ours) < 30
+    assert all(step == count for step, count in theirs + ours)

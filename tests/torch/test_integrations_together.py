@@ -1,5 +1,7 @@
 """Two workers of a tool, in processes that wait for each other's events."""
 
+import copy
+import functools
 import json
 import multiprocessing
 import os
@@ -13,6 +15,7 @@ import pytest
 import torch
 
 from swarmfill import ConfigError
+from swarmfill.torch.sentinel import Sentinel
 from swarmfill.worker.results import Update
 from tests.torch.test_integrations import (
     DATA,
@@ -493,5 +496,33 @@ def test_a_joiner_ends_with_the_same_model_under_lightnings_callbacks(together, 
         if index:
             hear("under way")
         return fit(group(), Waiting, callback=callback, max_epochs=6).state_dict()
+
+    torch.testing.assert_close(*together(work, size=1), rtol=0, atol=0)
+
+
+def test_a_worker_that_joins_while_an_average_is_validated_gets_the_trained_weights(
+    together, monkeypatch
+):
+    monkeypatch.setattr(Sentinel, "swapped", lambda _: False)  # As on a GPU.
+
+    class Waiting(Judged):
+        def validation_step(self, batch):
+            if self.trainer.strategy.group.founds and self.global_step == 6:
+                tell("validating")
+                hear("joining")
+                time.sleep(4)  # Time enough for a join, if it were served.
+
+        def on_train_batch_start(self, batch, index):
+            if self.global_step == 6 and not hasattr(self, "first"):
+                self.first = copy.deepcopy(self.state_dict())
+                tell(f"{self.trainer.strategy.group.founds} trains")
+                hear("False trains")
+
+    def work(group, index):
+        if index:
+            hear("validating")
+            tell("joining")
+        callback = functools.partial(lightning.pytorch.callbacks.EMAWeightAveraging, decay=0.9)
+        return fit(group(), Waiting, callback=callback, num_sanity_val_steps=0).first
 
     torch.testing.assert_close(*together(work, size=1), rtol=0, atol=0)

@@ -106,6 +106,11 @@ class Loader:
             self._seen.tried += len(batch)
         return loaded
 
+    def load_last_again(self) -> Any:
+        """The last batch that could be loaded, or None if there is none to be had."""
+        loaded = self._alone(last) if (last := self._seen.last_read) else None
+        return None if isinstance(loaded, _Failure) else loaded
+
     def _load_again(self, batch: Batch) -> Any:
         """With no prefetching, since a process may have died on a later batch."""
         give_up_at, pause_s = time.monotonic() + (OUTAGE_S if self._seen.last_read else 0), 0.1

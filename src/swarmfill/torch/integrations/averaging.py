@@ -29,7 +29,9 @@ class Averaging:
             )
         self._rules = [(each, each.should_update) for each in self._callbacks if each not in own]
         """The callbacks whose average is the group's."""
-        self._undo = contextlib.ExitStack()
+        self._undo, self._pause = contextlib.ExitStack(), contextlib.ExitStack()
+        self._swapped: list[Callable[[Any], None]] = []
+        """The `_swap_models` of each callback whose average is in the model."""
         self._updated: dict[tuple[int, str], int] = {}
         """By a callback's `id` and the kind of index: that of the group's last update."""
         self._asked = False
@@ -45,12 +47,11 @@ class Averaging:
         return {"extra": extra, "after_step": self._after_step}
 
     def take_over(self, leave: Callable[[], object]) -> None:
-        """Until they `leave`, callbacks change neither the group's average nor the weights."""
+        """Until they `leave`, callbacks change the average and the weights only to validate."""
         for each in self._callbacks:
-            self._undo.callback((swap := _Swap(each._average_model.module)).undo)
             rule = next((rule for shared, rule in self._rules if shared is each), None)
-            own = {
-                "_swap_models": swap,
+            own: dict[str, Any] = {
+                "_swap_models": functools.partial(self._swap, each._swap_models),
                 "_copy_average_to_current": functools.partial(
                     self._end, leave, each, rule, each._copy_average_to_current
                 ),
@@ -63,8 +64,25 @@ class Averaging:
                 setattr(each, name, method)
                 self._undo.callback(delattr, each, name)
 
+    def swap_back(self) -> None:
+        """An exception may have ended a validation."""
+        while self._swapped:
+            self._swap(self._swapped[-1], self._module)
+
     def hand_back(self) -> None:
         self._undo.close()
+
+    def _swap(self, swap_models: Callable[[Any], None], model: Any) -> None:
+        """Lightning exchanges the values in place, so nobody may read the state meanwhile."""
+        if not self._swapped and self._group.running:
+            self._pause.enter_context(self._group.worker.core._engine.serving_paused())
+        swap_models(model)
+        if swap_models in self._swapped:
+            self._swapped.remove(swap_models)
+        else:
+            self._swapped.append(swap_models)
+        if not self._swapped:
+            self._pause.close()
 
     def _end(
         self, leave: Callable[[], object], each: Any, rule: Any, copy: Any, model: Any
@@ -118,48 +136,6 @@ class Averaging:
                 each._latest_update_step = step
         if own := self._group.options.get("after_step"):
             own(step)
-
-
-class _Swap:
-    """Lends the model the average's tensors. Its own keep their values, which joiners may read."""
-
-    def __init__(self, average: Any) -> None:
-        self._average = average
-        self._own: list[tuple[dict[str, Any], str, Any]] = []
-
-    def __call__(self, model: Any) -> None:
-        if self._own:
-            self.undo()
-            return
-        loans = {}
-        for ours, theirs in zip(model.modules(), self._average.modules(), strict=False):
-            for kind in ("_parameters", "_buffers"):
-                held, lent = getattr(ours, kind), getattr(theirs, kind)
-                for key in held.keys() & lent.keys():
-                    if held[key] is not None and lent[key] is not None:
-                        self._own.append((held, key, held[key]))
-                        loans[id(held[key])] = loan = lent[key].to(held[key].device)
-                        held[key] = loan
-        for held in [module.__dict__ for module in model.modules()]:
-            for key, plain in list(held.items()):
-                if (loan := _loan_for(plain, loans)) is not None:
-                    self._own.append((held, key, plain))
-                    held[key] = loan
-
-    def undo(self) -> None:
-        while self._own:
-            held, key, tensor = self._own.pop()
-            held[key] = tensor
-
-
-def _loan_for(plain: Any, loans: dict[int, Any]) -> Any:
-    """A copy of a list, tuple or dict that holds only lent tensors. An optimizer may share it."""
-    kind = type(plain)
-    items = plain.values() if kind is dict else plain if kind in (list, tuple) else ()
-    if not (items and all(id(each) in loans for each in items)):
-        return None
-    lent = [loans[id(each)] for each in items]
-    return dict(zip(plain, lent, strict=True)) if kind is dict else kind(lent)
 
 
 def _own_hooks(callback: Any) -> list[str]:

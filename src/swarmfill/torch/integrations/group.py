@@ -8,7 +8,7 @@ import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from fractions import Fraction
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import torch
 import xxhash
@@ -18,9 +18,10 @@ from torch.utils import data
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec
-from swarmfill.torch.integrations import passing, stages
+from swarmfill.torch.integrations import attachments, passing, stages
 from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.hooked import Hooked, Kept
+from swarmfill.torch.integrations.padding import PaddedWorker, Padding
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
@@ -73,7 +74,7 @@ class Group:
         self.worker: Worker
         """Both are there once the training has begun."""
         self.began = self.running = False
-        self._tallied = b""
+        self._tallied, self._is_padding = b"", False
         self._own_draws = contextlib.ExitStack()
         self.share: list[Micro] | None = None
         """This worker's batches for the coming step, from `next_share` until `commit`."""
@@ -159,6 +160,7 @@ class Group:
             self.worker = self.replica.join(self.config)
             self._hooked = Hooked(own, None)
             self._hooked.begin_with(self.replica.state.notes.get("restored"), self.step)
+        cast(PaddedWorker, self.worker).pads = bool(self._hooked)
         self._devices = {each.device for each in model.parameters()}
         self.running = self.began = True
         self._tally, self._tally_step, self._looked_at = tally, -1, self.step
@@ -169,14 +171,15 @@ class Group:
         self.replica.begin_epoch()
         self.draw_alike()
         self.share = None
-        self._shares: Iterator[list[Micro]] = self.worker.batches(self._dataset, **self._loading)
+        self._shares: Iterator[Any] = self.worker.batches(self._dataset, **self._loading)
 
     def next_share(self) -> list[Micro] | None:
         """Sits out the steps for which this worker has no batch. None at the end of an epoch."""
         self._tell_tally()
         self._draw_apart()
         while not self.share and (share := next(self._shares, None)) is not None:
-            self.share = share
+            self._is_padding = isinstance(share, Padding)
+            self.share = share = share.batch if self._is_padding else share
             if not share:
                 self._commit(None, 0)
             elif self._subclassed is not None:
@@ -191,12 +194,15 @@ class Group:
         assert self.share is not None
         if weight is None:
             weight = sum(micro.samples for micro in self.share)
-        replica, before = self.replica, self.step
-        replica.telling_hooked = self._hooked.before_commit(self.worker.rank, replica.hooked)
-        self._commit(loss, weight)
-        replica.telling_hooked = None
+        replica, hooked, before = self.replica, self._hooked, self.step
+        replica.telling_hooked = hooked.before_commit(self.worker.rank, replica.hooked)
+        replica.hooked_by_others = self.worker.step + 1, (others := list[bytes]())
+        attachments.attach(hooked, replica, self.worker)
+        self._commit(None if self._is_padding else loss, weight)
+        replica.telling_hooked, replica.attaching = None, ""
+        attachments.fetch(hooked, replica, self.worker)
         self.draw_alike()
-        self._hooked.after_commit(self.step, replica.hooked_in_epoch, self.step > before + 1)
+        hooked.after_commit(self.step, replica.hooked_in_epoch, self.step > before + 1, others)
 
     def draw_alike(self) -> None:
         """Gives the program its random generators back, until `next_share` is called."""

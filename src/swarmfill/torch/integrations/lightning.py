@@ -173,6 +173,8 @@ class Strategy(SingleDeviceStrategy):
         self._require_end()
 
     def teardown(self) -> None:
+        if self._averaging:
+            self._averaging.swap_back()
         self.group.close()
         if self._left_at is None:
             self._left_at = self._trainer.current_epoch

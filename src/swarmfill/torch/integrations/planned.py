@@ -15,6 +15,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 from swarmfill.torch import stepping, tensors
 from swarmfill.torch.integrations.hooked import choose
+from swarmfill.torch.integrations.padding import PaddedWorker
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.replica import Replica
 from swarmfill.worker import api, batch_notes
@@ -22,8 +23,10 @@ from swarmfill.worker.results import Commit, Update
 from swarmfill.worker.sampler import Sampler
 from swarmfill.worker.shuffle import Order
 
-_IDLE, _STOP, _TOLD, _HOOKED = b"\2i", b"\2s", b"\2t", b"\2h"
-"""How a note begins: its worker had no batch, ends the run, or tells a tally or hooks' state."""
+_IDLE, _STOP, _WANTS = b"\2i", b"\2s", b"\2w"
+"""How a note begins: its worker had no batch, ends the run, or asks for hooks' large states."""
+_TOLD, _HOOKED, _ATTACHED = b"\2t", b"\2h", b"\2a"
+"""What it may tell next: a tally, hooks' small states, and the address that has the large ones."""
 _TOLD_HEAD = struct.Struct("<2sQH")
 """Then a step, and the size of what is told."""
 
@@ -79,6 +82,10 @@ class PlannedReplica(Replica):
         self.telling: tuple[int, bytes] | None = None
         """A new `tally` for the next commit, with the step of the one that it builds on."""
         self.telling_hooked: tuple[int, bytes] | None = None
+        self.attaching = ""
+        """This worker's address, if its next commit is to say that it has attached states."""
+        self.hooked_by_others: tuple[int, list[bytes]] = (0, [])
+        """A step, and the hooks' states that are told in it. The caller chooses the step."""
         self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
         self._epoch = self._epoch_before = 0
@@ -110,8 +117,27 @@ class PlannedReplica(Replica):
 
     @property
     def hooked_in_epoch(self) -> tuple[int, bytes]:
-        """Nothing if it has been through the end of an epoch that this loop has yet to end."""
-        return self.hooked if self._epoch_before <= self._epoch else (0, b"")
+        return (0, b"") if self.has_left_epoch else self.hooked
+
+    @property
+    def has_left_epoch(self) -> bool:
+        """Whether the tellers have ended an epoch that this loop has yet to end."""
+        return self._epoch_before > self._epoch
+
+    @property
+    def teller(self) -> str:
+        """The worker that has told `hooked`."""
+        return str(self.state.notes.get("teller", ""))
+
+    @property
+    def attachment_is_wanted(self) -> bool:
+        return bool(self.state.notes.get("wanted"))
+
+    @property
+    def attachment(self) -> tuple[int, str, str]:
+        """The last step for which a worker has attached large states, and its name and address."""
+        step, name, address = self.state.notes.get("attachment", (0, "", ""))
+        return step, name, address
 
     @property
     def progress(self) -> Fraction:
@@ -210,10 +236,19 @@ class PlannedReplica(Replica):
             tensor.copy_(saved["of"][name])
         average.load_state_dict({**saved, "of": {}})
 
+    def worker(self, core: api.Worker) -> PaddedWorker:
+        self._leave = core.close
+        return PaddedWorker(self, core)
+
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """A share that the loop has skipped counts as used, as it does in the tool alone."""
         skipped = loss is None and weight == NO_WEIGHT
         return self.sit_out(core) if skipped else super().commit(core, loss, weight)
+
+    def ask_for_attachment(self, core: api.Worker) -> None:
+        """Hands this step's batch back, and sits the step out."""
+        self.note = _WANTS
+        self.discard(core)
 
     def sit_out(self, core: api.Worker) -> Commit:
         self._sits_out = True
@@ -225,7 +260,9 @@ class PlannedReplica(Replica):
     def send(self, core: api.Worker, gradient: Any, weight: float) -> Commit:
         if gradient is not None and not batch_notes.decode_notes(self.note):
             head = _IDLE if self._sits_out else b""
-            for kind, told in ((_TOLD, self.telling), (_HOOKED, self.telling_hooked)):
+            attached = (0, self.attaching.encode()) if self.attaching else None
+            tellings = {_TOLD: self.telling, _HOOKED: self.telling_hooked, _ATTACHED: attached}
+            for kind, told in tellings.items():
                 if told:
                     head += _TOLD_HEAD.pack(kind, told[0], len(told[1])) + told[1]
             self.note = (_STOP if self.asks_to_stop else head) + self.note
@@ -251,16 +288,21 @@ class PlannedReplica(Replica):
         notes = self.state.notes
         names = dict(zip(update.ranks, update.contributors, strict=False))
         names.update(zip(update.nonfinite_ranks, update.nonfinite, strict=False))
-        tellings = [(*self.hooked, notes.get("teller", ""))] if "hooked" in notes else []
+        tellings = [(*self.hooked, self.teller)] if "hooked" in notes else []
+        notes["wanted"] = any(note.startswith(_WANTS) for note in update.notes.values())
         for rank in sorted(update.notes):
             note = update.notes[rank].removeprefix(_IDLE)
-            while note.startswith((_TOLD, _HOOKED)):
+            while note.startswith((_TOLD, _HOOKED, _ATTACHED)):
                 kind, step, size = _TOLD_HEAD.unpack_from(note)
                 content, note = note[_TOLD_HEAD.size :][:size], note[_TOLD_HEAD.size + size :]
                 if kind == _TOLD and step == self.tally[0]:
                     notes["tally"] = update.step, content
                 elif kind == _HOOKED:
                     tellings.append((step, content, names.get(rank, "")))
+                    if update.step == self.hooked_by_others[0]:
+                        self.hooked_by_others[1].append(content)
+                elif kind == _ATTACHED:
+                    notes["attachment"] = update.step, names.get(rank, ""), content.decode()
         if tellings:
             members = {*names.values(), *update.absent} - {*update.departed}
             steps, content, notes["teller"] = choose(tellings, members)

@@ -1,0 +1,38 @@
+# The state of a program's own callbacks
+
+A tool runs its hooks in its loop, and a worker's loop does not run for a step that it replays or has no batch for. So a registered count fell short, the checkpoints
+of that worker held the short count, and a joiner began a large average from its own first weights. Notes carried 2 KiB to a joiner, and nothing else was shared.
+
+The same bytes can mean the group's steps or this worker's batches, and no rule can tell which. So they now have one meaning: a registered state is the group's, and an object that is to differ is declared as `seeded`.
+
+## A step with no batch
+
+| option | fault |
+| --- | --- |
+| Load another worker's state at the next commit | The epoch's last checkpoint is written before that, and no commit follows a run's last step. |
+| An empty step of the group, only to share the states | It is needed at the end of each epoch, and every count of steps would have to leave it out. |
+| Call the hooks of that step by hand | Under Accelerate there are none. The program's own loop is the hook. |
+| **Give the loop its last batch again, and throw the gradient away** | It costs one forward and backward pass on a worker that was idle anyway. The loop sees some samples twice. |
+
+This is what DDP's sampler does. It is exact at any size, and nothing is sent. Only programs that have such a state are padded, so the others see each sample once, as before. The batch is loaded again,
+since a program may change a batch in place.
+
+## A step that was missed by being late
+
+The plain rule would be to take all states from the worker that has missed the fewest steps. It was tried before, and [lost the best checkpoint](bugs/slow-writer-forgets-its-best.md): the late worker
+is usually the one that has just written a checkpoint, and only it has noted the metric. So a late worker takes only the objects whose bytes were the same as those that another worker told for the step that it
+missed. It then loses nothing that only it knew.
+
+That rule was once undone, since a program that divides a local sum by a registered count then logs a wrong mean. Under the fixed meaning that count must be `seeded`, which is the upgrade step.
+
+## Large states
+
+| option | fault |
+| --- | --- |
+| Seeded state | Every worker copies it at every step: 274 ms for 28 ms with 100 MB. It also lacks the steps that a joiner replays. |
+| Pieces in notes | 100 MB take 50,000 steps. |
+| A longer gradient for one step | It passes through NAT, and the group waits for it by construction. But every worker needs room for twice the state, so one joiner could end them all. It was not built. |
+| **Attach them to the teller's description when a joiner asks** | The joiner sits out about three steps. It must be able to dial the teller, and a description holds 1 GiB at most. |
+
+A large state is not read at each step, so there is nothing to compare it by, and a late worker keeps its own. A fetch that outlasts the group's deadline makes the joiner such a worker. To fetch again
+would never end.
