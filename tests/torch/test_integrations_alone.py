@@ -18,6 +18,7 @@ import pytest
 import torch
 
 from swarmfill import ConfigError
+from swarmfill.checkpoint import ancestry
 from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
 from swarmfill.torch.integrations import folders, in_place, passing, stages
@@ -1649,3 +1650,11 @@ def test_an_error_in_a_validation_leaves_the_trained_weights_in_the_model(group)
     with pytest.raises(ZeroDivisionError):
         fit(group(), lambda: module, num_sanity_val_steps=0, **options)
     torch.testing.assert_close(module.state_dict(), module.trained, rtol=0, atol=0)
+
+
+def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(group, monkeypatch):
+    """So `swarmfill pull` lets it take over the saved run's file."""
+    trainer_of(first := group(), max_steps=1).train()
+    monkeypatch.setattr(ancestry, "_last_held", {})  # As in a new process.
+    trainer_of(second := group(), max_steps=2).train(True)
+    assert ancestry.are_related(*(each.worker.core._engine.life.run for each in (first, second)))

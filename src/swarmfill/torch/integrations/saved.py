@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from swarmfill.checkpoint import ancestry
 from swarmfill.errors import ConfigError, CredentialsError
 from swarmfill.net import revocation
 from swarmfill.state import codec, restoring
@@ -22,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 class _Counts(NamedTuple):
-    """028297a saved only the first three."""
+    """028297a saved only the first three, and 3bb0b7c all but the last."""
 
     step: int
     epoch_step: int
@@ -30,6 +31,7 @@ class _Counts(NamedTuple):
     founded_ns: int = 0
     paces: list[tuple[bool, str]] | None = None
     revocations: bytes = b"[]"
+    run: bytes = b""
 
 
 class Saved(NamedTuple):
@@ -49,7 +51,7 @@ class Saved(NamedTuple):
         with contextlib.suppress(OSError, CredentialsError):
             revoked.reread()
         later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
-        counts = _Counts(step, replica.epoch_step, sampler, *later)
+        counts = _Counts(step, replica.epoch_step, sampler, *later, core._engine.life.run or b"")
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():
             states["ema"] = average
@@ -96,6 +98,7 @@ class Saved(NamedTuple):
     def resume(self, replica: PlannedReplica, new_stage: bool) -> None:
         """Comes after `load`, and before the run is founded."""
         counts, notes = self._counts(), replica.state.notes
+        ancestry.note_held(counts.run, counts.step)
         notes["epoch_step"] = 0 if new_stage or self.epoch is not None else counts.epoch_step
         notes["founded_ns"] = max(notes["founded_ns"], counts.founded_ns + 1)
         if new_stage:
