@@ -34,5 +34,13 @@ That rule was once undone, since a program that divides a local sum by a registe
 | A longer gradient for one step | It passes through NAT, and the group waits for it by construction. But every worker needs room for twice the state, so one joiner could end them all. It was not built. |
 | **Attach them to the teller's description when a joiner asks** | The joiner sits out about three steps. It must be able to dial the teller, and a description holds 1 GiB at most. |
 
+One joiner came to a founder under Accelerate, on three cores of a busy machine, with steps of 0.06 s. Each size ran once, and a usual step took no longer with a larger state.
+
+| state | the founder's longest step | the joiner's first step | steps by which its count fell short |
+| --- | --- | --- | --- |
+| 10 MB | 0.5 s | 0.8 s | 0 |
+| 100 MB | 1.6 s | 2.4 s | 0 |
+| 500 MB | 7.8 s | 13.0 s | 1 |
+
 A large state is not read at each step, so there is nothing to compare it by, and a late worker keeps its own. A fetch that outlasts the group's deadline makes the joiner such a worker. To fetch again
 would never end.

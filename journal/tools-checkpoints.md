@@ -77,6 +77,9 @@ manifest lists it. To hash every other file instead would read the whole folder,
 Two tests try each change of the file system in a save. One pauses the writer there while another saves an earlier, the same or a later step. The other copies the disk there, five saves in a row. The first found a fault that the old design had too: a writer that was
 taken for dead just after it made its claim raised `FileNotFoundError`. It also found one of the new design: a writer that was disturbed after it had finished began again, and could then fail. It now sees by the hashes that its save stands.
 
+Three processes also saved to one name for 50 s, with a silence of 0.5 s, twice with own code and twice by drafts. They were killed 81 times and paused 218 times, and all were frozen for a look at 2,020 random moments.
+What a resume would read was of one save each time, and no older than the last that had returned. It was the spare 363 times.
+
 **Costs.** Every save reads its files once more, to hash them. Own code that saves over a checkpoint writes twice as much. After a kill or a takeover the folder keeps a spare, also in later runs, and that outlasts the folder if the user deletes it. A save there
 takes room for a third copy for a moment, and on a full disk deletes the former spare first. A writer that wakes, writes and is killed before its next beat can spoil a save that is under way unseen.
 The code did not shrink: the reader of the old folders, the hashes and the putting back outweigh what went.
