@@ -222,3 +222,20 @@ def test_a_pull_lets_go_of_its_load_without_the_collector(rig, request):
     with rig.puller(members) as puller:
         puller.pull(Watched(blank(STATE)))
         wait_until(lambda: loads and all(each() is None for each in loads))
+
+
+def test_a_pull_outlasts_a_pause_in_which_its_donor_holds_other_values(rig):
+    def pause(_):
+        if not paused:
+            paused.append(server.keeper.pause())
+            for _ in range(2):
+                for array in state["arrays"]:
+                    array.view(np.uint8)[:] ^= 1
+                threading.Event().wait(0.2)
+            server.publish(5, state)
+
+    state, paused, ours = copy.deepcopy(LARGE), [], blank(LARGE)
+    with transfer.Server(rig.credentials("w0"), "127.0.0.1:0") as server:
+        server.publish(5, state)
+        pulled = transfer.pull(ours, rig.credentials("j0"), [server.address], on_progress=pause)
+    assert paused and same(ours, LARGE) and pulled.retries == 0
