@@ -48,7 +48,8 @@ for the opposite is gone.
 | A voter enters with its largest offer of the last round, scaled up if it had fewer steps | Otherwise a part that one worker alone moves, or a slow majority, holds a sound worker back. |
 | The last round's median stands in for a worker with no offer | Otherwise a wild worker is its own median while the others pause. It follows only offers that are strictly in line or trusted, or a joiner could raise it a step at a time. |
 | A held worker comes back by a stricter test, in proportion to its steps | It starts again, so its next offer holds one step. One step at 100 times the rate is no larger than a round of 100. |
-| Only a worker that was strictly in line for a whole round gets held batches | A lab has many workers with one wrong setting, and they would vouch for each other. If nobody is trusted, the batches wait until their epoch has no fresh ones. |
+| Only a worker that was in proportion for a whole round gets held batches | A lab has many workers with one wrong setting, and they would vouch for each other. If nobody is trusted, the batches wait until their epoch has no fresh ones. |
+| For that trust, an offer is compared with the others' largest part | At first it had to be in line in each part. With 100 parts a sound joiner then never was: in every round it failed at one part near the output layer's end, probably rows for unseen bytes, which a fresh Adam moves far more. |
 | A held batch excuses at most eight times the offer that was held | Otherwise any flip would pass on a worker that has one. |
 | Batches of a worker that stays out of line get no mark | It returns some at every few syncs, and every sound worker would be excused all the time. |
 | A standing is tied to the step at which its worker entered | A worker may come back under its name with another program. Dropping standings at each departure changed the state in steps that only compare timings, and three tests saw workers leave with unequal states. The memory now changes only in a sync. |

@@ -154,6 +154,17 @@ def test_nor_is_it_still_held():
     assert group.memory.holds("c") and not group.memory.holds("c", life=50)
 
 
+@pytest.mark.parametrize(("factor", "trusted"), [(1, True), (100, False)])
+def test_a_joiner_that_moves_a_quiet_part_far_more_is_trusted_unless_it_is_wild(factor, trusted):
+    """As a fresh Adam does, where the others' remembers the large gradients of the run's start."""
+    group, seen = Group("abc"), []
+    for sync in range(5 * PARTS):
+        usual, own = (1e-6, 1e-3) if sync % PARTS else (1.0, 1.0)
+        group.sync(a=usual, b=usual, **{"c": factor * own} if sync > PARTS else {})
+        seen.append(group.memory.trusts("c"))
+    assert seen[-1] == any(seen) == trusted
+
+
 def test_only_the_trusted_check_batches_even_if_they_are_paused():
     standings = {"a": Standing(PARTS), "b": Standing(1), "c": Standing(held=True)}
     memory = Memory.of(PARTS)._replace(standings=standings)

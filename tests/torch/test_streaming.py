@@ -639,6 +639,22 @@ def test_status_says_that_training_has_stopped_while_every_trainer_hangs(
         assert not status().group.stalled
 
 
+def test_a_standby_says_so_too(configs, monkeypatch):
+    monkeypatch.setattr(progress, "overdue_s", lambda _: 0.0)
+    trainer, spare, keys = Trainer(), Trainer(), Credentials.load(configs[2].credentials)
+
+    def stalled(address):
+        return asyncio.run(wire.ask(address, keys, wire.AskStatus(), wire.Status)).group.stalled
+
+    with ThreadPoolExecutor(1) as pool, trainer.replica.found(configs[0]) as worker:
+        trainer.run(worker, 8)
+        with spare.replica.standby(configs[1]) as standby:
+            promoted = pool.submit(standby.wait)
+            wait_for(lambda: "every trainer hangs" in stalled(standby.core.address))
+            standby.promote()
+            promoted.result()
+
+
 @pytest.mark.parametrize(("parts", "rows"), [(1, 3), (2, 3), (4, 3), (4, slice(None))])
 def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, parts, rows):
     models = [nn.Linear(64, 4, bias=False) for _ in range(3)]

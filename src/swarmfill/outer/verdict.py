@@ -54,9 +54,9 @@ class Claim(NamedTuple):
 
 class Standing(NamedTuple):
     streak: int = 0
-    """Its offers in a row that were strictly in line. With one for each part, it is trusted."""
+    """Its offers in a row that were in proportion to their steps. A whole round earns trust."""
     held: bool = False
-    """It sends only the size of its offers, until one is strictly in line."""
+    """It sends only the size of its offers, until one is in proportion for its very part."""
     proven: bool = False
     """It has been trusted at some time."""
     life: int = 0
@@ -132,7 +132,10 @@ def judge(
     voters |= dict.fromkeys(absent, Claim())
     if _lacks_voters(memory, voters):
         return Verdict(memory, put_off=True)
-    usual, strict = _usual(memory, voters), _strict(memory, part, voters)
+    usual = _usual(memory, voters)
+    strict = _in_proportion([claim.offer or memory.medians[part] for claim in voters.values()])
+    stand_in = max(memory.medians)
+    largest = _in_proportion([c.largest if c.largest.size else stand_in for c in voters.values()])
     parts, standings = len(memory.medians), dict(memory.standings)
     has_trusted = any(map(memory.trusts, standings))
     held, named, vouched, cleared, sound = {}, {}, set(), [], []
@@ -149,12 +152,12 @@ def judge(
             standings[name] = before._replace(streak=0, held=True)
             if not before.held:
                 named[name] = size / usual(steps)
-        elif not in_line:
+        elif not in_line and (before.held or size > FACTOR * largest(steps)):
             standings[name] = before._replace(streak=0)
         elif size and steps:
             streak = min(before.streak + 1, parts)
             standings[name] = Standing(streak, False, before.proven or streak == parts, claim.life)
-            sound.append(Offered(size, steps))
+            sound += [Offered(size, steps)] * in_line
         else:
             standings[name] = before._replace(held=before.held and not size)
         if before.held and not standings[name].held:
@@ -219,12 +222,11 @@ def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int], float
     return median
 
 
-def _strict(memory: Memory, part: int, voters: Mapping[str, Claim]) -> Callable[[int], float]:
-    """The median for an offer of so many steps, of this very part and with no allowance.
+def _in_proportion(votes: list[Offered]) -> Callable[[int], float]:
+    """Their median for an offer of so many steps, with no allowance.
 
     Steps add up to between the root of their number and their number. This takes the lesser.
     """
-    votes = [claim.offer or memory.medians[part] for claim in voters.values()]
 
     @functools.cache
     def median(steps: int) -> float:
