@@ -1,6 +1,7 @@
 """A bit flips at rest in a streaming worker's synced weights or momentum, on real processes."""
 
 import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -28,6 +29,7 @@ from tests.outer.flipping import (
 )
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell, told
+from tests.torch.test_streaming import wait_for
 
 rows = pytest.mark.parametrize("row", [WEIGHTS, MOMENTUM], ids=["weights", "momentum"])
 sizes = pytest.mark.parametrize("length", [LARGE, SMALL], ids=["large", "small"])
@@ -315,3 +317,28 @@ def test_a_copy_that_is_put_back_gets_its_own_seals_back(lab):  # noqa: F811
     others = [lab.start(1, bystander, config, LARGE, 3) for config in configs]
     lab.run(1, interrupted_with_damage_unseen, lab.config("c", "a"))
     assert lab.results(others[0]) == lab.results(others[1])
+
+
+def training_on_the_damage(config):
+    """The thread that syncs is held up until the model has taken two steps with the bad value."""
+    trainer, worker = entered(config, LARGE, 1, inner_steps=3 * PARTS, parts=PARTS, overlap=8)
+    syncer, held, trained = trainer.replica._delegate, threading.Event(), threading.Event()
+    settle = syncer._settle
+    with pytest.raises(NotReproducible), worker:
+        trainer.run(worker, 3 * PARTS)
+        wait_for(lambda: trainer.synced.syncs == PARTS)
+        syncer._settle = lambda: (held.set(), trained.wait(PATIENCE_S), settle())
+        assert held.wait(PATIENCE_S)
+        try:
+            trainer.flip(WEIGHTS, PARTS - 1)
+            trainer.spoil_the_model(worker)
+            trainer.run(worker, 2)
+            assert trainer.model.weight.median() < 1 and syncer._staged
+        finally:
+            trained.set()
+        trainer.run(worker, 10 * PARTS)
+    assert trainer.largest_scale < 0.06
+
+
+def test_no_other_part_is_offered_from_a_model_that_was_given_it(lab):  # noqa: F811
+    lab.run(1, training_on_the_damage, lab.config("a"))
