@@ -235,7 +235,7 @@ def test_a_joiner_waits_for_a_witness_while_it_stays_for_another_pull_and_no_lon
 
     joiner = types.SimpleNamespace(now=0, _queued_at=0, _farthest_s=0, _wait=wait, _watch=id)
     joiner._refusal, joiner._ledger = JoinRefused, types.SimpleNamespace(step=7)
-    joiner.roster = types.SimpleNamespace(slow=set())
+    joiner.roster, joiner.keeps_roots = types.SimpleNamespace(slow=set()), False
     check = types.SimpleNamespace(outlook=lambda: Outlook.WAITING, work_s=int, awaited=tuple)
     with pytest.raises(JoinRefused, match="too few members vouched"):
         list(Rolling._witnesses(joiner, check))

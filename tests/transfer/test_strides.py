@@ -15,6 +15,8 @@ def test_a_pull_names_a_step_that_will_be_published(steps, chosen):
     cadence = _Cadence()
     for now, step in enumerate(steps):
         cadence.observe(step, now)
-    position = Position.of(wire.Reached(1, steps[-1], 0.0, 1.0, 1, stride=cadence.stride), 0, 0)
+    position = Position.of(
+        wire.Reached(1, steps[-1], 0.0, 1.0, 1, stride=cadence.stride), 0, 0, None
+    )
     assert position.first_safe(0, margin_s=2.5) == chosen
     assert position.wait_s(0, chosen) == 2 * (chosen > steps[-1])

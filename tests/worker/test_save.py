@@ -314,9 +314,9 @@ def test_a_worker_that_has_saved_on_its_notice_stays_again(group, tmp_path, noti
         keeper, answers = worker._engine._keeper, []
         changing = keeper.changing
 
-        def asked(gives_up):
+        def asked(gives_up, touched):
             answers.append(gives_up(0.0))
-            return changing(gives_up)
+            return changing(gives_up, touched)
 
         keeper.changing = asked
         for _ in range(2):
