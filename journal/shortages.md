@@ -47,7 +47,15 @@ and only the early end can lose a state.
   Under `ulimit -v` a sidecar now has three heaps, whose addresses are reserved by its first threads. Without a limit nothing changes, since
   the cost to a join was not measured.
 
+- Counting only Python's threads. Under DiLoCo the thread that syncs runs PyTorch's operations, and OpenMP starts a team for each thread at its first large one.
+  If it cannot, it exits the process, and both members of a pair ended in the same round. That thread now starts its team before `found` or `join` returns.
+- Letting `worker.save` raise. Every worker saves at the same step, so 3 s without descriptors ended both of a pair, and the last one's rescue file failed too.
+  Both now wait. They try again only with 24 descriptors and 64 MiB to spare, or each try could write the whole state and fail at its end.
+
 ## What is left
+
+PyTorch's own allocations do not wait, so an optimizer's step that finds no memory raises from `commit`. A thread that hashes or serves a
+tensor that is not contiguous starts its OpenMP team at the first use.
 
 The trainer's process is the program's, so its allocator is left alone. The library waits for its buffers there, but a failure of
 one of its small objects still closes the worker. A cgroup's limit kills instead of refusing, which no process can wait out.

@@ -7,10 +7,13 @@ group treats as it treats any pause. See journal/shortages.md.
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import logging
 import mmap
+import os
 import resource
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -31,6 +34,8 @@ _LOADER_SHORTAGES = "Too many open files", "Cannot allocate memory", "failed to 
 _IN_VAIN = "The shortage did not pass while this worker waited."
 _THREAD_BYTES = 12 << 20
 """The usual stack of 8 MiB, and room for the thread's first allocations."""
+_ROOMY_DESCRIPTORS, _ROOMY_BYTES = 24, 64 << 20
+"""Enough to save a checkpoint beside its earlier files."""
 
 _this_thread = threading.local()
 
@@ -74,9 +79,36 @@ def patiently(take: Callable[[], T], passes: Callable[[Exception], bool] = is_sh
         time.sleep(RETRY_S)
 
 
+def again_with_room(
+    work: Callable[[], T], passes: Callable[[BaseException], bool] = is_shortage
+) -> T:
+    """As `patiently`, for work that is too costly to try many times, and that may wrap its errors.
+
+    After a failure it is tried again only once there are descriptors and addresses to spare.
+    """
+    handled, has_failed = sys.exception(), False
+
+    def attempt() -> T:
+        if has_failed:
+            _require_room()
+        return work()
+
+    def is_passing(error: Exception) -> bool:
+        nonlocal has_failed
+        has_failed, cause = True, error.__cause__ or error.__context__
+        return passes(error) or (cause is not None and cause is not handled and passes(cause))
+
+    return patiently(attempt, is_passing)
+
+
 def give_up_when(is_pointless: Callable[[], bool]) -> None:
     """From now on, this thread stops waiting once that is true, as when its worker has closed."""
     _this_thread.is_pointless = is_pointless
+
+
+def memory_bytes() -> int:
+    """This machine's. A request for more is no shortage, since it can never be met."""
+    return os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE
 
 
 def require_addresses(size_bytes: int) -> None:
@@ -139,6 +171,13 @@ def _run_once(untaken: list[tuple[Future[T], Callable[[], T]]]) -> None:
         except BaseException as error:  # An interrupt of the caller's thread must reach it now.
             future.set_exception(error)
             raise
+
+
+def _require_room() -> None:
+    require_addresses(_ROOMY_BYTES)
+    with contextlib.ExitStack() as opened:
+        for _ in range(_ROOMY_DESCRIPTORS):
+            opened.callback(os.close, os.open(os.devnull, os.O_RDONLY))
 
 
 def _start(thread: threading.Thread) -> None:

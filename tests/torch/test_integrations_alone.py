@@ -1655,6 +1655,6 @@ def test_an_error_in_a_validation_leaves_the_trained_weights_in_the_model(group)
 def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(group, monkeypatch):
     """So `swarmfill pull` lets it take over the saved run's file."""
     trainer_of(first := group(), max_steps=1).train()
-    monkeypatch.setattr(ancestry, "_last_held", {})  # As in a new process.
+    monkeypatch.setattr(ancestry, "_held", {})  # As in a new process.
     trainer_of(second := group(), max_steps=2).train(True)
     assert ancestry.are_related(*(each.worker.core._engine.life.run for each in (first, second)))

@@ -144,6 +144,24 @@ def test_a_run_that_is_founded_again_in_the_same_process_keeps_the_file(site):
         assert site.pull(second) == (0, "b")
 
 
+@pytest.mark.parametrize("detour", ["teacher", "late close"])
+def test_a_restart_loop_keeps_its_file_current(site, detour):
+    """Each time the program does one more thing between its restore and its founding."""
+    state, teacher = {"w": np.zeros(4)}, site.file.with_name("teacher.safetensors")
+    with swarmfill.found(state, id, site.config("b"), step=700) as earlier:
+        earlier.save(teacher)
+    for start in range(3):
+        step = swarmfill.restore(state, site.file) if start else 0
+        if detour == "teacher":
+            swarmfill.restore({"w": np.zeros(4)}, teacher)
+        else:
+            earlier.close()
+        with swarmfill.found(state, id, site.config("a"), step=step) as earlier:
+            earlier.commit(np.ones(4))
+            assert earlier.save(site.file) == site.file
+            earlier.commit(np.ones(4))
+
+
 def test_a_stall_does_not_hand_the_file_to_a_run_that_was_restored_from_it(site, monkeypatch):
     async def stalled(*given):
         found, failed = await ask_all(*given)

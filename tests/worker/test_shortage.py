@@ -1,7 +1,9 @@
 """A passing shortage of threads, descriptors or memory ends no worker. The limits are real."""
 
 import asyncio
+import contextlib
 import os
+import resource
 import select
 import shutil
 import signal
@@ -19,6 +21,7 @@ import swarmfill
 from swarmfill import shortage
 from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
+from swarmfill.state import pages
 from swarmfill.transfer import Puller
 
 pytestmark = pytest.mark.timeout(180)
@@ -142,6 +145,66 @@ def test_a_repair_that_runs_out_of_memory_is_refused_so_that_it_is_tried_again(t
             puller.pull(own := {"w": np.zeros(8)}, on_pinned=no_room)
         puller.pull(own)
     assert own["w"].all()
+
+
+@pytest.fixture
+def founder(tmp_path):
+    config = swarmfill.Config(credentials=throwaway_run(tmp_path, ["a"])["a"], listen="127.0.0.1:0")
+    (tmp_path / "out").mkdir()
+    with swarmfill.found({"w": np.ones(8)}, id, config) as worker:
+        yield worker
+
+
+@contextlib.contextmanager
+def descriptors_for_a_while(spare):
+    """For half a second this process can open only so many more."""
+    usual = resource.getrlimit(resource.RLIMIT_NOFILE)
+    free = [os.open(os.devnull, os.O_RDONLY) for _ in range(spare + 1)]
+    for each in free:
+        os.close(each)
+    lift = threading.Timer(0.5, resource.setrlimit, [resource.RLIMIT_NOFILE, usual])
+    resource.setrlimit(resource.RLIMIT_NOFILE, (free[-1], usual[1]))
+    lift.start()
+    try:
+        yield
+    finally:
+        lift.join()
+
+
+@pytest.mark.parametrize("spare", range(6))
+def test_a_save_waits_for_descriptors(founder, tmp_path, spare):
+    """Every worker saves at the same step, so an error here would end them all."""
+    path = tmp_path / "out/step.safetensors"
+    for _ in range(3):
+        founder.save(path)
+        founder.commit(np.ones(1))
+    with descriptors_for_a_while(spare):
+        assert founder.save(path) == path
+    assert swarmfill.restore({"w": np.ones(8)}, path) == 3
+    held = [swarmfill.restore({"w": np.ones(8)}, each) for each in path.parent.glob("step.*")]
+    assert {*held} == {0, 1, 2, 3} and len(held) <= 5
+
+
+def test_a_rescue_file_waits_for_descriptors(founder, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "out"))
+    with descriptors_for_a_while(0):
+        path = founder._engine.write_rescue_file("The worker is alone")
+    assert path and swarmfill.restore({"w": np.ones(8)}, path) == 0
+    shutil.rmtree(path.parent)
+
+
+def test_a_save_does_not_wait_for_the_shortage_that_the_program_is_handling(founder, tmp_path):
+    founder._engine._saver.withdraw()
+    try:
+        raise MemoryError
+    except MemoryError:
+        with pytest.raises(swarmfill.SwarmfillError, match="middle of a step"):
+            founder.save(tmp_path / "out/step.safetensors")
+
+
+def test_more_memory_than_the_machine_has_is_not_waited_for():
+    with pytest.raises(OSError, match="Cannot allocate memory"):
+        pages.zeroed(1 << 60)
 
 
 @pytest.fixture

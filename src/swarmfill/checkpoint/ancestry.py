@@ -8,8 +8,9 @@ earlier release has a random id, and is the first of its family.
 from __future__ import annotations
 
 _FAMILY = slice(8, None)
-_last_held: dict[int, bytes] = {}
-"""By its step, the run of the state that this process last restored or closed a worker on."""
+_held: dict[int, bytes] = {}
+"""By step, the runs whose states this process has restored or closed a worker on, since it last
+founded one. There can be several, as when a program also restores a teacher."""
 
 
 def are_related(run: bytes, other: bytes) -> bool:
@@ -19,10 +20,13 @@ def are_related(run: bytes, other: bytes) -> bool:
 
 def note_held(run: bytes, step: int) -> None:
     """This process holds that step of that run, and may found another run from it."""
-    _last_held.clear()
-    _last_held[step] = run
+    _held[step] = run
+
+
+def note_founded() -> None:
+    _held.clear()
 
 
 def ancestor_at(step: int) -> bytes:
     """The run that one founded at `step` continues. Empty if it starts afresh."""
-    return _last_held.get(step, b"")
+    return _held.get(step, b"")

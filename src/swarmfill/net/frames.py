@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import io
 import mmap
-import os
 import struct
 from typing import TypeVar
 
@@ -36,11 +35,6 @@ def decode(decoder: msgspec.msgpack.Decoder[T], message: bytes) -> T:
         raise ProtocolError(f"malformed message: {error}") from None
 
 
-def memory_bytes() -> int:
-    """This machine's, which no payload in pieces can exceed."""
-    return os.sysconf("SC_PHYS_PAGES") * mmap.PAGESIZE
-
-
 def allocate(size: int) -> memoryview:
     """Memory for a large payload, whose page faults would otherwise cost more than its cipher.
 
@@ -53,7 +47,7 @@ def allocate(size: int) -> memoryview:
         except OSError as error:  # Callers would take an `OSError` for a lost connection.
             raise MemoryError(f"no room for a payload of {size:,} bytes") from error
 
-    memory = shortage.patiently(take, lambda _: 0 < size <= memory_bytes())
+    memory = shortage.patiently(take, lambda _: 0 < size <= shortage.memory_bytes())
     with contextlib.suppress(OSError):
         memory.madvise(mmap.MADV_HUGEPAGE)
     return memoryview(memory)

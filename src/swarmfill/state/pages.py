@@ -10,7 +10,10 @@ from swarmfill import shortage
 
 def zeroed(size_bytes: int) -> mmap.mmap:
     """Private pages, which take neither time nor memory until they are written."""
-    pages = shortage.patiently(lambda: mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE))
+    pages = shortage.patiently(
+        lambda: mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE),
+        lambda error: shortage.is_shortage(error) and size_bytes <= shortage.memory_bytes(),
+    )
     with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
         pages.madvise(mmap.MADV_HUGEPAGE)
     return pages

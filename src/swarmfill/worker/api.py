@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any, Self
 
-from swarmfill import checkpoint
+from swarmfill import checkpoint, shortage
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
@@ -66,7 +66,7 @@ class _Peer:
 
         It needs no other member. Returns where the file is: beside `path` if that is a better one.
         """
-        return self._engine.save(Path(path))
+        return shortage.again_with_room(lambda: self._engine.save(Path(path)))
 
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""
@@ -298,6 +298,7 @@ def found(
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     terms = int(step), reduction, int(size), state_bytes
     engine.run(engine.life.found(events.Found(*terms, ancestor=ancestry.ancestor_at(int(step)))))
+    ancestry.note_founded()
     return Worker(engine, state)
 
 

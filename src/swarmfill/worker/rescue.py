@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+from swarmfill import shortage
 from swarmfill.errors import SwarmfillError
 from swarmfill.group import events
 from swarmfill.worker import backup, notice
@@ -30,10 +31,16 @@ _NOTICED = "A notice of preemption has come while this worker waits for its data
 def write(saver: Saver, reason: str) -> Path | None:
     """Logs `reason` with the path. It never raises: with no room it logs that, and gives None."""
     folder = None
-    try:
+
+    def save() -> Path:
+        nonlocal folder
         # The file must leave room for the checkpoint that the program may save beside it.
-        folder = backup.new_folder(2 * saver.state_bytes(), FOLDER_PREFIX)
-        path = saver.save(folder / FILE_NAME)
+        folder = folder or backup.new_folder(2 * saver.state_bytes(), FOLDER_PREFIX)
+        return saver.save(folder / FILE_NAME)
+
+    try:
+        # Memory is not waited for: a worker that can train and not save would then never train.
+        path = shortage.again_with_room(save, shortage.lacks_descriptors)
     except (OSError, MemoryError, RuntimeError, SwarmfillError) as error:
         if folder:
             shutil.rmtree(folder, ignore_errors=True)

@@ -22,7 +22,8 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group.io.step_streams import Inbound, Outbound
 from swarmfill.group.log.records import Count, Payload
 from swarmfill.group.messages import Envelope, Message, Serial
-from swarmfill.net.frames import allocate, memory_bytes
+from swarmfill.net.frames import allocate
+from swarmfill.shortage import memory_bytes
 
 MAX_UNFINISHED = 256
 _BLOCK_BYTES = _native.BLOCK_BYTES

@@ -13,6 +13,8 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection, Iterator
 
+import torch
+
 from swarmfill import shortage
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
@@ -24,6 +26,16 @@ log = logging.getLogger(__name__)
 
 HUNG_S = 600.0
 """After so long in one step, and a whole round missed, a trainer gives up its place."""
+_PARALLEL_ELEMENTS = 1 << 17
+"""PyTorch does not share out an operation on 32,768 or fewer."""
+
+
+def _start_helpers() -> None:
+    """Has OpenMP start this thread's helpers now, and not in the first large operation of a sync.
+
+    It ends the process if it cannot start one, and a sync comes to all members at once.
+    """
+    torch.empty(_PARALLEL_ELEMENTS, dtype=torch.uint8, device="cpu").fill_(1)
 
 
 class Delegate(ABC):
@@ -45,6 +57,7 @@ class Delegate(ABC):
         self._failure: BaseException | None = None
         self._last_note = b""
         self._devices: Collection[devices.Device] = ()
+        self._has_helpers = threading.Event()
         self._thread = threading.Thread(target=self._run, name="swarmfill-sync", daemon=True)
 
     # The training thread.
@@ -55,6 +68,7 @@ class Delegate(ABC):
         devices.finish(used)
         self._core._on_revert(self._after_revert)
         shortage.start(self._thread)
+        self._has_helpers.wait()
 
     def close(self) -> None:
         if not self._owner.is_here:
@@ -153,6 +167,8 @@ class Delegate(ABC):
     def _run(self) -> None:
         try:
             with self._core, devices.aside(self._devices):
+                _start_helpers()
+                self._has_helpers.set()
                 while self._await_turn():
                     self._commit()
                     self._settle()
@@ -170,6 +186,7 @@ class Delegate(ABC):
             with self._changed:
                 self._failure = error
                 self._changed.notify_all()
+            self._has_helpers.set()
 
     def _await_turn(self) -> bool:
         """False once the worker has left."""
