@@ -1,5 +1,7 @@
 # The first root of a step
 
+[Logged roots](logged-roots.md) have replaced the second hash that this entry chose. A state that has had two roots still votes with the first.
+
 ## The problem
 
 A copy that one juror gave at this very step may differ from that juror's root. One of them has a flipped bit, and the roots alone do not say which.

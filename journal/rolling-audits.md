@@ -15,7 +15,7 @@ Nearly every join of a large state also ended with such an audit, in which all m
 | **A slice, called a spot, only raises an alarm** | A real fault costs one more trip up the trees, and one whole hash that nothing hides. |
 
 If two roots of a spot differ, the leader recalls the round as an audit, just as it does for a gradient that is out of line. Whoever gave no
-gradient compares its own spot with the record's, and disputes. So `jury.py` and `camps.py` rule as before, on whole states, and both
+gradient compares its own spot with the record's, and disputes. So `jury.py` and the rule on roots rule as before, on whole states, and both
 [rules against a wrong state](wrong-states.md) are untouched.
 
 Two things had leaned on routine audits. The usual peak is now taken once for each turn, so a wrong state is found before it can give the

@@ -1,6 +1,6 @@
 # A new proposer that has just caught up leaves one step unchecked
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** an independent test of the fix for [new-proposer-skips-an-audit](new-proposer-skips-an-audit.md), by a model. It is what that fix leaves. 028297a has it too.
 
@@ -11,4 +11,6 @@ counts in the step after: 4 times of 4 with real workers, and never in 10 contro
 
 **Tried.** A new proposer's first plan asked for an audit if its own step had one and the hash is a trifle. The case then showed in 0 runs of 4, and the tests of spots passed. It has not been through the suite, and was not kept.
 
-**Test.** `tests/known/test_stories.py::test_a_new_proposer_that_has_just_caught_up_skips_no_audit`
+**Fix.** A worker that seals its state ([logged roots](../logged-roots.md)) reports that an audit costs it nothing, so every step is audited whatever the proposer has timed.
+
+**Test.** `tests/simulator/test_spots.py::test_a_new_proposer_that_has_just_caught_up_skips_no_audit`

@@ -1,6 +1,6 @@
 # A flipped bit beside a hung senior juror stops steps for longer than 3 s
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 Found by a review of the project's own record, by a model. The senior juror and the flipped one could be the
 run's program against any number, so the audit waits until the senior is dropped. The simulator shows 8 s, and
@@ -11,4 +11,6 @@ now known to be contested. One repair of 31 s under a budget, in the same record
 a gradient of another program. The two show the leader the same roots: a silent senior, one juror with A, and the rest with B. So the stall is the price of a right
 answer, and the change was undone.
 
-Test: `tests/known/test_witness.py::test_a_flip_beside_a_hung_senior_juror_costs_one_short_gap`.
+**Fix.** The flipped worker votes with its seal ([logged roots](../logged-roots.md)), so nothing is contested and the gap is under 3 s. The step still waits for a flip inside `apply` or in a large state, unless the senior had sealed that step. Waiting is the safe end there, and the manual lists it.
+
+**Test.** `tests/simulator/test_self_check.py::test_a_flip_beside_a_hung_senior_juror_costs_one_short_gap`

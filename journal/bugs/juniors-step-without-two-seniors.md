@@ -1,6 +1,6 @@
 # Another program's gradients count while the two longest-serving jurors are silent
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Limit.
 
 **Found by** a run of fresh seeds, by a model. Seed 910007516 fails, at 01f64e6 too.
 
@@ -16,4 +16,6 @@ the death of a founding proposer and any other member looks like. Twenty of the 
 **Why no rule serves both.** In one run the three have another program, and in another everybody has the same one. The leader sees three equal roots and two silent jurors in both.
 Waiting would not save the seed's run either, if the cut lasted: the two are evicted a second later, and the three are then the only jurors.
 
-**Test.** `tests/known/test_stories.py::test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang`
+**Since then** the sidecar of a trainer that hangs sends that trainer's seal with its skip ([logged roots](../logged-roots.md)), so the seniors' roots count without their gradients. If they are cut off, or hang inside `apply`, or the state is large, no right root can arrive in time. The juniors then go on, and the seniors stop with their own states in rescue files.
+
+**Tests.** The story "a hung trainer's seal votes" and `test_seniors_that_wake_beside_another_program_stop_with_their_own_states`, in `tests/simulator/test_self_check.py`.

@@ -1,6 +1,6 @@
 # A large state's wrong gradients count until its spot comes
 
-Subject: States. Rank 1. Open.
+Subject: States. Rank 1. Limit.
 
 Found by a review of the project's own record, by a model. A state that takes over 2% of a step to hash is
 checked a spot at a time. Until a flipped bit's spot comes, that member's gradients count if they stay within
@@ -46,4 +46,6 @@ Checking just that part would be cheap, but the group's spots know nothing of pa
 Not built: hashing while the sum travels, and holding the proposal until the roots have come. It saves time only where a sum
 takes as long as a hash, and it changes how every step is decided. Holding updates back until a turn has cleared them needs a way to undo `apply`.
 
-Test: `tests/known/test_witness.py::test_no_gradient_from_a_large_states_flipped_bit_counts`.
+**Since then** streaming's state is checked in the passes that read it ([logged roots](../logged-roots.md)), so none of its flips reaches an offer. A large state that every update rewrites cannot afford two hashes in each step, and plain DDP checks nothing at all. Its flip is repaired within a turn.
+
+**Test.** `tests/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_spot_comes`

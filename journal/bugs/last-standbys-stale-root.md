@@ -1,6 +1,6 @@
 # The last standby's flipped bit stops it, its first copy, or both
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 **Found by** a run of fresh seeds, by a model. Seed 910002444 fails, at 01f64e6 too.
 
@@ -19,4 +19,6 @@ No right copy is alive by then.
 
 Neither was kept. The error that stops a worker today is the only sign of the flip, and tells the operator to distrust the state.
 
-**Test.** `tests/known/test_stories.py::test_a_last_standby_that_flips_is_not_taken_to_differ_from_its_own_copy`
+**Fix.** A worker with no rank checks its seal whenever it looks at an audit ([logged roots](../logged-roots.md)). The last member that finds itself changed lets any other holder in, and otherwise stops and says that its own bytes changed.
+
+**Test.** `tests/simulator/test_self_check.py::test_a_last_standby_that_flips_stops_and_says_that_its_own_bytes_changed`

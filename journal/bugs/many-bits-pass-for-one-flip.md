@@ -14,4 +14,6 @@ words must give the old hash back. A sum weighted by position lost, since three 
 
 **Cost.** One more pass over a state that is cheap to hash, each step, on a sole juror. It was not timed.
 
-**Test.** `tests/worker/test_one_bit.py::test_equal_changes_do_not_cancel`
+**Replaced** by [logged roots](../logged-roots.md), which do not ask how many bits have changed.
+
+**Test.** `tests/simulator/test_one_word.py::test_a_lone_workers_first_change_outside_apply_is_not_undone_by_a_standby`

@@ -1,6 +1,6 @@
 # The only juror's flipped bit beats newcomers and a lone standby
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Limit.
 
 Found by a census of the simulator's excused runs, by a model. A bit flips in a group's only juror. The others'
 `apply` has never matched, or the only other is a standby, or they are away. They are stopped with their right
@@ -25,4 +25,6 @@ The simulator excuses them, and counts them.
 
 None was kept.
 
-Test: `tests/known/test_witness.py::test_the_only_jurors_flip_does_not_beat_a_newcomers_right_state`.
+**Since then** every worker checks itself ([logged roots](../logged-roots.md)), which mends a flip at rest of any size in a small or guarded state, during `commit` too. A flip inside `apply` cannot be decided. The juror goes on, and the newcomer writes its state to a rescue file.
+
+**Test.** `tests/simulator/test_self_check.py::test_a_flip_inside_the_only_jurors_apply_overwrites_no_newcomer`

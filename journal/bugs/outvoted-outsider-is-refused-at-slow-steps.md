@@ -1,6 +1,6 @@
 # An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile
 
-Subject: States. Rank 4. Open.
+Subject: States. Rank 4. Fixed.
 
 **Found by** an independent test of the fixes, by a model. 028297a is refused too with steps of 2 s, and returns the flipped state with steps of 12 s.
 
@@ -11,4 +11,6 @@ Subject: States. Rank 4. Open.
 
 **Tried.** After a strike, a refusal only used up one of the four pulls. That mended steps of 12 s, but neither steps of 25 s nor a refusal in the first pull, and it delayed a true refusal by up to 20 s. It was not kept.
 
-**Test.** `tests/known/test_stories.py::test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_slow`
+**Fix.** The verdict names the donor too. A joiner that was outvoted together with its donor tries again for two minutes, and no other refusal is delayed.
+
+**Test.** `tests/simulator/test_self_check.py::test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_slow`

@@ -1,6 +1,6 @@
 # `recover` cannot say which of two programs is the run's, and the larger camp may be wrong
 
-Subject: Group. Rank 2. Open.
+Subject: Group. Rank 2. Limit.
 
 **Found by** a run of fresh seeds, by a model: seed 772001896. It fails at 01f64e6 too.
 
@@ -13,6 +13,6 @@ Subject: Group. Rank 2. Open.
 The survivors then look the same: that juror and a joiner that is no witness, against several jurors that agree. The attempt started the run from the flip, unasked, so it was undone. Advice in the message would be wrong in that story too.
 A fix needs each survivor to report its donor and the step of its copy, which changes what `recover` is sent, and was not built.
 
-**Meanwhile** nothing is changed until the operator chooses, and `pull` saves both states.
+**Since then** the question lists the longest-serving juror's state first, and marks each holder that is only a copy. Nothing is changed until the operator chooses, and `pull` saves both states.
 
-**Tests.** `tests/known/test_stories.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior` shows it. `tests/simulator/test_nat.py::test_a_flipped_senior_and_its_copy_do_not_start_a_run_unasked` is the staged story.
+**Test.** `tests/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior`

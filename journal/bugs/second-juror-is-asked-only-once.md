@@ -1,6 +1,6 @@
 # A join returns one donor's flipped bit although a second juror came within reach in time
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** a run of fresh seeds, by a model. Seed 910006798 fails, at 01f64e6 too.
 
@@ -20,4 +20,6 @@ Neither was kept. No bounded wait can hear every juror that returns, and an unbo
 Seed 930003331 ends the same way by another road. The donor has no link to the right juror, which has dialled the joiner. The joiner still sends every question through the donor.
 That seed passes if the later questions go to another member that the joiner hears. 910006798 does not.
 
-**Test.** `tests/known/test_stories.py::test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked`
+**Fix.** A guarded state needs no second juror, since a joiner checks it against the [logged roots](../logged-roots.md). For any other, the joiner asks once more if it has heard during its wait that the group goes on. A juror that returns after that is still missed, and the first audit then finds the copy.
+
+**Test.** `tests/simulator/test_self_check.py::test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked`

@@ -1,6 +1,6 @@
 # The simulator blames the product for its own operator's choice
 
-Subject: States. Rank 4. Open.
+Subject: States. Rank 4. Fixed.
 
 **Found by** a run of fresh seeds, by a model. Seed 5100120 fails, at af5287e too.
 
@@ -11,7 +11,6 @@ a right juror that had served longer was alive.
 **Cause.** It is in the simulator. `--from` starts from the named state whatever the others hold, and the judge holds that choice to the standard of
 the group's own verdicts. With the operator made to name the right juror, and nothing else changed, the seed passes.
 
-**Not changed.** Excusing every `--from` would weaken the judge, and an operator who knows the truth would leave recoveries from a wrong state untried.
-A real operator can make the same mistake, since the refusal does not say who has served longest.
+**Fix.** The refusal says who has served longest, and the simulated operator follows it among the states that two have trained to. The judge is unchanged.
 
-**Test.** `tests/known/test_stories.py::test_an_operator_who_is_asked_to_choose_takes_the_right_state`, which is expected to fail.
+**Test.** `tests/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior`

@@ -1,6 +1,6 @@
 # Two copies of the only juror do not break its tie with a member that has matched it since
 
-Subject: States. Rank 3. Open.
+Subject: States. Rank 3. Fixed.
 
 **Found by** a run of fresh seeds, by a model. Seed 910017171 fails, at 01f64e6 too.
 
@@ -15,4 +15,6 @@ The rival had matched that juror as it replayed, but its lineage keeps only the 
 But such a rival may have matched another juror. Given a flipped senior, one copy of it, and two right jurors of which one was once that senior's copy, the audit then chose the flip and stopped both right jurors.
 Today they win. That is worse than a tie which keeps every state, so it was undone. A fix would have to carry the name of the matched juror in each lineage.
 
-**Test.** `tests/known/test_stories.py::test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since`
+**Fix.** That match counts only where the donor is the only juror, so that the rival had nobody else to match.
+
+**Test.** `tests/roots/test_rule.py::test_copies_second_the_only_juror_against_a_member_that_has_matched_it_since`

@@ -1,6 +1,6 @@
 # A standby that cannot reach the proposer keeps a flipped bit for a minute
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** the author of the fix for [unheard-standby-keeps-a-flip](unheard-standby-keeps-a-flip.md), a model. It is what that fix leaves.
 
@@ -10,4 +10,6 @@ Subject: States. Rank 2. Open.
 
 **Tried.** Only the limit on the wait, which ended the standby's silence. A full fix passes the dispute and the audit's answers through the member that feeds the standby. That changes the protocol, and was not built.
 
-**Test.** `tests/known/test_stories.py::test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s`
+**Fix.** A standby with a small or guarded state finds the flip itself, and needs no audit to hear it ([logged roots](../logged-roots.md)). With a large one it waits 10 s and ten steps, if two members have computed the root that it differs from. Its old state is kept as in any repair.
+
+**Test.** `tests/simulator/test_self_check.py::test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s`

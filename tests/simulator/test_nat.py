@@ -477,7 +477,7 @@ def test_a_standby_whose_dispute_never_reaches_the_proposer_pulls_again():
     assert spare.life.pulls == 2
 
 
-def test_a_flipped_senior_and_its_copy_do_not_start_the_recovered_run():
+def test_a_flipped_senior_and_its_copy_do_not_start_a_run_unasked():
     lab = [replace(each, nat="A", compute_s=20) for each in hosts("a" * 9)]
     world = group([replace(each, forwarded=each.name == "w0") for each in lab])
     take_steps(world, 3)
@@ -491,4 +491,4 @@ def test_a_flipped_senior_and_its_copy_do_not_start_the_recovered_run():
     assert copy.corrupt and copy.sidecar.donor.held
     said = listen(world)
     world.recover(world.live())
-    assert said("recovers the run") == ["w6"] and not world.checker.truth.excuses
+    assert said("different programs") and not world.checker.recoveries

@@ -11,6 +11,7 @@ from swarmfill.group.messages import Inquire
 from swarmfill.group.reduce import seconds
 from swarmfill.group.reduce.round import Round
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -242,6 +243,16 @@ def test_a_lone_guarded_worker_stops_and_gives_its_flip_to_nobody(place):
     assert not (joiner.join_s or checkpoint.pulled)
 
 
+def test_a_guarded_worker_that_was_dropped_comes_back_with_no_witness():
+    world = group("aaa", **GUARDED)
+    take_steps(world, 3)
+    world.pause("w2", 8.0)
+    world.roots.clear()  # The whole roots that donors have hashed.
+    world.run_until(lambda: "w2" not in view(world).members, "it was not dropped")
+    world.settle()
+    assert not world.roots and world.workers["w2"].life.pulls == 1
+
+
 def test_a_standby_repairs_the_only_trainer_of_a_guarded_state():
     world = group("a", **GUARDED)
     world.join(Host("spare"), standby=True)
@@ -299,6 +310,28 @@ def test_a_flip_inside_the_only_jurors_apply_overwrites_no_newcomer():
     assert run.lost_first(newcomer.step, newcomer.state) and newcomer.life.pulls == 1
 
 
+def test_seniors_that_wake_beside_another_program_stop_with_their_own_states(monkeypatch):
+    """They hang inside `apply`, so the right root does not exist until they have been dropped."""
+    hosts = [Host("w0"), Host("w1"), *(Host(f"j{n}", differs_at=12) for n in range(3))]
+    world = group(hosts)
+    seniors = [world.workers[name] for name in ("w0", "w1")]
+    run_briskly_until(world, lambda: all(each.step == 12 for each in seniors))
+    for each in seniors:
+        world.pause(each.name, 10.0, trainer_only=True)
+    right = world.checker.runs[view(world).run].states[12]
+    # The judge would call the juniors' steps a violation, which they are.
+    monkeypatch.setattr(Checker, "_check_jury", lambda *_: None)
+    monkeypatch.setattr(Checker, "_check_state", lambda *_: None)
+    for name in ("loaded", "outvoted", "stopped"):
+        monkeypatch.setattr(Checker, name, lambda *_: None)
+    world.run_until(lambda: all(each.lane.dead for each in seniors), "they did not stop")
+    run = world.checker.runs[view(world).run]
+    assert run.states[12] == right and run.views[max(run.views)].step > 12
+    for each in seniors:
+        state, step = each._kept or (each.state, each.step)  # The engine puts a kept one back.
+        assert run.is_right(step, state)
+
+
 def test_a_last_standby_that_flips_stops_and_says_that_its_own_bytes_changed():
     world = group("a", step_s=1.5)
     take_steps(world, 3)
@@ -349,15 +382,18 @@ def test_a_worker_that_has_restarted_under_a_jurors_name_seconds_no_checkpoint()
 
 
 def test_a_founder_that_flips_twice_keeps_a_right_copy():
-    world = group("aa")
+    """The second flip undoes the first, and a joiner has copied the state after each."""
+    world = group("a", step_s=1.5)
     take_steps(world, 3)
     at_rest(world)
-    flip(world, "w0")
-    run_briskly_until(world, lambda: world.workers["w0"].lineage.changed)
-    flip(world, "w0")
-    world.workers["w0"].corrupt, said = False, listen(world)
+    founder, said = world.workers["w0"], listen(world)
+    for name in ("w1", "w2"):
+        flip(world, "w0")
+        founder.corrupt = name == "w1"
+        copy = world.join(Host(name), ("w0",))
+        run_briskly_until(world, lambda copy=copy: copy.sidecar.donor.held)
     world.settle()
-    assert is_clean(world) and not said("fails")
+    assert keeps_its_first_state(world) and not (founder.life.pulls or said("fails"))
 
 
 def test_a_second_juror_that_comes_within_reach_during_the_wait_is_asked():

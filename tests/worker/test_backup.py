@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import resource
 from pathlib import Path
 
@@ -173,7 +174,9 @@ def test_the_engine_undoes_a_pull(group, parted, ending):  # noqa: F811
         (swarmfill.WorkerClosed, False, False),
     ],
 )
-def test_a_worker_that_ends_around_a_repair_holds_its_step(group, error, verified, outvoted):  # noqa: F811
+def test_a_worker_that_ends_around_a_repair_holds_its_step(
+    group, caplog, error, verified, outvoted
+):  # noqa: F811
     group.budget_bytes = None
     group.start("a")
     trainer = Trainer(seed=9)
@@ -197,6 +200,11 @@ def test_a_worker_that_ends_around_a_repair_holds_its_step(group, error, verifie
         assert held["old"] != held["new"]
         assert (standby.step, contents(trainer.state)) == held["new" if stands else "old"]
         assert hasattr(raised.value, "__notes__") == (outvoted and not verified)
+        rescued = re.findall(r"the right one, so its state is saved in (\S+)\. ", caplog.text)
+        assert len(rescued) == (error is swarmfill.NotReproducible)
+        for path in rescued:
+            assert swarmfill.restore((other := Trainer(seed=3)).state, path) == held["old"][0]
+            assert contents(other.state) == held["old"][1]
 
 
 MEBI = 1 << 20

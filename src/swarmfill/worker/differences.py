@@ -45,7 +45,10 @@ class Differences:
         self._found = ""
 
     def note(self, news: object) -> None:
-        if isinstance(news, Verdict) and (news.root is None or news.against or news.outvoted):
+        if not isinstance(news, Verdict):
+            return
+        # The repair of a state whose parts are logged is not worth a hash of all of it.
+        if news.root is None or news.against or (news.outvoted and not news.parts):
             self._due = news
 
     def take(self, state: State, step: int, rank: int | None) -> pipe.Fingerprints | None:
