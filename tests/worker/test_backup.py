@@ -175,8 +175,12 @@ def test_the_engine_undoes_a_pull(group, parted, ending):  # noqa: F811
     ],
 )
 def test_a_worker_that_ends_around_a_repair_holds_its_step(
-    group, caplog, error, verified, outvoted
-):  # noqa: F811
+    group,  # noqa: F811
+    caplog,
+    error,
+    verified,
+    outvoted,
+):
     group.budget_bytes = None
     group.start("a")
     trainer = Trainer(seed=9)

@@ -139,7 +139,7 @@ class Truth:
             run.tied = True
             return
         state, what = model.state_of(verdict.root), f"a wrong state won the audit of step {step}"
-        faultless = run.lost_first(step, state) and not self._authors(run, (step, state))
+        faultless = self._is_faultless(run, step, state)
         if not (self._wronged or faultless or run.is_right(step, state)):
             jurors = (each for each in copies if each in named and self.is_juror(view, each))
             self._require_two(what, run, (step, state), [] if view.acting else [*jurors])
@@ -171,6 +171,8 @@ class Truth:
         witnesses = [self._world.workers[name] for name in pulled.witnesses]
         if len({*witnesses}) < len(witnesses):
             raise Violation(f"promise 3: a checkpoint counts a witness twice: {pulled.witnesses}")
+        if self._is_faultless(run, pulled.step, state):  # A fault may have won since that step.
+            return
         if not (self._is_right(run, pulled.step, state) or self._has_won(run, pulled.step, state)):
             self._require_two(what, run, (pulled.step, state), self.copies(run))
 
@@ -180,6 +182,9 @@ class Truth:
         right = [w for w in self.copies(run) if w.name in asked and w.step == origin.step]
         if not self._has_won(run, *wrong):
             self._require_two(f"{origin.name}'s wrong state began a run unasked", run, wrong, right)
+
+    def _is_faultless(self, run: Run, step: int, state: model.Blocks) -> bool:
+        return run.lost_first(step, state) and not self._authors(run, (step, state))
 
     def _has_won(self, run: Run, step: int, state: model.Blocks) -> bool:
         return any(run.meet((step, state), each) for each in self._winners)
