@@ -445,6 +445,11 @@ def test_a_frozen_weight_may_be_parametrized_for_each_forward_pass(configs, chan
                 assert worker.commit().step == step + 1
 
 
+def test_a_weight_may_be_parametrized_while_pytorch_swaps_tensors(configs, monkeypatch):
+    monkeypatch.setattr(torch.__future__, "_swap_module_params_on_conversion", True)
+    test_a_frozen_weight_may_be_parametrized_for_each_forward_pass(configs, "")
+
+
 @pytest.mark.parametrize("holds", ["a function", "a partial", "a method"])
 def test_no_check_of_an_optimizer_calls_the_program(holds):
     model, calls = torch.nn.Linear(5, 3), []
@@ -455,6 +460,17 @@ def test_no_check_of_an_optimizer_calls_the_program(holds):
     }[holds]
     replica = Replica(model, CallsBack(model.parameters(), after))
     assert not calls and "'after'" in replica.state.unparted
+
+
+@pytest.mark.parametrize("logs", ["the founder", "the joiner"])
+def test_a_callback_that_only_one_workers_optimizer_has_prevents_no_join(logs):
+    def build(role):
+        model = torch.nn.Linear(5, 3)
+        after = (lambda rate: None) if role == logs else bool
+        return Replica(model, CallsBack(model.parameters(), after)).state
+
+    send(founder := build("the founder"), joiner := build("the joiner"))
+    assert replicated(joiner) == replicated(founder)
 
 
 def name_and_seed(config, kind):

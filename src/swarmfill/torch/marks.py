@@ -34,8 +34,11 @@ class Marks:
         """Called as any module registers a parameter. PEFT parametrizes in each forward pass.
 
         A parametrization sets its tensor to the result of `right_inverse`. Without that method it
-        sets the tensor to itself, which raises the version by one and changes no value.
+        sets the tensor to itself, which raises the version by one and changes no value. Under
+        PyTorch's flag for swapping, it leaves the version alone.
         """
+        if torch.__future__.get_swap_module_params_on_conversion():
+            return
         if isinstance(module, ParametrizationList) and not any(
             hasattr(each, "right_inverse") for each in module
         ):

@@ -54,7 +54,8 @@ class Probe:
             digests = self._digests(tensors.unpack(theirs["settings"]))
         machines = f"here ({_machine(self._optimizers)}) than in the group ({theirs['machine']})"
         for name, digest in digests.items():
-            if digest != theirs["digests"][name]:
+            # An empty digest is of an optimizer that was not tried, and proves nothing.
+            if digest and theirs["digests"][name] not in (digest, b""):
                 raise NotReproducible(
                     f"Cannot join: {name!r} ({type(self._optimizers[name]).__name__}) gives other "
                     f"bits {machines}, so the replicas would drift apart. Nothing was loaded. Use "
