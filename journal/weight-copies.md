@@ -19,14 +19,18 @@ every weight, which took 3.2 s at 7B on each join.
 that a join and a restore compare. An average stays too, but rightly differs by worker. The digest is of the whole tensors, so it does not depend on the number of ranks. A reference that
 the first step makes has no digest at the join, so it can only be declared as `ignore`.
 
-**Finding undeclared copies.** This is still a guess, but a wrong "yes" costs one argument. It looks after every step, since a copy may be made late or filled late, and is nearest to
+**Finding undeclared copies.** This is still a guess, but a wrong "yes" costs one argument. It looks after each step, since a copy may be made late or filled late, and is nearest to
 the weights just then. Each look walks the state's keys, and reads 256 values from about eight tensors under each key. So its cost does not grow with the tensors' size, and an optimizer with no state
 has nothing read. The distance is measured against the weights' spread around their mean, and not their norm. Otherwise a preconditioner of ones would resemble a norm's gains, which begin as ones.
+
+**When a look counts.** Looking for ever refused sound optimizers in two ways. A parameter that began as zeros equals its first update, so classical momentum was taken for a copy. And an average that starts from 0 nears the
+weights after thousands of steps, which would have ended every worker at once. So no look follows a step that first spreads a uniform parameter, and a name whose tensors have changed between two looks without resembling the weights is not looked at again.
+Most optimizers are thus left alone after three steps. An average from 0 that is later written back to the model is not noticed.
 
 **Measured.** Building `StreamingDiLoCo` for a 6.7B model on `meta`, with a third party's optimizer, took 2.8 to 3.3 s at 3bb0b7c and takes 13 to 21 ms (three alternating runs each, on three cores of a
 busy machine). With two tensors of state for each of its 290 parameters, a look after a step takes 3 to 7 ms. PyTorch's own optimizers are not looked at. The optimizers of `pytorch_optimizer` and four of `schedulefree` ran
 150 steps with and without weight decay. Of those that can step plainly, 232 runs ended with no declaration, and only FTRL was refused.
 
-**What it gives up.** The trials could see an optimizer that hides the weights in sums, as FTRL does. The table refuses that one by name, and an unknown one passes. So does a copy
-in another shape, such as one flat buffer, which the trials also missed where they could not step it. The table's entries for libraries other than `pytorch_optimizer` and `schedulefree` come from
+**What it gives up.** The trials could see an optimizer that hides the weights in sums, as FTRL does. The table refuses that one by name, and an unknown one passes. So does a quantized copy.
+A flat vector is noticed if it begins with a group's first or last parameter. The table's entries for libraries other than `pytorch_optimizer` and `schedulefree` come from
 reading published sources, and have not been run. A missing entry is a refusal that names the argument.

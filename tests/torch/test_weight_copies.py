@@ -11,7 +11,7 @@ from torch import nn
 import swarmfill
 from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
-from swarmfill.torch.local import copies
+from swarmfill.torch.local import likeness
 from swarmfill.torch.local.optimizer import InnerOptimizer
 from tests.torch.support import send
 from tests.torch.test_inner import (
@@ -135,7 +135,7 @@ def test_every_rank_is_told_of_an_undeclared_copy(lab):
 
 
 def test_a_look_reads_a_few_values_of_a_few_tensors(monkeypatch):
-    monkeypatch.setattr(copies, "_sample", spy := mock.Mock(wraps=copies._sample))
+    monkeypatch.setattr(likeness, "_sample", spy := mock.Mock(wraps=likeness._sample))
     params = [nn.Parameter(torch.randn(1000)) for _ in range(200)]
     inner = InnerOptimizer(CallsBack(params, bool), False, {})
     assert not spy.called
@@ -143,7 +143,7 @@ def test_a_look_reads_a_few_values_of_a_few_tensors(monkeypatch):
     for param in params:
         param.grad = torch.randn(1000)
     inner.step()
-    assert 0 < spy.call_count <= 32 and len(copies._sample(params[0])) == 256
+    assert 0 < spy.call_count <= 32 and len(likeness._sample(params[0])) == 256
 
 
 @pytest.mark.parametrize(
@@ -283,3 +283,123 @@ def test_no_trial_changes_the_model_through_a_partial_function():
     after = functools.partial(lambda rate, by: model.weight.mul_(1 - by * rate), by=0.1)
     DiLoCo(model, CallsBack(model.parameters(), after), inner_steps=4)
     assert torch.equal(model.weight, first)
+
+
+def stepped(model, optimizer, steps, declared=None):
+    inner = InnerOptimizer(optimizer, False, declared or {})
+    for _ in range(steps):
+        optimizer.zero_grad()
+        inputs = torch.randn(8, 8)
+        (model(inputs) - inputs.flip(1) - 1).square().mean().backward()
+        inner.step()
+
+
+def two_layers(zeroed=()):
+    torch.manual_seed(0)
+    model = nn.Sequential(nn.Linear(8, 8), nn.Tanh(), nn.Linear(8, 8))
+    for name in zeroed:
+        nn.init.zeros_(model.get_parameter(name))
+    return model
+
+
+class Classical(torch.optim.Optimizer):
+    """Its velocity is its update, and so equals a parameter that began at 0 after one step."""
+
+    def __init__(self, params):
+        super().__init__(params := list(params), {})
+        self.velocities = [torch.zeros_like(each) for each in params]
+
+    @torch.no_grad()
+    def step(self):
+        for param, velocity in zip(self.param_groups[0]["params"], self.velocities, strict=True):
+            param.add_(velocity.mul_(0.9).sub_(param.grad, alpha=0.05))
+
+
+@pytest.mark.parametrize("zeroed", ["0.bias", "2.weight"])
+def test_the_first_update_of_weights_that_began_at_zero_is_no_copy(zeroed):
+    model = two_layers([zeroed])
+    stepped(model, Classical(model.parameters()), 20)
+
+
+def test_a_master_of_weights_that_all_began_at_zero_is_noticed():
+    model = nn.Linear(8, 8, bias=False)
+    nn.init.zeros_(model.weight)
+    with pytest.raises(UnsupportedValue, match="'master'"):
+        stepped(model, Master(model.parameters()), 2)
+
+
+class SlowAverage(torch.optim.SGD):
+    def step(self):
+        super().step()
+        for param in self.param_groups[0]["params"]:
+            average = self.state[param].setdefault("average", torch.zeros_like(param))
+            average.lerp_(param.detach(), 0.05)
+
+
+def test_an_average_that_nears_the_weights_late_does_not_end_the_run():
+    model = two_layers()
+    stepped(model, optimizer := SlowAverage(model.parameters(), 1e-3), 100)
+    weight = model[0].weight
+    assert (optimizer.state[weight]["average"] - weight).norm() < 0.05 * weight.norm()
+
+
+class Flat(torch.optim.Optimizer):
+    """Its master weights are one padded vector, which its first step makes."""
+
+    def __init__(self, params, place):
+        super().__init__(params, {})
+        first = self.param_groups[0]["params"][0]
+        self.table = lambda: {"attribute": vars(self), "state": self.state}.get(
+            place, self.state[first]
+        )
+
+    @torch.no_grad()
+    def step(self):
+        params = self.param_groups[0]["params"]
+        made = torch.cat([*(each.flatten() for each in params), torch.zeros(3)])
+        pieces = self.table().setdefault("flat", made)[:-3].split([p.numel() for p in params])
+        for param, piece in zip(params, pieces, strict=True):
+            param.copy_(piece.view_as(param).sub_(param.grad, alpha=0.01))
+
+
+@pytest.mark.parametrize("declared", [None, {"flat": "follow"}])
+@pytest.mark.parametrize("place", ["attribute", "state", "a parameter's state"])
+def test_master_weights_in_one_flat_vector_are_refused(place, declared):
+    model = two_layers()
+    with pytest.raises(UnsupportedValue, match=r"'flat'.*keep it in state\[param\]"):
+        stepped(model, Flat(model.parameters(), place), 1, declared)
+
+
+def test_a_flat_vector_in_which_the_parameters_lie_is_no_copy():
+    model = two_layers()
+    optimizer = Classical(model.parameters())
+    optimizer.flat = nn.utils.parameters_to_vector(model.parameters()).detach()
+    nn.utils.vector_to_parameters(optimizer.flat, model.parameters())
+    stepped(model, optimizer, 3)
+
+
+@pytest.mark.parametrize(
+    ("name", "init"), [("AdaSmooth", nn.init.zeros_), ("Kron", nn.init.eye_), ("ASGD", id)]
+)
+def test_a_known_optimizers_statistics_are_no_copies_whatever_the_weights_began_as(name, init):
+    library = torch.optim if name == "ASGD" else pytest.importorskip("pytorch_optimizer")
+    torch.manual_seed(0)
+    init((model := nn.Linear(8, 8, bias=False)).weight)
+    stepped(model, type("Own", (getattr(library, name),), {})(model.parameters()), 10)
+
+
+def test_a_copy_that_is_filled_late_is_noticed_after_a_warm_up_from_zero():
+    """The bias joins the weights that are compared, which is no write to the copy."""
+    model = two_layers(["0.bias"])
+    optimizer = type("Own", (torch.optim.SGD,), {})(model.parameters(), 0.0)
+    for param in model.parameters():
+        optimizer.state[param]["slow"] = torch.zeros_like(param)
+    inner = InnerOptimizer(optimizer, False, {})
+    model(torch.ones(8)).sum().backward()
+    for rate in (0.0, 0.01, 0.01, 0.01):
+        optimizer.param_groups[0]["lr"] = rate
+        inner.step()
+    for param in model.parameters():
+        optimizer.state[param]["slow"].copy_(param.detach())
+    with pytest.raises(UnsupportedValue, match="'slow'"):
+        inner.step()

@@ -7,10 +7,10 @@ The optimizer is only ever read here. See journal/weight-copies.md.
 
 from __future__ import annotations
 
-import functools
+import contextlib
 from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Any, NamedTuple, get_args
+from typing import Any, get_args
 
 import torch
 import xxhash
@@ -19,22 +19,16 @@ from torch.optim import Optimizer
 from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.torch import stepping, tensors
 from swarmfill.torch.local.known_optimizers import Meaning, known_meanings
+from swarmfill.torch.local.likeness import Held, Look, could_copy, is_uniform
 from swarmfill.torch.ranks.sharding import is_sharded, local
 from swarmfill.torch.wrappers import within
 
 _TRUSTED_PACKAGES = ("torch.", "swarmfill.")
 """Their optimizers write no copy of the weights back to the model."""
-_SAMPLED_TENSORS, _SAMPLED_VALUES = 8, 256
-"""For each key or attribute. A look then costs the same for a model of any size."""
-_CLOSE = 0.1
-"""A copy's distance from the weights is under this share of their spread around their mean."""
 _MAX_DEPTH = 4
 
-
-class _Held(NamedTuple):
-    tensor: torch.Tensor
-    param: torch.Tensor | None
-    """The one in whose state it is. For an attribute or a group's entry, nothing says."""
+_Key = tuple[int, str, int]
+"""A layer, a name, and the number of tensors under it."""
 
 
 def require_meanings(declared: Mapping[str, Meaning] | None) -> Mapping[str, Meaning]:
@@ -62,7 +56,12 @@ class WeightCopies:
             for each in self._layers:  # A wrapper may share the state of the optimizer within it.
                 meanings |= known_meanings(each) if each.state is layer.state else {}
             self._meanings.append({**meanings, **declared})
-        self.require_declared()
+        self._uniform: list[torch.Tensor] | None = None
+        """The parameters whose values are still all alike. The first step finds them."""
+        self._first_seen: dict[_Key, bytes] = {}
+        self._statistics: set[_Key] = set()
+        self._require_declared()
+        self._first_seen.clear()  # A join or a restore may yet write to the state.
 
     def following(self, param: torch.Tensor) -> list[torch.Tensor]:
         """This rank's rows of the copies that move with a parameter. A step may add some."""
@@ -70,7 +69,7 @@ class WeightCopies:
             id(each): local(each)
             for layer, meanings in zip(self._layers, self._meanings, strict=True)
             for key, each in _in_state(layer, param, meanings)
-            if meanings.get(key) == "follow" and _could_copy(each, param)
+            if meanings.get(key) == "follow" and could_copy(each, param)
         }
         return [each.view(local(param).shape) for each in found.values()]
 
@@ -80,45 +79,56 @@ class WeightCopies:
                 if self._declared.get(name) == "reference":
                     yield from ((name, each.tensor) for each in held)
 
-    def require_declared(self) -> None:
-        """Raises `UnsupportedValue` for a copy that a sync could treat wrongly."""
-        for layer, meanings in zip(self._layers, self._meanings, strict=True):
+    @contextlib.contextmanager
+    def watching_a_step(self) -> Iterator[None]:
+        """Any step may make a copy, or first fill one.
+
+        Weights that began as zeros equal their first update, so that step proves nothing.
+        """
+        if self._uniform is None:
+            params = stepping.params_of(self._optimizer) if self._layers else []
+            self._uniform = [each for each in params if each.requires_grad and is_uniform(each)]
+        yield
+        before, self._uniform = self._uniform, list(filter(is_uniform, self._uniform))
+        if len(before) == len(self._uniform):
+            self._require_declared()
+        else:
+            self._first_seen.clear()  # Further weights are compared from now on.
+
+    def _require_declared(self) -> None:
+        """Raises `UnsupportedValue` for a copy that a sync could treat wrongly.
+
+        A copy is nearest to the weights when it has just been written. What a step writes
+        otherwise is a statistic, and stays one although an average may near the weights later.
+        """
+        for at, (layer, meanings) in enumerate(zip(self._layers, self._meanings, strict=True)):
             for name, held in self._held_by(layer).items():
                 if (meaning := meanings.get(name)) == "follow":
                     held = [each for each in held if each.param is None]
-                if meaning in (None, "follow") and self._resemble_the_weights(held):
+                key = at, name, len(held)
+                if not held or meaning not in (None, "follow") or key in self._statistics:
+                    continue
+                look = Look(self._optimizer, held)
+                if look.resembles:
                     raise UnsupportedValue(type(layer).__name__, _refusal(name, held))
+                if look.seen and self._first_seen.setdefault(key, look.seen) != look.seen:
+                    self._statistics.add(key)
 
-    def _held_by(self, layer: Any) -> dict[str, list[_Held]]:
+    def _held_by(self, layer: Any) -> dict[str, list[Held]]:
         params = stepping.params_of(self._optimizer)
-        found: dict[str, list[_Held]] = defaultdict(list)
+        found: dict[str, list[Held]] = defaultdict(list)
         tables = [key for key in layer.state if isinstance(key, str)]
         for param in params:
             for key, each in _in_state(layer, param, tables):
-                found[key].append(_Held(each, param))
+                found[key].append(Held(each, param if each.numel() <= param.numel() else None))
         own = set(map(id, params))
-        for table in (vars(layer), *layer.param_groups):
+        common = {key: layer.state[key] for key in tables if key not in found}
+        for table in (vars(layer), common, *layer.param_groups):
             for name, value in table.items():
                 if value is not layer.state and value is not layer.param_groups:
                     others = (each for each in _tensors_in(value) if id(each) not in own)
-                    found[name] += [_Held(each, None) for each in others]
+                    found[name] += [Held(each, None) for each in others]
         return found
-
-    def _resemble_the_weights(self, held: Sequence[_Held]) -> bool:
-        """Weights that are all alike, as a norm's gains are at first, resemble nothing."""
-        in_state = [each for each in held if each.param is not None and _could_copy(*each)]
-        pairs = [_distance_and_spread(_sample(t), _sample(p)) for t, p in _spaced(in_state)]
-        if pairs and _is_close(torch.stack(pairs).sum(0)):
-            return True
-        aside = [each.tensor for each in held if each.param is None]
-        params = stepping.params_of(self._optimizer) if aside else []
-        sizes, sample = {local(each).numel() for each in params}, functools.cache(_sample)
-        return any(
-            _is_close(_distance_and_spread(sample(tensor), sample(param)))
-            for tensor in _spaced([each for each in aside if local(each).numel() in sizes])
-            for param in params
-            if _could_copy(tensor, param)
-        )
 
 
 def reference_digests(
@@ -139,14 +149,14 @@ def reference_digests(
     return {f"reference.{name}": each.hexdigest() for name, each in hashes.items()}
 
 
-def _refusal(name: str, held: Sequence[_Held]) -> str:
+def _refusal(name: str, held: Sequence[Held]) -> str:
     if any(each.param is not None for each in held):
         follow = f"pass weight_copies={{{name!r}: 'follow'}}"
     else:
         follow = "keep it in state[param], where a sync can reach it, and declare it as 'follow'"
     return (
-        f"its {name!r} resembles the weights, and nothing says what a sync should do to it. No "
-        f"offer has held a step that used it. If it is written back to the model, as master or "
+        f"its {name!r} resembles the weights, and nothing says what a sync should do to it. The "
+        f"group's weights are unharmed. If it is written back to the model, as master or "
         f"slow weights are, {follow}. Pass weight_copies={{{name!r}: 'reference'}} if it is a "
         "constant that all workers must share, or 'ignore' if it is neither"
     )
@@ -177,41 +187,3 @@ def _tensors_in(value: Any, depth: int = 0) -> Iterator[torch.Tensor]:
         if isinstance(value, dict) or not isinstance(next(iter(items), None), int | float):
             for each in items:
                 yield from _tensors_in(each, depth + 1)
-
-
-def _could_copy(tensor: torch.Tensor, param: Any) -> bool:
-    theirs, rows = local(tensor), local(param)
-    return (
-        theirs.numel() == rows.numel()
-        and theirs.is_floating_point()
-        and type(theirs) is torch.Tensor
-        and theirs.layout is torch.strided
-        and theirs.data_ptr() != rows.data_ptr()
-    )
-
-
-def _spaced(items: Sequence[Any]) -> Sequence[Any]:
-    # An odd stride does not fall on every layer's bias, or on every LoRA matrix that begins at 0.
-    return items[:: len(items) // _SAMPLED_TENSORS | 1]
-
-
-def _sample(tensor: Any) -> torch.Tensor:
-    """Values at even intervals of its logical order."""
-    rows = local(tensor)
-    count = min(rows.numel(), _SAMPLED_VALUES)
-    if rows.is_meta or rows.element_size() == 1:  # `take` has no kernel for float8.
-        return torch.zeros(count, device="cpu")
-    places = torch.arange(count, device=rows.device) * (rows.numel() // max(count, 1))
-    return rows.take(places).to("cpu", torch.float32)
-
-
-def _distance_and_spread(values: torch.Tensor, weights: torch.Tensor) -> torch.Tensor:
-    """Both are squared, so that several tensors' can be added up."""
-    shifted = weights - weights[:1]  # Exactly 0 if all are alike, however their mean rounds.
-    spread = (shifted - shifted.mean()).square().sum()
-    return torch.stack([(values - weights).square().sum(), spread])
-
-
-def _is_close(distance_and_spread: torch.Tensor) -> bool:
-    distance, spread = distance_and_spread.tolist()
-    return bool(distance < spread * _CLOSE**2)

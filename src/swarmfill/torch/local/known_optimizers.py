@@ -32,9 +32,12 @@ _KNOWN: Mapping[str, Mapping[str, Meaning]] = {
         "p0": "ignore",
     },
     "pytorch_optimizer.AccSGD": _following("momentum_buffer"),
+    "pytorch_optimizer.AdaSmooth": {"s": "ignore"},
+    "pytorch_optimizer.Kron": {"Q": "ignore"},
     "pytorch_optimizer.SPlus": {"ema": "ignore"},
     "schedulefree": _following("x", "y", "z"),
     "timm": _following("lookahead_slow_buff", "x0"),
+    "torch.ASGD": {"ax": "ignore"},
     "transformer_engine": _following("master_param"),
 }
 _UNDO_SYNCS = frozenset({"pytorch_optimizer.FTRL"})

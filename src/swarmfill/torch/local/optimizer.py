@@ -65,8 +65,8 @@ class InnerOptimizer:
         before = [self._numbers_in(group) for group in groups]
         firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
         marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
-        self.optimizer.step()
-        self.copies.require_declared()  # Any step may make a copy, or first fill one.
+        with self.copies.watching_a_step():
+            self.optimizer.step()
         for at, group in enumerate(groups):
             for key, value in self._numbers_in(group).items():
                 if marks[at].get(key) != _mark_of(value):
