@@ -19,6 +19,17 @@ Each bug's entry shows two programs that make the same calls on the same bytes, 
 | **Raise, and take `prefer={name: side}` for just these** | The guesses go. |
 
 **Choice.** The first two and the last are refused before anything is loaded. The third shows only after the load. `prefer` has no effect on a recorded change, so a pattern that stays in a program
-cannot hide a new rate. A buffer needs no answer if it is on `meta`, if it differs only by rounding, or if this process's run began with the saved values and forward passes have changed them since.
+cannot hide a new rate. A buffer needs no answer if it is on `meta` or unset after `to_empty`, if it differs only by rounding, or if this process's run began with the saved values and forward passes have changed them since.
 
-**Cost.** A model that went through `to_empty` and has non-persistent buffers needs the argument, and so does an unchanged program whose hook sets the rate, beside a checkpoint from before 028297a.
+**A model after `to_empty`.** At first it needed the argument too. That refused the usual way to restore a large model, which worked at 3bb0b7c. Unset memory can hold any bytes, so the call itself has to be recorded.
+
+| option | result |
+| --- | --- |
+| Tensor versions, as at 3bb0b7c | `reset_parameters` raises them on a model with unset buffers, and `from_pretrained` leaves the parameters' at 0. |
+| PyTorch's hook for registered buffers, to mark those built on `meta` | It sees neither a write through `.data` nor a cast, so a new table could be replaced in silence. It also runs inside compiled forward passes that register a buffer. |
+| **Wrap `Module.to_empty`, and keep each non-persistent buffer's version and digest** | It changes a method of PyTorch's on import, and reads those buffers once. Whatever it misses, such as a call before the import or a later cast, is refused by name. |
+
+**A table from another processor.** The last bit of a rotary frequency is multiplied by the position, so a table of cosines differs by far more than its own rounding, and an unchanged program was refused.
+Taking the saved values whenever they are near would undo a small new setting. But neither a random draw nor unset memory comes within 1% of the saved values' spread. So such a buffer was computed, and keeps the program's values, which is right in both cases.
+
+**Cost.** A new rotary base needs the argument. So do unseeded random features, and an unchanged program whose hook sets the rate, beside a checkpoint from before 028297a.

@@ -15,6 +15,6 @@ that the first has drawn, and needs its own. Both have built the model before Sw
 bytes, the same version and the same checkpoint. Garbage after `to_empty` can hold those bytes too. A second construction would show a random buffer, but the
 adapter is given a model and no way to build one.
 
-**Fix.** `restore` raises with the name, and the program [says whose value wins](../restore-preferences.md).
+**Fix.** `to_empty` is now recorded, so its buffers get the saved values. For a random draw or a new setting, `restore` raises with the name, and the program [says whose value wins](../restore-preferences.md).
 
 Test: `tests/torch/test_restore.py::test_an_unchanged_program_gets_its_random_buffer_back`.

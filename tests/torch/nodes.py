@@ -74,6 +74,7 @@ class Job:
         with torch.device("meta" if seed is None else "cpu"):
             self.bare = Model(seed or 0)
         self.model, self.scheme = spread(self.bare, kind), scheme
+        options.pop("prepare", id)(self.model)
         self.optimizer = optimizer(self.model.parameters(), lr=0.05)
         self.scheduler = torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.99)
         make, own = SCHEMES[scheme]

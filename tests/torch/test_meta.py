@@ -2,6 +2,7 @@
 
 import mmap
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import torch
@@ -11,6 +12,7 @@ import swarmfill
 from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
 from swarmfill.torch import Replica, TorchState
 from tests.torch import programs
+from tests.torch.nodes import Job
 from tests.torch.programs import SAMPLES, Rotary
 from tests.torch.runs import DATA, Run, plain
 from tests.torch.support import Net, adamw, bits, loss_of, replicated, send, together, train
@@ -22,9 +24,14 @@ def on_meta(build=Rotary):
 
 
 def emptied():
-    model = on_meta().to_empty(device="cpu")
-    model.inv_freq.numpy()[:] = 3, 0, 1e30
-    return model
+    def used_memory(like, **options):
+        memory = empty_like(like, **options)
+        memory.numpy().flat = 3, 0, 1e30 if like.is_floating_point() else 7
+        return memory
+
+    empty_like = torch.empty_like
+    with mock.patch("torch.empty_like", used_memory):
+        return on_meta().to_empty(device="cpu")
 
 
 class Cached(nn.Module):
@@ -156,12 +163,16 @@ def nudged():
     return model
 
 
-@pytest.mark.parametrize("build", [on_meta, emptied, nudged])
+def emptied_and_reset():
+    model = emptied()
+    model.linear.reset_parameters()
+    return model
+
+
+@pytest.mark.parametrize("build", [on_meta, emptied, emptied_and_reset, nudged])
 def test_a_restore_brings_the_buffers(build):
     first = Run(plain).train(2)
-    second = Run(plain, model=build()).restore(
-        first, {"*": "checkpoint"} if build is emptied else None
-    )
+    second = Run(plain, model=build()).restore(first)
     second.state.begin_run()
     assert replicated(second.train(2).state) == replicated(first.train(2).state)
 
@@ -174,10 +185,52 @@ def recomputed(theta):
 
 
 @pytest.mark.parametrize("build", [Rotary, recomputed])
-def test_a_restore_keeps_a_table_that_the_program_has_changed(build):
+def test_a_restore_keeps_a_table_that_the_program_has_changed(build, caplog):
     second = Run(plain, model=build(theta=4.0)).restore(Run(plain).train(2), {"model": "program"})
     send(second.state, (joiner := Run(plain, model=on_meta())).state)
     assert joiner.model.inv_freq.tolist() == second.model.inv_freq.tolist() == [1, 0.5, 0.25]
+    assert "'model.inv_freq'" in caplog.text
+
+
+@pytest.mark.parametrize("how", ["in place", "through .data", "assigned"])
+def test_a_table_that_is_computed_after_to_empty_is_not_taken_for_unset_memory(how):
+    model, table = emptied(), Rotary(theta=4.0).inv_freq
+    if how == "assigned":
+        model.inv_freq = table
+    else:
+        (model.inv_freq if how == "in place" else model.inv_freq.data).copy_(table)
+    with pytest.raises(ConfigError, match=r"'model\.inv_freq'"):
+        Run(plain, model=model).restore(Run(plain).train(2))
+
+
+def emptied_and_restored(scheme, path):
+    job = Job(scheme, "fsdp", seed=None, prepare=lambda model: model.to_empty(device="cpu"))
+    swarmfill.restore(job.replica.state, path)
+    return job.bare.table.tolist()
+
+
+@pytest.mark.parametrize("scheme", ["replica", "streaming"])
+def test_a_sharded_model_restores_after_to_empty(lab, scheme):
+    founder = Job(scheme, "plain")
+    with founder.replica.found(lab.config("a")) as worker:
+        path = worker.save(lab.folder / "saved")
+    assert lab.run(2, emptied_and_restored, scheme, path) == [founder.bare.table.tolist()] * 2
+
+
+def with_cosines(frequencies):
+    model = Rotary()
+    angles = torch.outer(torch.arange(4096.0), frequencies)
+    model.register_buffer("cosines", angles.cos(), persistent=False)
+    return model
+
+
+def test_a_table_of_cosines_from_another_processor_needs_no_preference():
+    """The last bit of a frequency is multiplied by the position."""
+    frequencies = 1e4 ** -torch.linspace(0, 1, 8)
+    saved = Run(plain, model=with_cosines(frequencies)).train(2)
+    model = with_cosines(frequencies.nextafter(torch.zeros(8)))
+    own = model.cosines.clone()
+    assert torch.equal(Run(plain, model=model).restore(saved).model.cosines, own)
 
 
 def test_a_checkpoint_without_the_buffers_is_refused_by_a_model_that_lacks_them_too():

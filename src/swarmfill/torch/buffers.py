@@ -7,6 +7,7 @@ state holds a copy of what they were when the run was founded, and a joiner star
 
 from __future__ import annotations
 
+import logging
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any
@@ -17,18 +18,23 @@ import xxhash
 from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
 from swarmfill.state.restoring import Preferences
 from swarmfill.torch.components import Component
+from swarmfill.torch.emptied import is_emptied
 from swarmfill.torch.memory import HostViews, assign, on_host
 from swarmfill.torch.meta import Unset
 from swarmfill.torch.names import modules_of, plain
-from swarmfill.torch.tensors import spec_of
+from swarmfill.torch.tensors import is_dense
+
+log = logging.getLogger(__name__)
 
 NAME = "swarmfill.buffers"
 _ROUNDING_ULPS = 16
 """Another processor's `pow` or `cos` differs by less."""
+_NEAR = 0.01
+"""Of the saved values' spread. Another random draw is some hundred times as far from them."""
 
 _DIFFERS = (
     "is a non-persistent buffer with other values than the saved run's. They may be a new setting, "
-    "or else a random draw or the unset memory of to_empty()"
+    "or else a random draw or unset memory"
 )
 
 _Print = tuple[torch.dtype, torch.Size, bytes]
@@ -90,25 +96,34 @@ class FirstBuffers:
     def changed(self, saved: Mapping[str, torch.Tensor], prefer: Preferences) -> set[str]:
         """Before a restore: those that keep this program's values. Raises where that is in doubt.
 
-        Other values than the saved ones may be a new setting, a random draw or unset memory.
+        Other values than the saved ones may be a new setting, a random draw or unset memory. Only
+        a computation comes near to them, as a table of cosines on another processor does.
         """
+        live = self.live()
         names = [
             name
-            for name, buffer in self.live().items()
+            for name, buffer in live.items()
             if name in saved
-            and buffer not in self.unset
+            and not self._lacks_values(buffer)
             and not _close(buffer.detach().cpu(), saved[name])
             # In a run's own process, forward passes may have changed what it began with.
             and not (self.has_run and self._prints.get(name) == _print(saved[name]))
         ]
-        prefer.require(dict.fromkeys(names, _DIFFERS))
-        return {name for name in names if prefer.winner(name) == "program"}
+        far = (name for name in names if not _near(live[name].detach().cpu(), saved[name]))
+        prefer.require(dict.fromkeys(far, _DIFFERS))
+        return {name for name in names if prefer.winner(name) != "checkpoint"}
 
     def resume(self, changed: Collection[str]) -> None:
         """After a restore. All but the `changed` ones get the checkpoint's values."""
         for name, buffer in self.live().items():
             if name in self._copies and name not in changed:
                 self._give(name, buffer)
+        if changed:
+            log.warning(
+                "Restored with this program's values of %d buffers that differ from the saved "
+                "run's, such as %r.",
+                *(len(changed), min(changed)),
+            )
         self.unset.clear()
         self.keep()
         self.has_run = False
@@ -116,9 +131,12 @@ class FirstBuffers:
     def live(self) -> dict[str, torch.Tensor]:
         """Those that can be sent. A view of a weight needs no copy, and must not be written."""
         found = {name: module._buffers.get(key) for name, (module, key) in self.slots.items()}
-        dense = {n: each for n, each in found.items() if each is not None and _is_dense(n, each)}
+        dense = {n: each for n, each in found.items() if each is not None and is_dense(each)}
         weights = {each.untyped_storage() for each in self._persistent()} if dense else set()
         return {n: each for n, each in dense.items() if each.untyped_storage() not in weights}
+
+    def _lacks_values(self, buffer: torch.Tensor) -> bool:
+        return buffer in self.unset or is_emptied(buffer)
 
     def _persistent(self) -> Iterable[torch.Tensor]:
         for module in (each for root in self._roots.values() for each in root.modules()):
@@ -132,7 +150,7 @@ class FirstBuffers:
         if (buffer.shape, buffer.dtype) == (copy.shape, copy.dtype):
             with torch.inference_mode(buffer.is_inference()):
                 assign(buffer, copy)
-        elif buffer.numel() <= copy.numel() or buffer in self.unset:
+        elif buffer.numel() <= copy.numel() or self._lacks_values(buffer):
             setattr(*self.slots[name], copy.to(buffer.device, copy=True))
 
 
@@ -143,14 +161,6 @@ class BuffersComponent(Component):
         for name, buffer in self.target.live().items():
             if name not in theirs and buffer in self.target.unset:
                 raise LayoutMismatch(name, "built on the meta device", "missing")
-
-
-def _is_dense(name: str, buffer: torch.Tensor) -> bool:
-    try:
-        spec_of(name, buffer)
-    except UnsupportedValue:
-        return False
-    return True
 
 
 def _print(tensor: torch.Tensor) -> _Print:
@@ -165,3 +175,11 @@ def _close(own: torch.Tensor, saved: torch.Tensor) -> bool:
         return _print(own) == _print(saved)
     tolerance = _ROUNDING_ULPS * torch.finfo(own.dtype).eps
     return torch.allclose(own, saved, rtol=tolerance, atol=0, equal_nan=True)
+
+
+def _near(own: torch.Tensor, saved: torch.Tensor) -> bool:
+    if own.shape != saved.shape or not (saved.is_floating_point() or saved.is_complex()):
+        return False
+    wide = torch.complex64 if own.is_complex() or saved.is_complex() else torch.float32
+    own, saved = own.to(wide), saved.to(wide)
+    return bool((own - saved).norm() < _NEAR * (saved - saved.mean()).norm())

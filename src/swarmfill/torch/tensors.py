@@ -29,6 +29,15 @@ _CPU = torch.device("cpu")
 Reduce = Callable[[Any, str], Any]
 
 
+def is_dense(tensor: torch.Tensor) -> bool:
+    """Whether it is of a kind that can be sent."""
+    try:
+        spec_of("", tensor)
+    except UnsupportedValue:
+        return False
+    return True
+
+
 def spec_of(name: str, tensor: torch.Tensor) -> Tensor:
     """Raises `UnsupportedValue` unless the tensor is dense and whole."""
     if type(tensor) not in PLAIN:
