@@ -430,15 +430,23 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
 
     def _restart(self) -> None:
         self._averaged.restart()
+        spare = None
         for part in range(self._schedule.parts):
-            self._reset(part)
+            spare = self._reset(part, spare)
 
-    def _reset(self, part: int) -> None:
-        """Without a sampler, a sync that changes the part meanwhile has it reset again."""
+    def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
+        """Overwrites one part of the model with the group's weights, and returns a spare copy.
+
+        The sync thread may be changing those weights. Without a sampler a torn read is harmless,
+        because that sync causes another reset. With one it does not, so they are copied first.
+        """
         synced = self._synced
-        keeps = self._dealer and (self._delegate or part in synced.missed)
-        self._live.write(part, synced.take_weights(part) if keeps else synced.weights(part))
+        if self._dealer and (self._delegate or part in synced.missed):
+            self._live.write(part, spare := synced.take_weights(part, spare))
+        else:
+            self._live.write(part, synced.weights(part))
         self._work[part] = Work()
+        return spare
 
 
 def _damaged(remedy: str) -> NotReproducible:

@@ -109,14 +109,18 @@ class Synced(OuterState):
                 self.weights(part).to("cpu", torch.float32, copy=True).sub_(self.missed.pop(part))
             )
 
-    def take_weights(self, part: int) -> torch.Tensor:
-        """A copy for the live weights to start again from. It holds every sync that was missed."""
+    def take_weights(self, part: int, spare: torch.Tensor | None) -> torch.Tensor:
+        """A copy for the live weights to start again from. It holds every sync that was missed.
+
+        It goes into the `spare` copy, since mapping new memory takes longer than filling it.
+        """
         with self.lock:
             self.meet()
             self.missed.pop(part, None)
-            weights = self.weights(part).clone()
+            weights = self.weights(part)
+            copy = weights.clone() if spare is None else spare.resize_as_(weights).copy_(weights)
             self.meet()
-            return weights
+            return copy
 
     # The thread that syncs.
 
