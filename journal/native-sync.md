@@ -1,10 +1,10 @@
 # A sync in native passes
 
-With the tensor code, a hundredth of Llama 7B took 0.8 s of one core to sync, where a step allows 0.4. `torchrun` gives a process one thread.
+With the tensor code, a hundredth of Llama 7B took 0.7 to 0.9 s of one core to sync, where a step allows 0.4. `torchrun` gives a process one thread.
 The self-check would have added three hashes of the part, and a worker with no model could not run `apply` without PyTorch.
 
 A sync must move about 2 GB: 270 MB to copy the live weights, 306 to offer, 882 to step and 540 to add the shift. One core here copies
-at 30 GB/s, so the bound is about 67 ms.
+at 30 GB/s, so that is about 67 ms.
 
 ## Result
 
@@ -12,17 +12,22 @@ at 30 GB/s, so the bound is about 67 ms.
 
 | | copy | offer | step and shift | add | all (range) |
 | --- | --- | --- | --- | --- | --- |
-| tensor code, which hashes nothing | 14 | 172 | 210 | 391 | 792 (712 to 881) |
-| **AVX-512** | 9 | 19 | 31 | 14 | **73** (70 to 81) |
-| AVX2 | 9 | 26 | 52 | 14 | 101 (99 to 105) |
-| portable | 9 | 75 | 159 | 36 | 278 (276 to 288) |
+| tensor code, which hashes nothing | 12 | 162 | 164 | 376 | 712 (649 to 825) |
+| **AVX-512** | 8 | 14 | 30 | 12 | **65** (60 to 69) |
+| AVX2 | 8 | 20 | 52 | 13 | 94 (91 to 95) |
+| portable | 8 | 59 | 156 | 36 | 261 (255 to 265) |
+
+In a lone worker's real `commit`, with the trainer and its sidecar on one core, a sync of that size took 162 to 180 ms against 884 to 1,061 at 3bb0b7c
+(medians of three runs in turn). Of that, the trainer's process used 77 to 127 ms, and the rest is the group's handling of the offer.
 
 Each ingredient's own gain was measured by building the AVX-512 variant without it. These are medians of seven, and the noise is about 2 ms.
+The first two come from the table above. The others are of an earlier build, which took 73 ms: its offer also summed the squares of all values.
+The verdict on an offer needs only those of the scales.
 
 | ingredient | ms saved |
 | --- | --- |
-| A native sum of bfloat16 and float32, in place of PyTorch's `add_` | 377 |
-| One pass for the offer, and one for the step with its shift, in place of some thirty tensor operations | 332 |
+| A native sum of bfloat16 and float32, in place of PyTorch's `add_` | 364 |
+| One pass for the offer, and one for the step with its shift, in place of some thirty tensor operations | 282 |
 | Fetching 96 KiB ahead. The hash reads a block first, and would otherwise wait for memory with nothing else to do. | 21 |
 | Hashing inside the passes, for 11 ms. Passes of their own take 30. | 19 |
 | Working out a row's codes four rows after its scale. Each row was one long chain of dependent instructions. | 7 |
@@ -33,6 +38,7 @@ Each ingredient's own gain was measured by building the AVX-512 variant without 
 
 **One source.** The arithmetic is written once on the compiler's vector types, and each processor adds nine small functions, such as a load that
 widens. A first sketch in plain loops took 114 ms on another machine and needed no intrinsics, but its speed rested on what one compiler would vectorize.
+GCC 12 and Clang 23 both pass the tests. No ARM processor has run them.
 
 **The shift is kept, in float32.** Adding it to the live weights in the step's own pass would save 540 MB of traffic. But a program may use its model
 between two commits, so only `commit` may touch it. The copy that the offer is made from lies in the memory that later takes the shift.
