@@ -9,9 +9,6 @@ sound samples of four were then out for the rest of the run.
 
 **Cause.** A worker's absence ends the trial before its death is known, so the ban looked at every sample in the batch's range.
 
-**Fix.** The state keeps where the latest trial began, and only a batch from there on can ban. If a new trial begins before a death is recorded, nothing is
-banned, which may cost one more worker and never the last. A silent death still speaks against all that its worker held.
+**Fix.** The trials of spared samples are gone. Such samples are [owed](../owed-batches.md) in batches of their own, so a death speaks only against samples that its worker really held.
 
-**Cost.** One more field in the sampler's state, which older states get as they are read.
-
-**Test.** `tests/worker/test_blame.py::test_a_death_bans_no_spared_sample_that_its_batch_left_out`
+**Test.** `tests/worker/test_quarantine.py::test_the_last_worker_trains_on_all_but_the_owed_samples_and_a_restore_makes_up_for_those`

@@ -9,11 +9,11 @@ Subject: Training. Rank 1. Fixed.
 **Cause.** The survivor got the batch eight steps later, so what the sampler had learned died before any checkpoint.
 
 **Fix.** The last worker gets no batch that has cost another while its epoch has any other. If that other raised an
-exception on this very batch, it is then given up. After a silent death it is tried, since that is most often a
+exception on this very batch, it is then [owed](../owed-batches.md). After a silent death it is tried, since that is most often a
 preemption. An exception in `worker.batches` logs the batch's indices.
 
 **Cost.** If one of a pair raises for a reason of its own and nobody replaces it within the epoch, one sound batch is
-given up, counted and logged, [until it has company](spared-batch-stays-out-for-good.md).
+kept back, counted and logged, [until it has company](spared-batch-stays-out-for-good.md).
 
-**Test.** `tests/worker/test_blame.py::test_the_last_worker_is_spared_a_batch_that_has_cost_the_other` and
+**Test.** `tests/worker/test_quarantine.py::test_the_last_worker_is_spared_a_batch_that_has_cost_the_other` and
 `tests/torch/test_bad_data.py::test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker`

@@ -1,6 +1,6 @@
 # One unrelated exception in a pair gives up a sound batch
 
-Subject: Training. Rank 2. Open.
+Subject: Training. Rank 2. Fixed.
 
 **Found by.** An independent test of the fixes to the sampler, by a model.
 
@@ -14,11 +14,7 @@ ended on an exception from a signal handler, and the last gave up 96 to 144 of 9
 history whether the batch caused the exception or not. Trying it risks the only copy of the state, which is the worse
 loss, so that fix stays.
 
-**Tried.** [Later epochs now get it back](spared-batch-stays-out-for-good.md) once the worker has company.
+**Fix.** No evidence can tell the two cases apart, so the batch is [owed and not skipped](../owed-batches.md). It is dealt when company comes, also after a restore.
 
-**Why the rest has no fix.** Take two runs of a pair. In one, a label of batch 7 is out of range. In the other, a logger raises while
-batch 7 is in hand. The survivor has the same updates and the same farewell in both, and the only further evidence is to run the
-program's loop on the batch, which ends the first run and its only state. The exception's type does not tell either: a loop that opens a
-file for each sample raises `OSError` on a bad one. Waiting for company never ends the second run.
-
-**Test.** `tests/known/test_blame.py::test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample`
+**Tests.** `tests/worker/test_quarantine.py::test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample` and
+`test_exceptions_that_no_sample_caused_cost_the_last_of_four_workers_no_sample`

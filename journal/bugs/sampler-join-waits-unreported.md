@@ -5,7 +5,6 @@ Subject: Views. Rank 2. Fixed.
 Found by an independent test of the adapter, by a model. Under streaming with a `Sampler`, `join` took far longer than `report.join_s` said.
 
 The core's clock stopped before the adapter wrote the weights and waited for a lease. Both DiLoCos now add that time to the report, and so
-to the metric, and log the total. Moving the wait into `batches` would only have hidden it. The wait itself remains: a lease takes up to two
-steps of the group.
+to the metric, and log the total. `join` [no longer waits for the lease](join-waits-for-a-lease.md).
 
-Test: `tests/torch/test_streaming.py::test_a_joins_report_covers_the_wait_for_its_first_batches`.
+Test: `tests/torch/test_streaming.py::test_a_joins_report_covers_the_adapters_own_work`.

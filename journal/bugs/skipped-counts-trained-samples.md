@@ -1,6 +1,6 @@
 # Under DiLoCo, `skipped` can count samples that were trained on
 
-Subject: Training. Rank 4. Open.
+Subject: Training. Rank 4. Fixed.
 
 **Found by** an independent test of the clients, by a model, in 5 of 13 runs. 028297a did not show it in 11.
 
@@ -8,8 +8,7 @@ Subject: Training. Rank 4. Open.
 
 **Cause.** A lent batch is counted with the bans that hold when it is reported, and it may have been trained on whole before them.
 
-**Tried.** Since [such a batch bars the later epochs' while it is lent](fatal-sample-lent-in-two-epochs.md), the finder's program has been right in 11 of 11 runs. The cause remains
-for a sample that kills silently, and for [a batch that the last worker holds](last-worker-keeps-a-lent-fatal-sample.md). Fixing a batch's bans when it is lent was not built: a worker would then train on a sample that has since proved fatal.
-Counting by those bans alone would hide samples that were left out. Only the trainer knows which it saw, so an exact count needs a new field in its reports. 028297a counts in the same way.
+**Fix.** A batch's samples are fixed, and those left out are counted, when it is lent. That was once turned down, because a worker would train on a sample that had since proved
+fatal. A lease that holds such a sample now ends, so the batch is dealt again without it. The reports need no new field.
 
-**Test.** `tests/known/test_blame.py::test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipped`, which is expected to fail.
+**Test.** `tests/worker/test_quarantine.py::test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipped`

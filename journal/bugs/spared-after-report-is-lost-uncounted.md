@@ -9,9 +9,7 @@ Subject: Training. Rank 2. Fixed.
 **Cause.** When a batch that some part still lacked was dealt again, all samples that were banned by then were taken as counted already. Those that were banned after its report were not.
 [The prompt verdict for the last worker](last-worker-keeps-a-lent-fatal-sample.md) made that common.
 
-**Fix.** The ledger notes with each reported batch which of its samples were counted then. Later bans are counted when the batch is dealt again. The finder's four runs now count every missing sample.
-
-The finder's own patch kept the whole list of bans with each stretch of batches, so that the state would have grown with that list.
+**Fix.** Each batch's record lists the samples that it leaves out, and a sample is counted when it enters that list. So later bans are counted when the batch is dealt again.
 
 **Cost.** None that shows. A checkpoint that was saved between 028297a and this fix, with such a batch, may count a banned sample twice.
 

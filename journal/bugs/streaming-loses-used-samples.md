@@ -8,7 +8,7 @@ a restore each left up to a round of a worker's samples in only some parts. Very
 A batch was settled when its worker reported it, although it reaches the group over a whole round. A worker that missed a sync also reset
 that part, and so dropped its steps.
 
-`worker/carrying.py` now keeps a ledger in the sampler's state. Each offer says how many batches of the lease it holds, and a batch is used
+`worker/leases.py` now keeps an account in the sampler's state. Each offer says how many batches of the lease it holds, and a batch is used
 once every part has carried it. When a lease ends, the rest is dealt again with a mask of the parts that have it. The trainer takes the
 gradient away from those parts, after clipping. A restore does the same for every lease. A worker that misses a sync keeps its steps and
 adds the group's change. One that must drop work, after a reload or weights that are not finite, gives up its lease, so there is one way for

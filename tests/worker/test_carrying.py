@@ -151,6 +151,18 @@ def test_a_sample_that_is_banned_while_a_part_lacks_it_is_counted_once():
     assert (group.lacking(1), group.sampler.skipped) == ({(0, 5)}, 1)
 
 
+def test_a_batch_that_a_new_size_has_left_with_no_sample_holds_up_no_end():
+    sampler = Sampler(4, 4, shuffle=False)
+    for _ in range(3):
+        sampler.advance(
+            Update(0, ("a",), 1, b"", (), (0,), 1, notes={0: sampler.put_back(samples=[3])})
+        )
+    group = Stream(restored(sampler.state, Sampler(4, 1, shuffle=False)), "a")
+    for _ in range(20):
+        group.sync()
+    assert (group.sampler.done, group.lacking(1)) == (True, {(0, 3)})
+
+
 def test_a_replacement_offers_to_every_part_although_it_is_dealt_what_others_have_half_sent():
     group = Stream(Sampler(10**6, 4), "abcd", parts=50, lead=12)
     for step in range(70):

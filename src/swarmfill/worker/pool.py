@@ -118,7 +118,7 @@ class Pool:
             waits = self.health.waits(record, self.step, self._alone, pressing, pace)
             if waits or not self._exists(span.start) or (wary and record.missing):
                 self.quarantine.append(span)
-            else:
+            elif not record.without or self.order.samples(span):
                 unscreened.append(span)
         # Those that are owed come first, since others may add samples to them.
         for span in sorted(unscreened, key=lambda span: not span.record.owed):

@@ -1,8 +1,7 @@
 """When a batch that was not used is tried again, and when the fault is the batch's own.
 
 Overflows, broken workers and preemptions all return sound batches. So a failure counts less on a
-worker on which nothing succeeds, and each other worker that has lately died earns a batch one
-more attempt.
+worker on which nothing succeeds, and a batch gets more attempts while other workers are dying too.
 """
 
 from __future__ import annotations
@@ -159,10 +158,10 @@ class Health:
         return not (record.raised or record.owed) and self.deaths - record.counted >= _WAVE
 
     def strikes_left(self, record: Record) -> int:
-        """Until the batch is convicted."""
-        others = max(self.deaths - record.counted, 0)
+        """Until the batch is convicted. Each doubling of the others' deaths earns an attempt."""
+        attempts = max(self.deaths - record.counted, 0).bit_length()
         by_count = (_MAX_LOST - record.lost) * SURE_STRIKES
-        return min(MAX_STRIKES + SURE_STRIKES * others - record.strikes, by_count)
+        return min(MAX_STRIKES + SURE_STRIKES * attempts - record.strikes, by_count)
 
     def count_deaths(
         self,
