@@ -8,6 +8,7 @@ worker's lease, and of copying and encoding the sampler's state as a hash of the
 """
 
 import argparse
+import gc
 import statistics
 import time
 
@@ -67,6 +68,7 @@ def main():
     parser.add_argument("--parts", type=int, default=100)
     parser.add_argument("--samples", type=int, default=10**10, help="in an epoch")
     options = parser.parse_args()
+    gc.freeze()  # Or the collections that the headers set off would go through every import.
     print(
         "| workers | a sync, ms: median (worst) | the one in which a quarter die | those after it "
         "| largest state, KB |\n" + "| --- " * 5 + "|"

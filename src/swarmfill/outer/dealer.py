@@ -9,6 +9,7 @@ from typing import NamedTuple
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
+from swarmfill.worker.hands import Checkers
 from swarmfill.worker.leases import Account, Lease
 from swarmfill.worker.lending import Lender, Sync, staying
 from swarmfill.worker.results import Update
@@ -45,14 +46,8 @@ class Dealer:
         hung = headers.keys() - working.keys()
         part = None if outcome.sync is None else schedule.part(outcome.sync)
         offered = {name: header.offered for name, header in headers.items() if header.weight}
-        with lender.changing() as (_, accounts):
-            void = {
-                name
-                for name, header in headers.items()
-                if header.void is not None
-                and name in accounts
-                and header.void == accounts[name].number
-            }
+        with lender.changing() as (pool, accounts):
+            void = {n for n, h in headers.items() if n in accounts and h.void == accounts[n].number}
             lender.settle(
                 update,
                 {name: header.report for name, header in headers.items()},
@@ -64,7 +59,8 @@ class Dealer:
             )
             # Each asks for its own `overlap`, but they are served alike.
             least = max((header.lead for header in working.values()), default=0)
-            checkers = outcome.verdict.memory.checkers(staying(update))
+            has_held = any(span.record.held for span in pool.quarantine)
+            checkers = outcome.verdict.memory.checkers(staying(update)) if has_held else Checkers()
             # A joiner gets its lease with its rank, one step before its first header.
             names = dict.fromkeys((*working, *(update.arrived if least else ())))
             lender.lend(update, names, least, least + least // 2, checkers)
