@@ -24,7 +24,8 @@ A batch was convicted when the group's recent deaths would explain its losses le
 | The odds | No loss in 1,500 runs of mixed faults. | 3.2, 4.0 and 5.8. With leases of 15: 5.0, 10.2 and 13.1. |
 | Three deaths in a row, with no other death between them | 3 of 120 such runs lost samples, and after 14 of 30 waves the survivor was spared sound batches. | Not measured. |
 | Three deaths, and one more for each other recent death | No loss in 120. | 3.6, 10.8 and 14.7. With leases: 5.3, 10.3 and 11.3. |
-| **Three deaths, and one more for each doubling of the others** | No loss in 1,500. | @@ |
+| Three deaths, and one more for each doubling of the others | No loss in 1,500, but 2 of 100 with leases of 15 and 5% preempted in a step. | 3.5, 6.3 and 8.1. With leases: 5.4, 8.1 and 8.3. |
+| **By doublings where the worker held few batches, and by each death where it held many** | No loss in 1,500, nor in 100 with those leases. | 3.5, 6.3 and 8.1. With leases: 5.4, 10.2 and 11.1. |
 
 The costs are means of 20 runs of three to eight workers that were replaced, on the sampler alone. A silent death counts half if its worker held more than four batches, so five convict under DiLoCo.
 

@@ -541,3 +541,16 @@ def test_bad_batches_that_make_all_workers_look_broken_hold_up_no_fresh_one():
         used = [rank for rank in range(2) if rank not in failed]
         sampler.advance(update(2, used, failed), applied=bool(used))
     assert sampler.done and sampler.skipped == 4
+
+
+def test_a_dozen_unlucky_deaths_convict_no_leased_batch_while_many_others_die():
+    group, names = Leases(Sampler(10**6, 4, shuffle=False), "abcde"), map(str, itertools.count())
+    deaths = 0
+    while deaths < 13:
+        leases = {name: group.lender.lease(name).batches for name in group.names}
+        unlucky = [n for n, held in leases.items() if any(each.start == 1200 for each in held)]
+        going = unlucky or group.names[-1:] * (group.step % 8 == 7)
+        group.play(dict.fromkeys(going))
+        group.names += [next(names) for _ in going]
+        deaths += len(unlucky)
+        assert not group.sampler.skipped and group.step < 2000

@@ -158,8 +158,13 @@ class Health:
         return not (record.raised or record.owed) and self.deaths - record.counted >= _WAVE
 
     def strikes_left(self, record: Record) -> int:
-        """Until the batch is convicted. Each doubling of the others' deaths earns an attempt."""
-        attempts = max(self.deaths - record.counted, 0).bit_length()
+        """Until the batch is convicted. Other workers' deaths earn it more attempts.
+
+        Each of those does if its own deaths were among many batches, since a preemption easily
+        hits a long lease. Otherwise each doubling of them does.
+        """
+        others = max(self.deaths - record.counted, 0)
+        attempts = others.bit_length() if record.strikes == SURE_STRIKES * record.lost else others
         by_count = (_MAX_LOST - record.lost) * SURE_STRIKES
         return min(MAX_STRIKES + SURE_STRIKES * attempts - record.strikes, by_count)
 
