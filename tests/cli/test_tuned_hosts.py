@@ -29,7 +29,7 @@ def test_a_mixed_group_keeps_the_promises_and_the_report_names_its_tuned_hosts(t
 
 def test_doctor_says_which_end_is_tuned(tmp_path):
     keys = throwaway_run(tmp_path, ["a", "b"])
-    (keys["a"] / "found").touch()
+    (keys["a"] / "found").write_text("new")
     with rig("packet", hosts=2, tuned="h0") as net:
         net.set_link("h0", "h1", rtt_ms=30)
         job = [sys.executable, ROOT / "deploy/train.py", "--state-bytes=1000000"]
