@@ -1,19 +1,23 @@
-# `poll` waits while its worker has to pull the state
+# `poll` waited while its worker had to pull the state
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
-**Found by** an independent test of agreement and membership, by a model. If the worker has fallen
-behind or was outvoted, `poll` repairs it, and tries for as long as the pull is refused.
+**Found by** an independent test of agreement and membership, by a model. If the worker had fallen
+behind or was outvoted, `poll` repaired it, and tried for as long as the pull was refused. A program could then not even save on a notice of preemption.
 
 **Cause.** A pull writes into the caller's arrays, so it runs on the caller's thread, and the
 retries are one loop.
 
-**Tried.** Leaving the pull to the next `commit` was built. The test below passed. But the worker then
-computes a whole step, which is minutes where `poll` is used, on a state that is known to be useless.
-And one that only polls is never repaired: after 20 polls it had pulled 0 times and was still at its old
-step, where today the first poll repairs it. It was not kept. Putting
-the repair aside after a refusal was studied, and not built. One try alone waits for up to `founder_wait_s`,
-each `poll` would copy the state aside again, and between tries the worker has no rank and may have no step.
-A `poll` that never waits needs a pull into a second copy of the state.
+| option | verdict |
+| --- | --- |
+| Leave the pull to the next `commit` | Built, and not kept. The worker computes a whole step on a useless state, and one that only polls is never repaired. |
+| Pull into a second copy of the state | Only this would never wait, and it doubles the memory. |
+| **Pause the repair after each refusal** | Chosen. A notice of preemption already pauses a `commit` where the old state is back, and a later call resumes it. |
 
-**Test.** `tests/known/test_group.py::test_poll_returns_although_no_member_can_be_pulled_from`
+The pause comes before any news is read. The first version read it, and with both other members dead, news of the stall began a second try in the same call.
+A paused wait now counts the time between calls. Otherwise a worker that heard nothing would never reach its next try.
+
+**What is left.** A `poll` lasts as long as one try, which was 10 s with every other member dead or stopped. A worker with no sound state to return to,
+as one that was outvoted, still waits inside the call.
+
+**Test.** `tests/worker/test_poll.py::test_poll_returns_although_no_member_can_be_pulled_from`

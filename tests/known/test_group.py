@@ -2,27 +2,13 @@
 
 import pytest
 
-from swarmfill.errors import JoinRefused
 from swarmfill.group import events
-from swarmfill.worker import effects
 from tests.simulator.test_nat import one_open
-from tests.worker.test_life import RUN, member, standing, stepped
+from tests.worker.test_life import member, standing, stepped
 
 
 def known(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
-
-
-@known("`poll` tries for as long as a pull is refused")
-def test_poll_returns_although_no_member_can_be_pulled_from():
-    def refuse(_):
-        assert sum(isinstance(each, effects.Pull) for each in world.seen) < 20
-        return JoinRefused("nobody answers", False)
-
-    world, life = member()
-    world.pull = refuse
-    world.news.append(events.Behind("it is too far behind", RUN, ()))
-    world.run(life.poll())
 
 
 @known("nothing is sent for a step that has passed")

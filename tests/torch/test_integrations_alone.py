@@ -1652,9 +1652,30 @@ def test_an_error_in_a_validation_leaves_the_trained_weights_in_the_model(group)
     torch.testing.assert_close(module.state_dict(), module.trained, rtol=0, atol=0)
 
 
-def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(group, monkeypatch):
+def with_trainer(group, resumes):
+    trainer_of(group, max_steps=1 + resumes).train(resumes or None)
+
+
+def with_accelerate(group, resumes):
+    loop = Loop(group)
+    if resumes:
+        loop.accelerator.load_state("saved")
+    loop.run(epochs=1 + resumes)
+    loop.accelerator.save_state("saved")
+
+
+def with_lightning(group, resumes):
+    module = fit(group, resume="saved.ckpt" if resumes else None, max_epochs=1 + resumes)
+    module.trainer.save_checkpoint("saved.ckpt")
+
+
+@pytest.mark.parametrize("train", [with_trainer, with_accelerate, with_lightning])
+def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(
+    group, monkeypatch, train
+):
     """So `swarmfill pull` lets it take over the saved run's file."""
-    trainer_of(first := group(), max_steps=1).train()
+    train(first := group(), False)
     monkeypatch.setattr(ancestry, "_held", {})  # As in a new process.
-    trainer_of(second := group(), max_steps=2).train(True)
-    assert ancestry.are_related(*(each.worker.core._engine.life.run for each in (first, second)))
+    train(second := group(), True)
+    saved, resumed = (each.worker.core._engine.life.run for each in (first, second))
+    assert saved and resumed and saved != resumed and ancestry.are_related(saved, resumed)

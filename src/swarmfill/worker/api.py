@@ -132,7 +132,7 @@ class Worker(_Peer):
         """
         life, pulls = self._engine.life, self._engine.life.pulls
         if self._engine.paused:
-            return self._resume(wait=True)
+            return self._resume()
         if self._polled and all(sampler.reads == reads for sampler, reads in self._polled):
             gradient, note = None, b""  # It is of a batch that may be another worker's by now.
         reduction, take = (
@@ -171,12 +171,14 @@ class Worker(_Peer):
         return result
 
     def _poll(self) -> Commit | None:
-        if self._engine.paused:
-            before, result = (self.step, self.rank, self.size), self._resume(wait=False)
-            return (
-                result if result.reloaded or (self.step, self.rank, self.size) != before else None
-            )
-        return self._engine.run(self._engine.life.poll())
+        before, pulls = (self.step, self.rank, self.size), self._engine.life.pulls
+        with contextlib.suppress(Paused):
+            if not self._engine.paused:
+                return self._engine.poll()
+            self._engine.resume(wait=False)
+        reloaded = self._engine.life.pulls > pulls
+        changed = reloaded or (self.step, self.rank, self.size) != before
+        return Commit(self.step, False, (), reloaded) if changed else None
 
     def statistics(self) -> Statistics:
         return self._engine.statistics()
@@ -187,10 +189,10 @@ class Worker(_Peer):
             self._engine.report = report = replace(report, join_s=report.join_s + seconds)
             log.info("This worker is ready to train. Its join took %.2f s in all.", report.join_s)
 
-    def _resume(self, wait: bool) -> Commit:
+    def _resume(self) -> Commit:
         life, pulls = self._engine.life, self._engine.life.pulls
         with contextlib.suppress(Paused):
-            self._engine.resume(wait)
+            self._engine.resume(wait=True)
         return Commit(life.step, False, (), life.pulls > pulls)
 
     def _review_rescue(self) -> None:

@@ -40,7 +40,7 @@ from swarmfill.worker.hasher import Hasher
 from swarmfill.worker.life import Flow, Life
 from swarmfill.worker.pulls import Pulls
 from swarmfill.worker.reseeding import Reseedable, Reseeder
-from swarmfill.worker.results import JoinReport, Means, Statistics, Update
+from swarmfill.worker.results import Commit, JoinReport, Means, Statistics, Update
 from swarmfill.worker.saver import Saver
 from swarmfill.worker.sealing import Sealing
 from swarmfill.worker.sidecar import pipe
@@ -107,7 +107,7 @@ class Engine:
         """From the start of a pull until its state is verified, and so published."""
         self.on_revert: Callable[[], None] | None = None
         """Told when a repair has failed, and the state is whole again, as it was before."""
-        self.paused: tuple[Flow[Any], effects.Effect] | None = None
+        self.paused: tuple[Flow[Any], effects.Effect, float] | None = None
         self._waiting_since: float | None = None
         """When the present call began, if a notice of preemption may end it."""
         self._abandoning = self._has_abandoned = False
@@ -148,9 +148,16 @@ class Engine:
         """Any exception but `Paused` may leave the state between steps, so it ends the worker."""
         return self._drive(flow, None, time.monotonic() if pauses else None)
 
+    def poll(self) -> Commit | None:
+        """It pauses once a repair has been refused and the old state is back."""
+        return self._drive(self.life.poll(), None, None, polls=True)
+
     def resume(self, wait: bool) -> object:
         assert self.paused
-        return self._drive(*self.paused, time.monotonic() if wait else None, at_once=not wait)
+        flow, effect, paused_at = self.paused
+        if isinstance(effect, effects.Receive) and effect.timeout_s:  # The pause was a wait too.
+            effect = effects.Receive(max(effect.timeout_s - (time.monotonic() - paused_at), 0.0))
+        return self._drive(flow, effect, time.monotonic() if wait else None, at_once=not wait)
 
     def _drive(
         self,
@@ -158,10 +165,11 @@ class Engine:
         effect: effects.Effect | None,
         since: float | None,
         at_once: bool = False,
+        polls: bool = False,
     ) -> T:
         self._require_open()
         self.paused, since = None, since if self.notice.listen() else None
-        self._waiting_since, has_applied = since, False
+        self._waiting_since, has_applied, was_refused = since, False, False
         try:
             effect = effect or next(flow)
             while True:
@@ -170,6 +178,9 @@ class Engine:
                         if has_applied:
                             self._pause_replay(since)
                         has_applied = True
+                    receives = isinstance(effect, effects.Receive)
+                    if receives and (polls or at_once) and was_refused and self._saver.ready:
+                        raise Paused  # Before any news, which could start the next try at once.
                     if isinstance(effect, effects.Receive) and (at_once or since is not None):
                         result = self._receive_or_pause(effect.timeout_s, since)
                     else:
@@ -180,6 +191,7 @@ class Engine:
                 except StopIteration as stray:
                     raise RuntimeError("a callback raised StopIteration") from stray
                 else:
+                    was_refused |= isinstance(effect, effects.Revert)
                     effect = flow.send(result)
         except StopIteration as end:
             self._release_puller()
@@ -188,7 +200,7 @@ class Engine:
             return value
         except Paused:
             assert effect
-            self.paused = flow, effect
+            self.paused = flow, effect, time.monotonic()
             raise
         except BaseException as error:
             with contextlib.suppress(Exception):  # The first error is the one to raise.

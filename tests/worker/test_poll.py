@@ -1,0 +1,73 @@
+"""`poll` on a worker that has to pull the state, and is refused."""
+
+import time
+
+import numpy as np
+import pytest
+
+import swarmfill
+from swarmfill.group import events
+from tests.worker.test_api import Trainer, commit_until_used, group  # noqa: F401
+
+
+@pytest.fixture
+def refused(group, monkeypatch):  # noqa: F811
+    """A member that has fallen behind. Each pull overwrites some of its state, and then fails."""
+
+    def refuse(_):
+        tries.append(None)
+        assert len(tries) < 20
+        engine._withdraw()
+        engine._backup.before_write(engine._state)
+        engine._torn, trainer.state["weights"][:100] = True, np.nan
+        raise swarmfill.JoinRefused("nobody answers", True)
+
+    group.start("ab")
+    trainer, tries = Trainer(), []
+    with swarmfill.join(trainer.state, trainer.apply, group.config("new")) as worker:
+        commit_until_used(worker, np.ones(4))
+        engine = worker._engine
+        # The group is not heard meanwhile, so no news can be what starts the next try.
+        news = [[events.Behind("it is too far behind", engine.life.run, ())]]
+        with monkeypatch.context() as patch:
+            patch.setattr(engine.sidecar, "receive", lambda _: news.pop() if news else [])
+            patch.setattr(engine, "_pull", refuse)
+            yield worker, trainer, tries, patch.undo
+    group.assert_agrees(trainer)
+
+
+def test_poll_returns_although_no_member_can_be_pulled_from(refused, tmp_path):
+    """It returns with the old state whole, and a worker that only polls is still repaired."""
+    worker, trainer, tries, heal = refused
+    step, weights = worker.step, trainer.state["weights"].copy()
+    assert not worker.poll().reloaded and len(tries) == 1
+    while len(tries) < 3:
+        time.sleep(0.05)
+        assert worker.poll() is None
+        assert worker.step == step and (trainer.state["weights"] == weights).all()
+    assert swarmfill.restore(Trainer().state, worker.save(tmp_path / "step.safetensors")) == step
+    heal()
+    while not ((result := worker.poll()) and result.reloaded):
+        time.sleep(0.02)
+    commit_until_used(worker, np.ones(4))
+
+
+def test_news_does_not_keep_a_poll_trying(refused):
+    worker, _, tries, heal = refused
+    sidecar = worker._engine.sidecar
+    receive, stall = sidecar.receive, events.Stalled("a voter is silent")
+    sidecar.receive = lambda timeout_s: receive(timeout_s) or [stall]
+    for count in range(1, 4):
+        worker.poll()
+        assert len(tries) == count
+    heal()
+    commit_until_used(worker, np.ones(4))
+
+
+def test_a_commit_finishes_the_repair_that_a_poll_began_and_drops_its_gradient(refused):
+    worker, _, _, heal = refused
+    worker.poll()
+    heal()
+    result = worker.commit(np.full(4, 1e9))
+    assert result.reloaded and not result.used
+    commit_until_used(worker, np.ones(4))
