@@ -13,13 +13,14 @@ afterwards, and nothing else does.
 | way | result |
 | --- | --- |
 | `expires` on each copy, renewed by the follower | IPv6 honors it. IPv4 accepts the word and keeps the route. |
+| A preferred source on each copy, whose address has a lifetime that the follower renews | The address expired, and the IPv4 route in the port's table stayed. |
 | A second, dead next hop on a tun device that the follower holds | It works for IPv4: packets use the live hop with the large window, and the route goes when the descriptor closes. |
 
-The second was not built into `tune`. It needs `/dev/net/tun`, which a container usually lacks, and a container is where the
+The tun device was not built into `tune`. It needs `/dev/net/tun`, which a container usually lacks, and a container is where the
 follower is killed. It adds an interface for network managers to act on, and makes every route multipath. The device must
 be up while a route is added, and connections that hash to it are then lost. That is more risk than a stale copy.
 
-Neither way helps in the moment between a new gateway and the refresh. No process can close that, since the kernel tells of
+No way helps in the moment between a new gateway and the refresh. No process can close that, since the kernel tells of
 a change only after it has made it.
 
 **Test.**

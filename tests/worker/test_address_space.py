@@ -28,14 +28,14 @@ with swarmfill.standby(trainer.state, trainer.apply, config) as standby:
     try:
         standby._engine.run(repair())
     except swarmfill.WorkerClosed as error:
-        assert "Nothing was overwritten" in str(error)
+        assert "Nothing was overwritten" in str(error) and int(spare_bytes) < 100 << 20
 """
 
 
 def test_a_repair_near_the_address_limit_succeeds_or_is_refused(group):  # noqa: F811
     group.budget_bytes = None
     group.start("a")
-    for name, spare_mib in zip("xyz", (30, 32, 44), strict=True):
+    for name, spare_mib in zip("xyzb", (30, 32, 44, 120), strict=True):
         given = group.keys[name], group.workers["a"].address, spare_mib << 20
         line = [sys.executable, "-c", PROGRAM, *map(str, given)]
         subprocess.run(line, check=True, timeout=60, cwd=Path(__file__).parents[2])

@@ -1,5 +1,6 @@
 """What an update says of each worker besides its gradient, and what `poll` says of its place."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -64,3 +65,44 @@ def test_a_gradient_from_before_a_poll_that_moved_the_worker_on_is_left_out(tmp_
 def returning(result):
     yield from ()
     return result
+
+
+def test_a_late_note_reaches_nobody_and_its_sender_can_tell_and_give_it_again(tmp_path):
+    """The step is decided before the note exists, and there may be no later step to carry it."""
+    keys = throwaway_run(tmp_path / "run", ["a", "b", "c"])
+    seen = {name: [] for name in keys}
+
+    def steps_with_note(name):
+        return [each.step for each in seen[name] if b"important" in each.notes.values()]
+
+    def train(name, worker):
+        with worker:
+            while not steps_with_note(name):
+                time.sleep(0.01)
+                worker.commit([1.0])
+
+    def be_late(worker):
+        with worker:
+            while len((result := worker.commit([1.0])).contributors) < 3 or result.step < 10:
+                pass
+            late = worker.step
+            while seen["a"][-1].step <= late:
+                time.sleep(0.01)
+            while not steps_with_note("c"):
+                worker.commit([1.0], note=b"important")
+            return late + 1
+
+    def enter(name, *neighbors):
+        config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=neighbors)
+        return (swarmfill.join if neighbors else swarmfill.found)({}, seen[name].append, config)
+
+    founder = enter("a")
+    with ThreadPoolExecutor(3) as pool:
+        other = pool.submit(lambda: train("b", enter("b", founder.address)))
+        sender = pool.submit(lambda: be_late(enter("c", founder.address)))
+        train("a", founder)
+        other.result()
+        missed = sender.result()
+    assert "c" in next(each for each in seen["c"] if each.step == missed).absent
+    (step,) = steps_with_note("c")
+    assert step > missed and steps_with_note("a") == steps_with_note("b") == [step]
