@@ -62,7 +62,7 @@ deleted, a hook that cleared its folder cleared the marks and the copy, and `cp 
 There is now one way to write into a folder that exists. A plain save writes its draft first, and then only renames the files in, so its spare can be hard links. It replaced three ways: displacing, merging and writing in place.
 
 - The writer makes the spare and then its mark. It then removes the stamp and the file that the tool writes last, so that a copy of the folder alone is no checkpoint either.
-- `Trainer` loads weights under several names, and an optimizer if there is one. So those names are removed too. One that no manifest lists comes back under another name.
+- `Trainer` loads weights under several names, and an optimizer if there is one. So those names are removed too. One that no manifest lists is renamed instead, and deleted only if the save writes its name again.
 - A reader doubts the folder only while there is a mark. The manifest's hashes then choose between the folder and the newest spare. Spares are numbered, since a stamp cannot order a save before the run.
 - Nothing can stop a paused writer from writing when it wakes. So only a writer itself takes its mark away, and one that finishes beside another's mark leaves a spare. A lock could tell a dead writer
   from a paused one, but a file server also frees the locks of a suspended machine.
@@ -80,6 +80,6 @@ taken for dead just after it made its claim raised `FileNotFoundError`. It also 
 Three processes also saved to one name for 50 s, with a silence of 0.5 s, twice with own code and twice by drafts. They were killed 81 times and paused 218 times, and all were frozen for a look at 2,020 random moments.
 What a resume would read was of one save each time, and no older than the last that had returned. It was the spare 363 times.
 
-**Costs.** Every save reads its files once more, to hash them. Own code that saves over a checkpoint writes twice as much. After a kill or a takeover the folder keeps a spare, also in later runs, and that outlasts the folder if the user deletes it. A save there
-takes room for a third copy for a moment, and on a full disk deletes the former spare first. A writer that wakes, writes and is killed before its next beat can spoil a save that is under way unseen.
+**Costs.** Every save reads its files once more, to hash them. Own code that saves over a checkpoint writes twice as much. After a kill or a takeover the folder keeps a spare, also in later runs, and that outlasts the folder if the user deletes it, until a run that began afresh saves there. A save there
+takes room for a third copy for a moment, and on a full disk deletes the former spare first. A writer that wakes, writes and is killed before its next beat can [spoil a save of the program's own code unseen](bugs/woken-writer-dies-unseen.md).
 The code did not shrink: the reader of the old folders, the hashes and the putting back outweigh what went.

@@ -1,6 +1,6 @@
 # A joiner lacks a large state of a program's own callback or registered object
 
-Subject: Connectors. Rank 2. Fixed.
+Subject: Connectors. Rank 2. Open.
 
 **Found by.** The fix for [small states](own-callbacks-state-is-each-workers.md), by a model.
 
@@ -16,6 +16,9 @@ copies at every step, with or without a joiner: a step of 28 ms took 36 ms with 
 `on_step_begin`. To refuse such objects would end runs that no worker ever joins late. Given as `extra` and changed in
 `after_step`, they are right.
 
-**Fix.** A joiner asks for such states, and fetches them from one worker at a known point of the loop, up to 768 MiB. See [the design](../callbacks-states.md#large-states).
+**Fixed in part.** A joiner asks for such states, and fetches them from one worker at a known point of the loop, up to 768 MiB. See [the design](../callbacks-states.md#large-states).
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner`
+**Still open.** A joiner only gets a warning, and trains and saves with its own first state, if the states take over 768 MiB or it cannot dial their worker. An average of 200 million weights is past that limit. A fetch that
+outlasts the group's deadline leaves it a step short, with no warning. An independent test, by a model, put the entry back on the list. To refuse such a joiner would leave a run that works today with no replacements.
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner` pass. `test_a_joiner_has_a_state_that_is_too_large_for_a_description` is an expected failure.

@@ -6,10 +6,13 @@ import shutil
 import tarfile
 import tempfile
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import torch
 
+from swarmfill import ConfigError
 from swarmfill.torch.integrations import spares
 from tests.torch.test_integrations import (
     Trainer,
@@ -306,3 +309,91 @@ def test_a_trainers_folder_of_3bb0b7c_resumes_from_before_its_killed_save(group,
     (whole := trainer_of(group(), "whole", max_steps=3)).train()
     assert_near(resumed.model, whole.model)
     assert spares.whole(Path("out/checkpoint-2")) == Path("out/checkpoint-2")
+
+
+@pytest.mark.parametrize("fault", ["a writer was killed before", "this save is killed"])
+def test_weights_that_no_save_wrote_outlast_a_save_beside_a_kill(group, fault):  # noqa: F811
+    class Own(Trainer):
+        def _save(self, output_dir, state_dict=None):
+            kill()
+
+    if fault == "a writer was killed before":
+        dead_writer_of(Path("out/checkpoint-1"))
+    train(group())
+    Path("out/checkpoint-1/pytorch_model.bin").write_text("own")
+    if fault == "this save is killed":
+        train(group(), Own)
+    train(group())
+    assert [each.name for each in Path("out/checkpoint-1").glob("*.replaced")] == [
+        "pytorch_model.bin.replaced"
+    ]
+    assert Path("out/checkpoint-1/pytorch_model.bin.replaced").read_text() == "own"
+
+
+def test_weights_that_are_set_aside_replace_none_that_were_so_before(group):  # noqa: F811
+    train(group())
+    for text in ("first", "second"):
+        Path("out/checkpoint-1/pytorch_model.bin").write_text(text)
+        train(group())
+    found = Path("out/checkpoint-1").glob("pytorch_model.bin.*")
+    assert sorted(each.read_text() for each in found) == ["first", "second"]
+
+
+@pytest.mark.parametrize("skips", [False, True])
+def test_a_save_over_a_checkpoint_with_no_manifest_sets_nothing_aside(group, skips):  # noqa: F811
+    class Skips(transformers.Trainer):
+        def _save_checkpoint(self, model, trial):
+            pass
+
+    train(group())
+    Path("out/checkpoint-1/.swarmfill-manifest.json").unlink()
+    before = sorted(Path("out/checkpoint-1").glob("[!.]*"))
+    train(group(), type("Worker", (Trainer, Skips), {}) if skips else Trainer)
+    assert sorted(Path("out/checkpoint-1").glob("[!.]*")) == before
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_a_deleted_folders_spare_is_read_only_by_a_run_that_came_from_it(group, resumes):  # noqa: F811
+    """A hook may have deleted it just before a kill, or the user, in order to begin afresh."""
+
+    def killed_in_a_save(loop):
+        loop.accelerator.register_save_state_pre_hook(lambda *_: kill())
+        with contextlib.suppress(Killed):
+            loop.accelerator.save_state("latest")
+
+    (first := Loop(group())).run(epochs=1)
+    first.accelerator.save_state("latest")
+    killed_in_a_save(first)
+    shutil.rmtree("latest")
+    second, third = Loop(group()), Loop(group())
+    if resumes:
+        second.accelerator.load_state("latest")
+    second.run()
+    killed_in_a_save(second)
+    if resumes:
+        third.accelerator.load_state("latest")
+        assert_same(third.models, first.models)
+    else:
+        with pytest.raises(ConfigError, match="did not finish"):
+            third.accelerator.load_state("latest")
+
+
+def test_a_push_to_the_hub_uploads_no_draft_mark_or_spare(group, monkeypatch):  # noqa: F811
+    from huggingface_hub.utils import filter_repo_objects
+
+    def upload_folder(folder_path, ignore_patterns=None, **_):
+        found = (each for each in Path(folder_path).rglob("*") if each.is_file())
+        names = (str(each.relative_to(folder_path)) for each in found)
+        uploads.append(sorted(filter_repo_objects(names, ignore_patterns=ignore_patterns)))
+        return mock.Mock()
+
+    uploads, api = [], SimpleNamespace(upload_folder=upload_folder)
+    monkeypatch.setattr(transformers.trainer, "hf_api", lambda: api)
+    dead_writer_of(Path("out/checkpoint-1"))
+    trainer = trainer_of(group(), max_steps=1)
+    trainer.args.push_to_hub, trainer.hub_model_id, trainer.push_in_progress = True, "own", None
+    trainer.create_model_card = lambda **_: None
+    trainer.train()
+    trainer.push_to_hub()
+    assert len(uploads) == 2 and all("model.safetensors" in each for each in uploads)
+    assert not [name for each in uploads for name in each if "swarmfill" in name]

@@ -1,6 +1,7 @@
 """The state of a program's own callbacks and registered objects is the group's."""
 
 import functools
+import os
 import random
 
 import pytest
@@ -471,3 +472,50 @@ def test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted(together
     (_, theirs), (best, ours) = together(work)
     assert best == -1 and len(ours) < 30
     assert all(step == count for step, count in theirs + ours)
+
+
+class Noting(Steps):
+    """A count beside a value that differs by worker, such as the last loss."""
+
+    def state_dict(self):
+        return {"count": self.count, "own": os.getpid()}
+
+
+@pytest.mark.xfail(reason="A late worker keeps its own.", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("kind", [Large, Noting])
+def test_a_late_worker_has_counted_every_step_in_any_state(together, kind):  # noqa: F811
+    def work(group, index):
+        loop, steps = Loop(own := group(), list(torch.ones(400, 2))), kind()
+        loop.accelerator.register_for_checkpointing(steps)
+        for _ in loop.accelerator.epochs(steps=30):
+            for batch in loop.loader:
+                loop.usual(batch)
+                steps.count += 1
+                if index and own.step == 6:
+                    hear("went on")
+                    tell("back")
+                elif not index and own.step == 10:
+                    tell("went on")
+                    hear("back")
+        return steps.count
+
+    assert together(work) == [30, 30]
+
+
+@pytest.mark.xfail(reason="It loads one commit later.", raises=AssertionError, strict=True)
+def test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there():
+    late, teller = Hooked([Kept.of(best := Steps())], 3), Hooked([Kept.of(Steps())], 8)
+    teller.after_commit(9, (0, b""))
+    told = teller.before_commit(0, (0, b""))
+    late.before_commit(1, (0, b""))
+    late.after_commit(9, (0, b""), passed=True, others=[told[1]])
+    best.count = -1  # It writes the epoch's checkpoint, and notes its metric.
+    late.before_commit(1, told)
+    late.after_commit(10, told)
+    assert best.count == -1
+
+
+@pytest.mark.xfail(reason="It only gets a warning.", raises=AssertionError, strict=True)
+def test_a_joiner_has_a_state_that_is_too_large_for_a_description(together, monkeypatch):  # noqa: F811
+    monkeypatch.setattr("swarmfill.torch.integrations.hooked.MAX_LARGE_BYTES", 3000)
+    assert shortfalls(together, functools.partial(under_accelerate, kind=Large)) == [{0}, {0}]

@@ -6,6 +6,7 @@ import json
 import multiprocessing
 import os
 import random
+import re
 import signal
 import time
 from pathlib import Path
@@ -247,7 +248,9 @@ def test_another_worker_writes_the_last_checkpoint_if_its_writer_dies(together, 
         return trainer.train().global_step
 
     assert set(together(work)) == {None, 2}
-    assert [each for each in os.listdir("out") if "@" not in each] == ["checkpoint-2"]
+    left = sorted(re.sub(r"(@\w+)-.*", r"\1", each) for each in os.listdir("out"))
+    beside = [f".swarmfill-checkpoint-2@{kind}" for kind in ("spare", "writer")]
+    assert left in (["checkpoint-2"], [*beside, "checkpoint-2"])
     assert Path("out/checkpoint-2/optimizer.pt").exists()
 
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import glob
 import os
 import random
 import shutil
@@ -280,7 +279,8 @@ def test_an_unfinished_folder_is_not_taken_for_the_best(group, marked):  # noqa:
     trainer.__class__ = Worker
     trainer.train()
     assert trainer.state.best_model_checkpoint == "out/checkpoint-1"
-    assert sorted(glob.glob("*", root_dir="out")) == ["checkpoint-1", "checkpoint-5"]
+    mark = [".swarmfill-checkpoint-2@writer-1-a"] * marked
+    assert sorted(os.listdir("out")) == [*mark, "checkpoint-1", "checkpoint-5"]
 
 
 def test_a_save_that_a_subclass_skips_leaves_an_earlier_runs_checkpoint_alone(group):  # noqa: F811
@@ -421,3 +421,31 @@ def test_a_save_that_raises_leaves_the_folder_as_it_was(target):
         save(target, 4, "a", "x", lambda: 1 / 0)
     assert [(target / name).read_text() for name in "xy"] == read(target) == ["a2"] * 2
     assert not hidden_beside(target)
+
+
+def wake_and_die(target):
+    """A paused writer's one write, with no beat after it."""
+    (target / "x").write_text("a4")
+
+
+def test_a_draft_is_moved_in_again_if_a_woken_writer_has_spoilt_it_unseen(target, monkeypatch):
+    def move_files(*arguments):
+        monkeypatch.setattr(folders, "move_files", usual)
+        usual(*arguments)
+        wake_and_die(target)
+
+    save(target, 2, "a")
+    dead_writer_of(target)
+    usual = folders.move_files
+    monkeypatch.setattr(folders, "move_files", move_files)
+    save_by_draft(target, 8, "b")
+    assert read(target) == ["b8"] * 2
+
+
+@pytest.mark.xfail(reason="Its file passes for this save's.", raises=AssertionError, strict=True)
+def test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code(target):
+    save(target, 2, "a")
+    dead_writer_of(target)
+    acts = [lambda: wake_and_die(target)]
+    save(target, 8, "b", "x", lambda: acts and acts.pop()(), "y")
+    assert read(target) == ["b8"] * 2

@@ -200,10 +200,12 @@ class Accelerator(accelerate.Accelerator):
             return folders.stamp_of(target).replaces(stamp)
 
         with folders.claim(spares.home_of(target), stamp, written, target.name) as draft:
-            if draft and self._save_model_state_pre_hook:
-                in_place.write(target, draft, lambda: write(target, output_dir), _LAYOUT)
-            elif draft:
-                in_place.write_by_draft(target, draft, write, _LAYOUT)
+            if draft:
+                draft.afresh = self.group.began_afresh
+                if self._save_model_state_pre_hook:
+                    in_place.write(target, draft, lambda: write(target, output_dir), _LAYOUT)
+                else:
+                    in_place.write_by_draft(target, draft, write, _LAYOUT)
         return target
 
     def load_state(self, input_dir: Any = None, *args: Any, **kwargs: Any) -> Any:

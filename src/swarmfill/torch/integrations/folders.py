@@ -76,6 +76,8 @@ class Draft:
         self.folder = root / f"checkpoint-{stamp.step}"
         self.made_up = False
         """Whether it is written only because the checkpoint of an earlier step was missed."""
+        self.afresh = False
+        """Whether its run began at step 0, from no checkpoint."""
 
     @property
     def held(self) -> bool:

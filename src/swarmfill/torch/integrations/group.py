@@ -267,6 +267,11 @@ class Group:
         return self.replica.leader == self.worker.core.name
 
     @property
+    def began_afresh(self) -> bool:
+        """Whether the run has begun, and from no checkpoint."""
+        return self.began and "restored" not in self.replica.state.notes
+
+    @property
     def stamp(self) -> Stamp:
         return Stamp(self.replica.state.notes["founded_ns"], self.step, self.worker.core.name)
 

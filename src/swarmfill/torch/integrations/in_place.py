@@ -100,6 +100,8 @@ class _Writer:
         self.drafted = drafted
         """The files of a save that only renames them into the folder, and so writes into none."""
         self._saved: Manifest | None = None
+        self._set_aside: dict[str, Path] = {}
+        """By each renamed file's new name, its former path."""
         self._home = claim.root.parent.resolve()
         name = f"{WRITER}{claim.stamp.founded_ns}-{quote(claim.stamp.writer, safe='')}"
         self._own = spares.path_for(target, self._home, name)
@@ -154,13 +156,17 @@ class _Writer:
         if earlier == target and self._saved and self._saved == manifest_of(target):
             self._finish(self._saved)  # Whoever disturbed the last attempt has changed nothing.
             return
+        if earlier and self._is_leftover(earlier):
+            folders.remove(self._spares(), self._home)
+            earlier = None
         has_checkpoint = earlier and (earlier / self._layout.sign).exists()
         spare = self._spare_of(earlier) if earlier and has_checkpoint else None
         self._marked = True
         self._show()
         folders.sync(self._own, [MARK])
         self._require_undisturbed()
-        removed = self._remove_loaded_files() if spare else []
+        if spare:
+            self._remove_loaded_files()
         (target / STAMP).unlink(missing_ok=True)
         before = files_in(target)
         save()
@@ -170,15 +176,14 @@ class _Writer:
         elif (now := files_in(target)) == before:
             self._give_way(spare)
         else:
-            if spare:
-                self._keep_unlisted(spare, [name for name in removed if name not in now])
+            self._drop_rewritten()
             self._finish(self.drafted or self._manifest_of(now))
 
     def _manifest_of(self, files: dict[str, tuple[int, ...]]) -> Manifest:
         """Of the files that this save or an earlier one has written. The others are the user's."""
         first, claim = self._first_files, self._claim
-        names = [name for name in files if name in self._listed or files[name] != first.get(name)]
-        return Manifest.of(self._target, names, claim.stamp, claim.made_up)
+        names = {name for name in files if name in self._listed or files[name] != first.get(name)}
+        return Manifest.of(self._target, names - self._set_aside.keys(), claim.stamp, claim.made_up)
 
     def _finish(self, manifest: Manifest) -> None:
         target, older = self._target, self._spares()
@@ -221,6 +226,7 @@ class _Writer:
             if not spares.put_back(earlier, self._target, self._layout.sign):
                 self._require_undisturbed()
                 return
+            self._drop_rewritten()
             old_folders.clear(self._target)
         elif self._marked and not earlier and (self._target / self._layout.sign).exists():
             return  # An earlier attempt has left files that look like a checkpoint.
@@ -234,21 +240,28 @@ class _Writer:
         folders.sync(self._own, [])
         folders.remove(needless, self._home)
 
-    def _remove_loaded_files(self) -> list[str]:
+    def _remove_loaded_files(self) -> None:
         """The tool would take any that the save does not write again for a part of the new one.
 
-        Without the sign, not even a copy of the unfinished folder passes for a checkpoint.
+        Without the sign, not even a copy of the unfinished folder passes for a checkpoint. A file
+        that no save has listed may be the user's, and so is only renamed.
         """
-        names = self._loaded_files(self._target)
-        for name in sorted(names, key=self._layout.sign.__ne__):
-            (self._target / name).unlink(missing_ok=True)
-        return names
+        sign = self._layout.sign
+        for name in sorted(self._loaded_files(self._target), key=sign.__ne__):
+            path = aside = self._target / name
+            if name == sign or name in self._listed:
+                path.unlink(missing_ok=True)
+                continue
+            while os.path.lexists(aside):
+                aside = aside.with_name(f"{aside.name}.replaced")
+            self._set_aside[aside.name] = path
+            path.rename(aside)
 
-    def _keep_unlisted(self, spare: Path, removed: list[str]) -> None:
-        """Those that no save has listed are the user's, and so come back under another name."""
-        for name in removed:
-            if name not in self._listed and (spare / name).exists():
-                shutil.copy2(spare / name, self._target / f"{name}.replaced")
+    def _drop_rewritten(self) -> None:
+        """Deletes the renamed files that the tool alone would have written over."""
+        for name, path in self._set_aside.items():
+            if path.exists():
+                (self._target / name).unlink(missing_ok=True)
 
     def _loaded_files(self, folder: Path) -> list[str]:
         sign, pattern = self._layout
@@ -279,6 +292,8 @@ class _Writer:
         shutil.rmtree(partial := self._own / _PARTIAL, ignore_errors=True)
         try:
             spares.copy(source, manifest, partial, link)
+            if manifest is self.drafted and not manifest.matches(partial):
+                (self._own / _DISTURBED).touch()  # By a writer that woke, and died unseen.
             self._require_undisturbed()
             partial.rename(spare)
         finally:
@@ -301,6 +316,12 @@ class _Writer:
         own = self._claim.stamp
         is_later_run = other != self._first_stamp and other.founded_ns > own.founded_ns
         return other.replaces(own) or is_later_run
+
+    def _is_leftover(self, earlier: Path) -> bool:
+        """Whether it is the spare of a deleted folder, and this run began without it."""
+        is_other_run = stamp_of(earlier).founded_ns != self._claim.stamp.founded_ns
+        gone = earlier != self._target and not self._first_files
+        return gone and is_other_run and self._claim.afresh
 
     def _is_disturbed(self) -> bool:
         return (self._own / _DISTURBED).exists()

@@ -206,6 +206,7 @@ class Saving(transformers.Trainer):
             if not draft:
                 return
             self.group.follow_tally()
+            draft.afresh = self.group.began_afresh
             target, self._drafted = self._target(trial), True
             save = functools.partial(super()._save_checkpoint, model, trial, *args, **kwargs)
             fill = functools.partial(self._fill, save=save, trial=trial)
@@ -315,13 +316,31 @@ class Saving(transformers.Trainer):
 
     def _push_from_checkpoint(self, checkpoint_folder: str) -> None:
         if not self._folder:
-            super()._push_from_checkpoint(checkpoint_folder)
+            with _uploading_no_hidden_folders():
+                super()._push_from_checkpoint(checkpoint_folder)
+
+    def push_to_hub(self, *args: Any, **kwargs: Any) -> Any:
+        with _uploading_no_hidden_folders():
+            return super().push_to_hub(*args, **kwargs)
 
     def _home(self, trial: Any) -> Path:
         return Path(super()._get_output_dir(trial))
 
     def _target(self, trial: Any) -> Path:
         return self._home(trial) / f"{_PREFIX}{self.group.step}"
+
+
+def _uploading_no_hidden_folders() -> contextlib.AbstractContextManager[object]:
+    """`Trainer` leaves checkpoints out of an upload, but would take their drafts and spares."""
+    api = transformers.trainer.hf_api()
+    upload = api.upload_folder
+
+    def upload_folder(*args: Any, **options: Any) -> Any:
+        if ignored := options.get("ignore_patterns"):
+            options["ignore_patterns"] = [*ignored, f"{folders.HIDDEN}*"]
+        return upload(*args, **options)
+
+    return mock.patch.object(api, "upload_folder", upload_folder)
 
 
 def _is_finished(folder: Path) -> bool:

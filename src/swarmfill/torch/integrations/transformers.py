@@ -33,7 +33,7 @@ require_names(
         transformers.Trainer: "_clip_grad_norm _evaluate _finalize_training _get_output_dir "
         "_inner_training_loop _maybe_log_save_evaluate _move_model_to_device _push_from_checkpoint "
         "_run_epoch _save_checkpoint get_batch_samples set_initial_training_values",
-        transformers.trainer: "rotate_checkpoints",
+        transformers.trainer: "hf_api rotate_checkpoints",
     },
 )
 
