@@ -72,7 +72,7 @@ There is now one way to write into a folder that exists. A plain save writes its
 - `Trainer` deletes older checkpoints inside its `_save_checkpoint`. That function is switched off for the call. To hide `save_total_limit` would break a subclass that reads it.
 
 Times are left in two places, and neither deletes a file of the user's. A writer's beat says whether to wait for it. And a file that was there before a save counts as written by it if its inode, size or time has changed, or if the last
-manifest lists it. To hash every other file instead would read the whole folder, which may hold a data set.
+manifest lists it. So a save first waits until the file system's clock has left the time of every file there. To hash every other file instead would read the whole folder, which may hold a data set.
 
 Two tests try each change of the file system in a save. One pauses the writer there while another saves an earlier, the same or a later step. The other copies the disk there, five saves in a row. The first found a fault that the old design had too: a writer that was
 taken for dead just after it made its claim raised `FileNotFoundError`. It also found one of the new design: a writer that was disturbed after it had finished began again, and could then fail. It now sees by the hashes that its save stands.

@@ -7,6 +7,7 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -392,12 +393,27 @@ def test_a_writer_may_be_paused_at_any_point_while_another_saves(
     pytest.fail("The save has more points than were tried.")
 
 
+def coarsen_file_times(monkeypatch, tick_s=1.0):
+    """As on a file system that counts whole seconds, and reuses its inodes. A tick begins now."""
+
+    def files_in(folder):
+        found = usual(folder).items()
+        return {name: (0, size, (at - began) // (tick_s * 1e9)) for name, (_, size, at) in found}
+
+    began = time.time_ns() - tick_s * 1e8
+    usual = in_place.files_in
+    monkeypatch.setattr(in_place, "files_in", files_in)
+
+
+@pytest.mark.parametrize("careless", [False, True], ids=["exact", "coarse times and cp -r"])
 @pytest.mark.parametrize("seed", range(40))
 def test_saves_that_are_killed_at_any_points_leave_the_last_whole_checkpoint(
-    target, monkeypatch, seed
+    target, monkeypatch, seed, careless
 ):
     """A copy of the disk stands for the kill, after which nothing is tidied."""
     monkeypatch.setattr(folders, "SILENCE_S", 0.0)
+    if careless:
+        coarsen_file_times(monkeypatch, 0.03)
     dice, whole = random.Random(seed), "a1"
     (folder := target / "1" / "latest").mkdir(parents=True)
     save(folder, 1, "a")
@@ -405,7 +421,8 @@ def test_saves_that_are_killed_at_any_points_leave_the_last_whole_checkpoint(
         writer, killed = dice.choice("abc"), target / str(step)
 
         def copy_disk(home=folder.parent, killed=killed):
-            subprocess.run(["cp", "-a", home, killed], check=True)  # It keeps hard links.
+            how = "-r" if careless else "-a"  # Only the second keeps hard links and times.
+            subprocess.run(["cp", how, home, killed], check=True)
 
         with interrupted(monkeypatch, dice.randrange(70), copy_disk):
             dice.choice([save, save_by_draft])(folder, step, writer)
@@ -449,3 +466,19 @@ def test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code(ta
     acts = [lambda: wake_and_die(target)]
     save(target, 8, "b", "x", lambda: acts and acts.pop()(), "y")
     assert read(target) == ["b8"] * 2
+
+
+def test_a_first_save_that_begins_again_within_one_tick_of_file_times_finishes(target, monkeypatch):
+    coarsen_file_times(monkeypatch)
+    acts = [lambda: in_place.disturb_writers(target)]
+    save(target, 4, "a", "x", "y", lambda: acts and acts.pop()())
+    assert read(target) == ["a4"] * 2
+
+
+def test_a_save_within_one_tick_of_a_failed_one_has_all_of_its_files_kept(target, monkeypatch):
+    coarsen_file_times(monkeypatch)
+    with pytest.raises(ZeroDivisionError):
+        save(target, 2, "a", "x", lambda: 1 / 0)
+    save(target, 4, "a")
+    save(target, 6, "a", "x", kill)
+    assert read(target) == ["a4"] * 2

@@ -14,6 +14,7 @@ import logging
 import os
 import re
 import shutil
+import time
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -30,6 +31,8 @@ log = logging.getLogger(__name__)
 
 _TURN, _DISTURBED, _PARTIAL = "turn", "disturbed", "partial"
 """In a writer's folder. It touches the first while it lives, and makes a spare in the last."""
+_TICK_S = 2.5
+"""Longer than the step of any file system's times."""
 
 
 class Layout(NamedTuple):
@@ -169,6 +172,7 @@ class _Writer:
             self._remove_loaded_files()
         (target / STAMP).unlink(missing_ok=True)
         before = files_in(target)
+        self._await_new_time(before)
         save()
         self._show()
         if not target.is_dir():  # The program has moved it away, or has written none.
@@ -178,6 +182,13 @@ class _Writer:
         else:
             self._drop_rewritten()
             self._finish(self.drafted or self._manifest_of(now))
+
+    def _await_new_time(self, files: dict[str, tuple[int, ...]]) -> None:
+        """Some file systems count whole seconds. A write must change the time of any of `files`."""
+        times, give_up_at = {each[-1] for each in files.values()}, time.monotonic() + _TICK_S
+        while files_in(self._own).get(_TURN, (0,))[-1] in times and time.monotonic() < give_up_at:
+            time.sleep(0.005)
+            self._show()
 
     def _manifest_of(self, files: dict[str, tuple[int, ...]]) -> Manifest:
         """Of the files that this save or an earlier one has written. The others are the user's."""

@@ -51,7 +51,7 @@ def manifest_of(folder: Path) -> Manifest | None:
 def files_in(folder: Path) -> dict[str, tuple[int, ...]]:
     """The folder's files, without Swarmfill's own and those of checkpoints inside it.
 
-    Each has a value that changes when the file is written.
+    Each has its inode, size and time, which change when the file is written.
     """
     found: dict[str, tuple[int, ...]] = {}
     for home, inner, names in os.walk(folder):
