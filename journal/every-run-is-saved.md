@@ -26,8 +26,8 @@ file that the operator had gone back to. So beside a rival, the own run updates 
 | The view's list of former runs, as for `recover` | Members call the workers of those runs over, which a restore must not do. |
 | **A restored or recovered run takes the second half of its id from its ancestor** | Chosen. The id is already in every status and file, and no format changes. 64 random bits still tell relatives apart. |
 
-A file of an earlier release has a random id, and so stands for its own run. `found` takes the ancestor from the state that its process
-last restored or closed a worker on, if the step is the same. A wrong answer there leaves the runs unrelated, which costs a renaming.
+A file of an earlier release has a random id, and so stands for its own run. `found` takes the ancestor from the state of the same step that its process
+has restored or closed a worker on. A wrong answer there leaves the runs unrelated, which costs a renaming.
 
 ## How earlier files are kept apart
 
@@ -43,3 +43,6 @@ last restored or closed a worker on, if the step is the same. A wrong answer the
 A run that starts afresh no longer takes `FILE` by passing it, with `pull` or with `worker.save`. The operator moves `FILE` away.
 The last file of a related run that `FILE` has passed may still make way on a full disk, unless that run answers the pull.
 Without that, restarts would fill the disk and end all saving.
+
+`worker.save` cannot see a rival, and is never refused for another run's sake. So a second run that both saves and is pulled can hold two files,
+its newest and its last confirmed one. On a disk with room for four, the first run's next checkpoint may then be refused.

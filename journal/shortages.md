@@ -51,10 +51,27 @@ and only the early end can lose a state.
   If it cannot, it exits the process, and both members of a pair ended in the same round. That thread now starts its team before `found` or `join` returns.
 - Letting `worker.save` raise. Every worker saves at the same step, so 3 s without descriptors ended both of a pair, and the last one's rescue file failed too.
   Both now wait. They try again only with 24 descriptors and 64 MiB to spare, or each try could write the whole state and fail at its end.
+- Trying it only with small buffers, which glibc serves from addresses that it has reserved. A streaming sync allocates its offer anew, and a step with no contributor
+  its zeros. When those were mapped, as a large model's are, 3 s without memory ended both of a pair. They wait now.
+
+## What the sidecar's wrappers cost
+
+Both are needed. Without the allocator's, one of the three tests under `ulimit -v` failed, and without that of `__import__` all three tests of descriptors did.
+Installing them takes 0.04 ms. An `import` of a loaded module takes 323 ns instead of 71, and an allocation of 2 kB takes 100 ns instead of 97.
+
+| median and worst of 12 alternating runs, in ms | 3bb0b7c | e783dd0 without the wrappers | e783dd0 |
+| --- | --- | --- | --- |
+| `found`, which is mostly the sidecar's start | 188 and 227 | 185 and 216 | 189 and 233 |
+| a join of 1 MB on loopback | 242 and 293 | 251 and 319 | 275 and 379 |
+| the sidecar's processor time in a step of a pair | 1.7 and 2.2 | 1.8 and 2.2 | 1.9 and 2.3 |
+
+These ran on three cores of an overloaded machine. The fastest joins of the last two columns were 203 and 208 ms, so noise may explain their medians.
+
+An allocation waits with the interpreter's lock held, so the sidecar frees nothing meanwhile. The wait helps only if the memory comes from outside the process.
 
 ## What is left
 
-PyTorch's own allocations do not wait, so an optimizer's step that finds no memory raises from `commit`. A thread that hashes or serves a
+An optimizer's step that finds no memory raises from `commit`, and so do plain DiLoCo's outer step and any allocation on a GPU. A thread that hashes or serves a
 tensor that is not contiguous starts its OpenMP team at the first use.
 
 The trainer's process is the program's, so its allocator is left alone. The library waits for its buffers there, but a failure of

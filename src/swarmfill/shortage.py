@@ -30,6 +30,7 @@ PATIENCE_S = 600.0
 RETRY_S = 0.05
 _FIRST_WARNING_S, _WARN_EVERY_S = 1.0, 60.0
 _NO_THREAD = "can't start new thread"
+_NO_TENSOR = "DefaultCPUAllocator: can't allocate memory"
 _LOADER_SHORTAGES = "Too many open files", "Cannot allocate memory", "failed to map", "cannot map"
 _IN_VAIN = "The shortage did not pass while this worker waited."
 _THREAD_BYTES = 12 << 20
@@ -49,7 +50,9 @@ def is_shortage(error: BaseException) -> bool:
         return lacks_descriptors(error) or error.errno == errno.ENOMEM
     if isinstance(error, ImportError):  # The dynamic loader gives only text.
         return any(each in str(error) for each in _LOADER_SHORTAGES)
-    return isinstance(error, MemoryError) or _lacks_threads(error)
+    if isinstance(error, RuntimeError):
+        return str(error) == _NO_THREAD or _NO_TENSOR in str(error)
+    return isinstance(error, MemoryError)
 
 
 def patiently(take: Callable[[], T], passes: Callable[[Exception], bool] = is_shortage) -> T:
@@ -184,7 +187,3 @@ def _start(thread: threading.Thread) -> None:
     """If a stack fits and little else does, glibc aborts the process or `start` never returns."""
     require_addresses(_THREAD_BYTES)
     thread.start()
-
-
-def _lacks_threads(error: BaseException) -> bool:
-    return isinstance(error, RuntimeError) and str(error) == _NO_THREAD

@@ -5,7 +5,9 @@ import subprocess
 import sys
 
 import pytest
+import torch
 
+from swarmfill import shortage
 from swarmfill.net.authority import throwaway_run
 from tests.worker.test_shortage import unprivileged
 
@@ -33,6 +35,32 @@ with replica.found(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0
     resource.setrlimit(resource.RLIMIT_NPROC, usual)
 """
 
+LARGE_SYNCS = """
+import mmap, resource, signal, sys
+import torch
+import swarmfill, swarmfill.torch
+
+def train(steps):
+    for _ in range(steps):
+        model.weight.grad = gradient
+        worker.commit()
+
+torch.set_num_threads(1)
+model, gradient = torch.nn.Linear(5000, 5000, bias=False), torch.full((5000, 5000), 0.1)
+optimizer = torch.optim.SGD(model.parameters(), 1e-3)  # Its step allocates nothing.
+replica = swarmfill.torch.StreamingDiLoCo(model, optimizer, inner_steps=2, overlap=0)
+with replica.found(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0")) as worker:
+    train(2)
+    usual = resource.getrlimit(resource.RLIMIT_AS)
+    used = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
+    signal.signal(signal.SIGALRM, lambda *_: resource.setrlimit(resource.RLIMIT_AS, usual))
+    signal.alarm(3)
+    resource.setrlimit(resource.RLIMIT_AS, (used + (4 << 20), usual[1]))
+    train(2)
+    signal.alarm(0)
+    resource.setrlimit(resource.RLIMIT_AS, usual)
+"""
+
 
 @pytest.mark.timeout(180)
 @pytest.mark.parametrize("kind", ["DiLoCo", "StreamingDiLoCo"])
@@ -43,3 +71,18 @@ def test_syncs_need_no_new_thread(tmp_path, kind):
     settings = os.environ | {"USER": "trainer", "TMPDIR": str(tmp_path)}
     ended = subprocess.run(line, env=settings, capture_output=True, text=True)
     assert ended.returncode == 0, ended.stderr
+
+
+@pytest.mark.timeout(180)
+def test_a_streaming_sync_waits_for_memory(tmp_path):
+    """glibc maps every buffer anew here, as it does those of a large model."""
+    line = [sys.executable, "-c", LARGE_SYNCS, throwaway_run(tmp_path, ["a"])["a"]]
+    settings = os.environ | {"MALLOC_ARENA_MAX": "1", "MALLOC_MMAP_THRESHOLD_": str(1 << 20)}
+    ended = subprocess.run(line, env=settings, capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stderr
+
+
+def test_pytorchs_refusal_of_memory_counts_as_a_shortage():
+    with pytest.raises(RuntimeError) as raised:
+        torch.empty(1 << 60, dtype=torch.uint8)
+    assert shortage.is_shortage(raised.value)

@@ -107,7 +107,9 @@ class Update:
 
     @classmethod
     def of(cls, stepped: Stepped, scope: tuple[str, ...], partial: bool, means: Means) -> Update:
-        payload, lifted = stepped.payload if stepped.contributors else bytes(stepped.length), None
+        payload, lifted = stepped.payload, None
+        if not stepped.contributors:
+            payload = shortage.patiently(lambda: bytes(stepped.length))
         if stepped.lift:
             lifted = payload, math.ldexp(stepped.weight, stepped.lift)
             with np.errstate(under="ignore"):

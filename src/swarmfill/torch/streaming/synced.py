@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 import torch
 
+from swarmfill import shortage
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.passes import Own, Rows, Step, blocks_in
@@ -68,6 +69,10 @@ class Synced(OuterState):
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
 
+    def _on_host(self, part: int, dtype: torch.dtype | None = None) -> torch.Tensor:
+        """A copy of the part's weights."""
+        return shortage.patiently(lambda: self.weights(part).to("cpu", dtype, copy=True))
+
     # The training thread.
 
     def meet(self) -> None:
@@ -105,9 +110,7 @@ class Synced(OuterState):
         """How far the syncs that this worker missed have moved a part."""
         with self.lock:
             self.meet()
-            return (
-                self.weights(part).to("cpu", torch.float32, copy=True).sub_(self.missed.pop(part))
-            )
+            return self._on_host(part, torch.float32).sub_(self.missed.pop(part))
 
     def take_weights(self, part: int, spare: torch.Tensor | None) -> torch.Tensor:
         """A copy for the live weights to start again from. It holds every sync that was missed.
@@ -118,7 +121,10 @@ class Synced(OuterState):
             self.meet()
             self.missed.pop(part, None)
             weights = self.weights(part)
-            copy = weights.clone() if spare is None else spare.resize_as_(weights).copy_(weights)
+            if spare is None:
+                copy = shortage.patiently(weights.clone)
+            else:
+                copy = spare.resize_as_(weights).copy_(weights)
             self.meet()
             return copy
 
@@ -131,7 +137,8 @@ class Synced(OuterState):
         still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
         hashes = None
         if self.arrays:
-            rows = np.empty((self.rows, self.rule.quantizer.row_bytes), np.uint8)
+            shape = self.rows, self.rule.quantizer.row_bytes
+            rows: Rows = shortage.patiently(lambda: np.empty(shape, np.uint8))
             rows[blocks_in(len(copy)) :] = 0
             live = memory.array_of(copy)
             hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
@@ -158,7 +165,7 @@ class Synced(OuterState):
         offer = self._offer if counted and self._offer and self._offer.sync == self.syncs else None
         self._offer = None
         if self.dealer and self.trainer and not counted and part not in self.missed:
-            self.missed[part] = self.weights(part).to("cpu", copy=True)
+            self.missed[part] = self._on_host(part)
         if not self.arrays:
             sound = self._step_on_device(part, step, offer)
         elif offer:
