@@ -22,8 +22,14 @@ Plain DiLoCo sums float32, and sends the moves in its header. Streaming's sum kn
 a small variance would get the rounding error of a large neighbor, and a mask would get noise. So each value takes a whole row, and is carried by the row's bfloat16 scale. A move
 is then exact to about 0.4% of itself, and no move is exactly none.
 
-That is 34 bytes for each value: 1.8 MB in a round for ResNet-50's 53,000 statistics, beside 14 MB of weights. Persistent masks can be far larger, so a sync carries at most
-4,096 values or a quarter more rows, and a large set takes more than a round.
+That is 34 bytes for each value: 1.8 MB in a round for ResNet-50's 53,000 statistics, beside 14 MB of weights. Persistent masks can be far larger.
+
+| option for large buffers | result |
+| --- | --- |
+| Let the set take more than a round, as at 9e24eb3 | Three masks of 1,024 by 1,024 made every offer five times as large, and [the other buffers waited 192 rounds](bugs/masks-starve-the-other-buffers.md). |
+| Small ones in every round, and large ones in the rows that are left | Not built. A large buffer that trains would still be saved as it was many rounds ago. |
+| Pack large ones 64 to a row | Not built. A cache that the first forward pass fills would keep the sum's rounding error. |
+| Every synced buffer in every round, and large ones only if the program names them | Chosen. The rest stay each worker's own, as before, so nothing is stale. |
 
 The group's values are plain bytes in the replicated state, and no tensor. So the layout is unchanged, and a checkpoint that lacks them starts from its seeded buffers.
 
@@ -35,3 +41,6 @@ Adding the shift could take a falling variance below zero, so a value takes the 
 Averaging opens a way from one worker's memory to the model, and a router's bias never forgets. Each offer therefore declares its largest move, and a sync
 leaves the buffers alone if one is 100 times the median and the largest value. The first version had no floor to that. In a pair where one lab's mean stayed at 0, the
 median and the values were both 0, and the other lab's statistics never synced. A move under 10,000 now always counts.
+
+Skipping the sync was not enough for a worker that stays wild, which [froze everybody's buffers](bugs/wild-buffer-freezes-the-others.md). Such a worker now sends no moves until
+its declared one is in line, and the mean is over the others' weight.

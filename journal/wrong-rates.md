@@ -54,10 +54,32 @@ for the opposite is gone.
 | Batches of a worker that stays out of line get no mark | It returns some at every few syncs, and every sound worker would be excused all the time. |
 | A standing is tied to the step at which its worker entered | A worker may come back under its name with another program. Dropping standings at each departure changed the state in steps that only compare timings, and three tests saw workers leave with unequal states. The memory now changes only in a sync. |
 
-Without a sampler, the prototype sent the offer again with its weight scaled down to the median. That was not kept. A weight does nothing when the offer is
-the only one. Scaling the values would put a flipped weight into the model at the size of a whole part's usual move, and would keep a thousandth of a sample that is
-1,000 times the usual. So the round is dropped, as it is for a worker that misses a sync.
-
 A joiner's few steps are compared with the others' whole round, so a wild one's first offers pass. In the worst of three runs the loss was 2.33
 for 2.22 a hundred steps after its join, and 1.76 for 1.74 at the end. A limit that falls with the steps was rejected by reasoning: near a minimum a fresh
 optimizer's first step is as large as the others' round, so a sound joiner would be restarted for ever.
+
+### Without a sampler
+
+No other worker has the batches, and a rare sample gives the very gradient that a fault in the backward pass might. So the fact cannot be had, and either error must be
+harmless. The losses are `benchmarks/torch_wild.py`'s under streaming at step 900, one run each unless two are given. Four sound workers reach 1.73, and a sound pair 1.76.
+
+| option | result |
+| --- | --- |
+| Drop the round, as at b68da80 | 1.75, and 1.90 and 1.91 in a pair. [The sample and its whole round were lost](bugs/outsized-round-lost-without-a-sampler.md), and a worker with an expert of its own never counted again. |
+| Lower the offer's weight, as the prototype did | Not kept. A weight does nothing when the offer is the only one. |
+| Scale all its values to the median | Not built. Beside a sample that is 1,000 times the usual, the rest of the round keeps a thousandth. |
+| Keep it back, and send it whole if the next round is in line | Not built. A flipped weight passes that test too. |
+| Clip its largest blocks until it has the median's size | The rest of the round is kept, and a flip adds an eighth of what passes unchecked. But a wrong rate for one group of parameters moved them three times as far as the others' rate would. |
+| The same, and to an eighth of the median after a round | 1.79. The wild worker's whole weight, with almost no move, dilutes the mean. |
+| The same, and with an eighth of the weight after a round | Chosen. 1.75, and 1.96 and 1.90 in a pair. |
+
+The worker clips later offers before it sends them, so only the first costs a second sum. It still declares the whole size, or workers that each move a part of their own would
+never raise the median. A sync that holds only clipped offers is not applied, since a wild worker would otherwise steer the model alone while the others pause.
+
+### What an independent test changed
+
+A held worker that was left alone became its own median, and [ruined the model at once](bugs/held-worker-is-released-when-alone.md). Now the last round's sizes stand in when
+every voter is held. The price is that the sound one of a pair whose other had far too low a rate stays held when that one leaves. That stalls the run and says so, which can be undone.
+
+Resetting the inner optimizer at every outsized offer [kept a fresh Adagrad fresh for ever](bugs/fresh-optimizer-is-held-for-good.md). Resetting it only once would leave a second flip
+in its state, so it is reset at the first, second, fourth and so on.

@@ -12,6 +12,6 @@ model one sample enters every part's next offer. It must move a round's distance
 
 **Fix.** A batch whose offer is held back goes to another worker, and counts in full if that one's is as large. [The decision](../wrong-rates.md) has the options that lost.
 
-**Cost.** One worker's round for each such sample. Without a sampler, that round is lost.
+**Cost.** One worker's round for each such sample. Without a sampler, the sample counts clipped.
 
 **Test.** `tests/torch/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`, with all rows

@@ -18,3 +18,9 @@ def test_it_takes_ten_seconds_and_five_usual_steps_and_longer_for_a_first_step()
 
 def test_one_trainer_that_works_is_enough():
     assert stalls_at(0.4, others_hang=False) is None
+
+
+def test_a_run_whose_only_working_trainer_is_held_has_stalled():
+    progress, timings = Progress(), {"a": Header(hung=True), "b": Header(step_s=0.4)}
+    seen = [progress.heard(now, now, False, timings, held={"b"}) for now in range(20)]
+    assert not seen[5].stalled and "held back" in seen[-1].stalled

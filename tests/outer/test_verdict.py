@@ -3,9 +3,10 @@
 import random
 
 import msgspec
+import numpy as np
 import pytest
 
-from swarmfill.outer.verdict import Claim, History, Memory, Offered, Standing, judge
+from swarmfill.outer.verdict import Claim, History, Memory, Offered, Standing, ceiling, judge
 
 PARTS = 4
 
@@ -70,6 +71,14 @@ def test_nor_while_fresh_ones_have_yet_to_offer_after_a_restore():
     restored = Group("abc")
     restored.memory = Group("abc").settle().memory.among(())
     assert not restored.sync(c=100.0)
+
+
+def test_nor_once_the_others_have_gone_even_with_its_own_held_batches():
+    group = Group("abc")
+    group.sync(a=1.0, b=1.0, c=100.0)
+    group.histories = {"c": group.histories["c"]}
+    assert not any(group.sync({"c": 100.0}, c=100.0) for _ in range(20))
+    assert group.sync(c=1.0) == {"c"}
 
 
 def test_nor_by_growing_a_step_at_a_time():
@@ -163,6 +172,33 @@ def test_a_joiner_that_moves_a_quiet_part_far_more_is_trusted_unless_it_is_wild(
         group.sync(a=usual, b=usual, **{"c": factor * own} if sync > PARTS else {})
         seen.append(group.memory.trusts("c"))
     assert seen[-1] == any(seen) == trusted
+
+
+def test_without_a_sampler_an_offer_is_sent_again_clipped_and_later_ones_are_clipped_at_once():
+    sound, wild = Offered(1.0, 10), Offered(100.0, 10)
+    claims = {
+        n: Claim(each, True, each) for n, each in zip("abc", (sound, sound, wild), strict=True)
+    }
+    first = judge(Group("abc").settle().memory, 0, claims, dealt=False)
+    assert first.put_off and not first.held and first.memory.limit("c") == 1
+    claims["c"] = claims["c"]._replace(clipped_to=1.0)
+    again = judge(first.memory, 0, claims, dealt=False)
+    assert not (again.put_off or again.void or again.named) and again.memory.limit("c") == 1
+    assert judge(again.memory, 1, {"c": claims["c"]}, ["a", "b"], dealt=False).void
+    assert again.memory.discount("c") == 1
+    for part in range(1, PARTS):
+        again = judge(again.memory, part, claims, dealt=False)
+    assert again.memory.discount("c") == 1 / 8
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_the_ceiling_brings_an_offer_to_its_limit(seed):
+    draw = np.random.default_rng(seed)
+    sizes = 10 ** draw.uniform(-20, 30, draw.integers(1, 50)).astype(np.float32)
+    limit = 10 ** draw.uniform(-20, 30)
+    wanted = min(limit, np.linalg.norm(sizes.astype(float)))
+    got = np.linalg.norm(np.minimum(sizes.astype(float), ceiling(sizes, limit)))
+    assert got == pytest.approx(wanted, rel=1e-6, abs=0)
 
 
 def test_only_the_trusted_check_batches_even_if_they_are_paused():

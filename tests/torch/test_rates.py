@@ -1,5 +1,6 @@
 """Under either DiLoCo, a wild worker is held back and named, and no sound one or sample is lost."""
 
+import itertools
 import math
 import threading
 
@@ -9,8 +10,10 @@ from torch import nn
 
 import swarmfill
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
+from tests.torch import nodes
 from tests.torch.support import replicated, together
 from tests.torch.test_inner import SCHEMES
+from tests.torch.test_streaming_lockstep import keep_in_lockstep
 
 OPTIONS = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32, "overlap": 0}
 MAKERS = {
@@ -176,6 +179,7 @@ def test_a_rare_sample_counts_in_full(configs, scheme, rates, rare):
 def test_a_worker_counts_again_after_a_flipped_weight_without_a_sampler(configs, caplog, scheme):
     models = [nn.Linear(64, 1, bias=False) for _ in range(3)]
     optimizers = [torch.optim.Adam(model.parameters(), 1e-3) for model in models]
+    caplog.set_level("INFO", "swarmfill")
     replicas, back = list(map(MAKERS[scheme], models, optimizers)), threading.Event()
 
     def loop(index, worker):
@@ -185,13 +189,131 @@ def test_a_worker_counts_again_after_a_flipped_weight_without_a_sampler(configs,
             if (index, count := count + 1) == (2, 10):
                 models[2].weight.data[0, ::16] = 1e12
             commit = worker.commit()
-            if index == 2 and count > 10 and held_back(caplog) and "w2" in commit.contributors:
+            if index == 2 and "w2 are in line" in caplog.text and "w2" in commit.contributors:
                 back.set()
         return count
 
     count = together(configs, replicas, loop)[2]
     assert groups_weight(replicas[0]).abs().max() < 2 and held_back(caplog) == {"w2"}
     assert optimizers[2].state[models[2].weight]["step"] <= count - 10
+
+
+def without_a_sampler(configs, scheme, gradient, optimizer=None, steps=32):
+    """Three go in step, each with `gradient(index, step)`. Gives how far the weights went."""
+    models = [nn.Linear(256, 8, bias=False) for _ in range(3)]
+    nn.init.zeros_(models[0].weight)
+    replicas = [MAKERS[scheme](m, (optimizer or sgd(1))(m.parameters())) for m in models]
+    barrier = threading.Barrier(3, timeout=60)
+
+    def loop(index, worker):
+        while worker.step < steps:
+            models[index].weight.grad = gradient(index, worker.step)
+            barrier.wait()
+            worker.commit()
+
+    together(configs, replicas, loop)
+    return -groups_weight(replicas[0]) * (2 if scheme == "diloco" else 1)  # By the outer rate.
+
+
+@pytest.fixture
+def lockstep(monkeypatch, unhurried):
+    keep_in_lockstep(monkeypatch, 0)
+
+
+@each_scheme
+@pytest.mark.parametrize("rare", [0, 13])
+def test_without_a_sampler_a_rare_sample_and_its_round_count_clipped(
+    configs, caplog, lockstep, scheme, rare
+):
+    def gradient(index, step):
+        values = torch.zeros(8, 256)
+        values[:, :64] = index != 2
+        values[:, 64:128] = index == 2 and step == rare
+        values[:, 255] = 1e6 * (index == 2 and step == rare)
+        return values
+
+    moved = without_a_sampler(configs, scheme, gradient)
+    assert moved[:, 64:128].min() > 0.2, "the ordinary values of that step are lost"
+    assert moved[:, 255].min() > 0.2 and moved[:, 255].max() < 20
+    assert held_back(caplog) == {"w2"}
+
+
+@each_scheme
+def test_an_expert_that_one_worker_alone_moves_far_goes_on_training(configs, lockstep, scheme):
+    def gradient(index, step):
+        values = torch.zeros(8, 256)
+        values[:, :64], values[:, 128:] = 1, 20 * (index == 2)
+        return values
+
+    assert without_a_sampler(configs, scheme, gradient, steps=64)[:, 128:].min() > 1.5
+
+
+@each_scheme
+def test_an_optimizer_whose_first_steps_are_its_largest_comes_into_line(
+    configs, caplog, lockstep, scheme
+):
+    """The first two are as old as a long run's."""
+    caplog.set_level("INFO", "swarmfill")
+    ages = iter([1500, 1500, 0])
+
+    def adagrad(params):
+        return torch.optim.Adagrad(params, 1.0, initial_accumulator_value=next(ages))
+
+    without_a_sampler(configs, scheme, lambda *_: torch.ones(8, 256), adagrad, steps=100)
+    assert held_back(caplog) == {"w2"} and "w2 are in line again" in caplog.text
+
+
+@each_scheme
+@pytest.mark.parametrize("dealt", [False, True], ids=["no sampler", "a sampler"])
+def test_a_held_worker_stays_held_when_it_is_left_alone(configs, lockstep, scheme, dealt):
+    """As it is for a moment if a recovery starts from it, or if its only peer is restarted."""
+    models, steps = (
+        [nn.Linear(64, 1) for _ in "ab"],
+        {"inner_steps": 4} if scheme == "diloco" else {},
+    )
+    replicas = [
+        MAKERS[scheme](
+            model,
+            sgd(rate)(model.parameters()),
+            sampler=swarmfill.Sampler(10_000, **steps) if dealt else None,
+        )
+        for model, rate in zip(models, (1.0, 1e-3), strict=True)
+    ]
+    before, ends = models[0].weight.detach().clone(), [math.inf, 16]
+
+    def loop(index, worker):
+        for _ in worker.batches(range(10_000)) if dealt else itertools.count():
+            models[index].weight.grad = torch.ones(1, 64)
+            worker.commit()
+            if worker.size == 1:
+                ends[0] = min(ends[0], worker.step + 16)
+            if worker.step >= ends[index]:
+                break
+
+    together(configs, replicas, loop)
+    assert (before - groups_weight(replicas[0])).abs().max() < 0.05
+
+
+def ranks_train(config, scheme, dealt, wild):
+    job = nodes.Job(scheme, "fsdp", length=400 * dealt or None, optimizer=torch.optim.Adam)
+    job.optimizer.param_groups[0]["lr"] = job.scheduler.base_lrs[0] = 1.0 if wild else 1e-3
+    with job.replica.join(config) if wild else job.replica.found(config, size=2) as worker:
+        for samples in worker.batches(torch.arange(400)) if dealt else [None] * 24:
+            job.step(worker, samples)
+    return job.weights()["embed.weight"], job.sampler and (job.sampler.done, job.sampler.skipped)
+
+
+@pytest.mark.parametrize(
+    ("scheme", "dealt"),
+    [("streaming", True), ("diloco", True), ("streaming", False), ("diloco", False)],
+)
+def test_a_wild_worker_of_several_ranks_is_held(lab, scheme, dealt):
+    sound = lab.start(2, ranks_train, lab.config("a"), scheme, dealt, False)
+    wild = lab.start(2, ranks_train, lab.config("b", "a"), scheme, dealt, True)
+    (weights, data), _ = lab.results(sound)
+    lab.results(wild)
+    assert 1e-3 < (torch.tensor(weights) - nodes.Model(0).embed.weight).abs().max() < 0.25
+    assert data == ((True, 0) if dealt else None)
 
 
 @each_scheme

@@ -130,15 +130,64 @@ def test_a_checkpoint_and_its_export_have_the_groups_buffers(configs, tmp_path, 
         assert bits([model.get_buffer(name), exported[name]]) == bits([group[0][name]] * 2)
 
 
-def test_many_values_take_more_than_a_round_and_a_constant_stays_exact(configs):
-    built = []
-    for _ in range(2):
-        (model := Model()).register_buffer("table", torch.linspace(-1, 1, 10_000))
-        built.append(build("1 part", model))
+@each_scheme
+def test_a_worker_whose_buffer_stays_wild_does_not_freeze_the_others(configs, caplog, scheme):
+    built = [build(scheme) for _ in range(3)]
+
+    def spoil(index, _):
+        if index == 2:
+            built[2][0].norm.running_mean += 1e9
+
+    run(configs, built, each=spoil)
+    first = final(*built[0])
+    assert first.norm.running_mean.tolist() == pytest.approx([5] * 4, abs=0.2)
+    assert caplog.text.count("w2 moved them far more") <= 2 * len(built)
+
+
+@each_scheme
+def test_a_held_workers_buffers_do_not_count(configs, scheme):
+    built = [build(scheme) for _ in range(3)]
+
+    def spoil(index, _):
+        built[index][0].norm.bias.grad.fill_(1e6 if index == 2 else 1)
+        built[index][0].norm.weight.grad.fill_(1e6 if index == 2 else 1)
+        built[index][0].bias += 100 * (index == 2)
+
+    run(configs, built, each=spoil)
+    assert 2 * 20 < final(*built[0]).bias.max() < 2 * 24.2
+
+
+@each_scheme
+def test_a_running_maximum_may_begin_at_the_lowest_number(configs, scheme):
+    (model := Model()).register_buffer("most", torch.tensor(torch.finfo().min))
+    built = build(scheme, model)
+    run(configs, [built], steps=8, each=lambda _, worker: model.most.clamp_(min=-worker.step))
+    assert final(*built).most == 0
+
+
+def with_table(values, **options):
+    """The table comes first, so that the other buffers would have to wait for it."""
+    model = Model()
+    model._buffers = {"table": torch.linspace(-1, 1, values), **model._buffers}
+    optimizer = torch.optim.SGD(model.parameters(), 1e-3)
+    return model, MAKERS["4 parts"](model, optimizer, unsynced_buffers=["hidden"], **options)
+
+
+@pytest.mark.parametrize("values", [10_000, 1 << 20])
+def test_a_large_constant_stays_exact_and_holds_no_other_buffer_up(configs, caplog, values):
+    built = [with_table(values) for _ in range(2)]
     run(configs, built)
     assert built[0][1].update_bytes() < 4100 * 34
+    assert ("'table'" in caplog.text) == (values > 10_000)
     first, second = (final(*each) for each in built)
-    assert bits([first.table, first.bias]) == bits([torch.linspace(-1, 1, 10_000), second.bias])
+    assert bits([first.table, first.bias]) == bits([torch.linspace(-1, 1, values), second.bias])
+    assert first.norm.running_mean.tolist() == pytest.approx([5] * 4, abs=0.1)
+
+
+def test_a_large_buffer_is_synced_if_the_program_names_it(configs):
+    built = [with_table(300_000, large_synced_buffers=["table"]) for _ in range(2)]
+    run(configs, built, steps=8, each=lambda index, _: built[index][0].table.fill_(2 * index))
+    assert all((final(*each).table - 1).abs().max() < 0.03 for each in built)
 
 
 def test_a_pattern_that_matches_nothing_is_refused():

@@ -8,11 +8,13 @@ from __future__ import annotations
 
 import logging
 import statistics
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+
+from swarmfill.outer.verdict import Claim
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +27,9 @@ ROUNDING = 2.0**-6
 _FAR, _LEAST_FAULT = 100, 1e4
 """A move of so many times the median and the largest value is taken for a flipped bit. A buffer
 may start at zero and move on one worker alone, so no small move is."""
-_LEAST_ROWS, _SHARE_OF_ROWS = 4096, 4
+LARGEST = 1e17
+"""No value or move is larger, or one could make a whole offer count as not finite."""
+_LEAST_VALUES, _SHARE_OF_ROWS = 1 << 18, 4
 _SMALLEST = 1e-30
 """Processors treat subnormal numbers differently."""
 
@@ -35,13 +39,7 @@ class Windows(NamedTuple):
 
     values: int
     syncs: int
-    """In which every value has its turn."""
-
-    @classmethod
-    def of(cls, values: int, parts: int, rows: int) -> Windows:
-        """It takes one round, unless that would add much to an offer of so many `rows`."""
-        most = max(_LEAST_ROWS, rows // _SHARE_OF_ROWS)
-        return cls(values, max(parts, -(-values // most)))
+    """Of a round, in which every value has its turn."""
 
     @property
     def rows(self) -> int:
@@ -50,6 +48,15 @@ class Windows(NamedTuple):
     def at(self, sync: int) -> slice:
         turn = sync % self.syncs
         return slice(*(self.values * each // self.syncs for each in (turn, turn + 1)))
+
+
+def too_large(sizes: Mapping[str, int], rows: int) -> list[str]:
+    """The largest buffers, without which the rest add little to a round of so many `rows`."""
+    most, total = max(_LEAST_VALUES, rows // _SHARE_OF_ROWS), 0
+    for size in sorted(sizes.values()):
+        if (total := total + size) > most:
+            return [name for name, each in sizes.items() if each >= size]
+    return []
 
 
 def stored(notes: Mapping[str, Any], sizes: Mapping[str, int]) -> Values | None:
@@ -63,6 +70,12 @@ def store(
 ) -> None:
     """`ties` has the other names of a buffer, each with its first."""
     notes[NOTE] = {"sizes": dict(sizes), "ties": dict(ties), "values": values.tobytes()}
+
+
+def strays(notes: Mapping[str, Any], window: slice) -> Collection[str]:
+    """The workers whose last move in this window was far out. They send none until one is not."""
+    names: list[str] = notes.get(NOTE, {}).get("strays", {}).get(str(window.start), [])
+    return names
 
 
 def count(notes: Mapping[str, Any]) -> int:
@@ -95,19 +108,32 @@ def mean_in_rows(rows: NDArray[np.uint8], bits: int, weight: float) -> NDArray[n
 
 
 def advance(
-    notes: dict[str, Any], window: slice, mean: NDArray[np.floating], moves: Mapping[str, float]
+    notes: dict[str, Any],
+    window: slice,
+    mean: NDArray[np.floating],
+    senders: Mapping[str, tuple[Claim, float]],
 ) -> None:
-    """`moves` has each training worker's largest. One that is far out spoils the whole mean."""
+    """`senders` are in the mean, each with its weight. A move that is far out spoils all of it."""
+    moves = {name: c.buffers for name, (c, _) in senders.items() if c.buffers or not c.idle}
+    heard = {name: weight for name, (claim, weight) in senders.items() if not claim.muted}
     values = np.frombuffer(notes[NOTE]["values"], np.float32)
     old = values[window].astype(np.float64)
     known = np.isfinite(old)
     usual = max(statistics.median_low([*moves.values()] or [0]), np.abs(old[known]).max(initial=0))
     limit = max(_FAR * usual, _LEAST_FAULT)
-    if strays := sorted(name for name, move in moves.items() if move > limit):
-        text = "The buffers stay as they were in this sync: %s moved them far more than the others."
-        log.warning(text, ", ".join(strays))
-    elif mean.any():
-        new = old + mean
+    far = sorted(name for name, move in moves.items() if move > limit)
+    if far != strays(notes, window):
+        by_window = {**notes[NOTE].get("strays", {}), str(window.start): far}
+        notes[NOTE] = {**notes[NOTE], "strays": by_window}
+    if spoilers := [name for name in far if name in heard]:
+        log.warning(
+            "The buffers stay as they were in this sync: %s moved them far more than the others. "
+            "Such a worker is left out of their mean until its moves are in line.",
+            ", ".join(spoilers),
+        )
+    elif heard and mean.any():
+        whole = sum(weight for _, weight in senders.values())
+        new = old + mean.astype(np.float64) * (whole / sum(heard.values()))
         with np.errstate(invalid="ignore", over="ignore"):
             # A variance that falls to almost nothing must not be rounded below zero.
             crossed = (new * old < 0) & (np.abs(new) < ROUNDING * np.abs(old))

@@ -4,13 +4,16 @@ from __future__ import annotations
 
 import logging
 import statistics
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Protocol
 
 from swarmfill.group.stalls import overdue_s
 from swarmfill.worker.sidecar.pipe import Trainers
 
 log = logging.getLogger(__name__)
+
+_ALL_HUNG = "every trainer hangs or pauses, and none calls `commit`"
+_ALL_HELD = "every trainer at work is held back. If its rate is right, add a worker with that rate"
 
 
 class Timing(Protocol):
@@ -33,21 +36,27 @@ class Progress:
         self._stalled = ""
 
     def heard(
-        self, now: float, step: int, trained: bool, timings: Mapping[str, Timing]
+        self,
+        now: float,
+        step: int,
+        trained: bool,
+        timings: Mapping[str, Timing],
+        held: Collection[str] = (),
     ) -> Trainers:
-        """A step has `trained` if it has applied any offer."""
+        """A step has `trained` if it has applied any offer. Those of the `held` do not count."""
         if trained or self._trained_step is None:
             self._trained_step = step
         if known := [each.step_s for each in timings.values() if each.step_s]:
             self._step_s = statistics.median_low(known)
-        if trained or not (timings and all(each.hung for each in timings.values())):
+        at_work = {name for name, each in timings.items() if not each.hung}
+        if trained or not timings or at_work.difference(held):
             if self._stalled:
                 log.info("Training goes on.")
             self._hung_since, self._stalled = None, ""
         elif self._hung_since is None:
             self._hung_since = now
         elif now - self._hung_since > overdue_s(self._step_s) and not self._stalled:
-            self._stalled = "every trainer hangs or pauses, and none calls `commit`"
+            self._stalled = _ALL_HELD if at_work else _ALL_HUNG
             log.warning("Training has stopped: %s.", self._stalled)
         overdue = tuple(name for name, each in timings.items() if each.hung)
         return Trainers(overdue, self._trained_step, self._stalled)

@@ -19,8 +19,17 @@ from swarmfill.outer.header import Header
 from swarmfill.outer.momentum import for_group
 from swarmfill.outer.notes import notes_of
 from swarmfill.outer.outcome import Outcome
-from swarmfill.outer.passes import Own, Passes, Rows, Step, Values, blocks_in, row_bytes
-from swarmfill.outer.verdict import Memory, Verdict, announce, buffer_moves, judge
+from swarmfill.outer.passes import (
+    SCALE_BYTES,
+    Own,
+    Passes,
+    Rows,
+    Step,
+    Values,
+    blocks_in,
+    row_bytes,
+)
+from swarmfill.outer.verdict import Memory, Verdict, announce, ceiling, judge
 from swarmfill.roots import Seals
 from swarmfill.state import pages
 from swarmfill.worker.lending import staying
@@ -66,7 +75,7 @@ class OuterState:
 
     def carry_buffers(self, values: int) -> None:
         """Each offer ends with the rows of a window of them."""
-        self.windows = buffers.Windows.of(values, len(self.names), self._part_rows)
+        self.windows = buffers.Windows(values, len(self.names))
 
     @property
     def rows(self) -> int:
@@ -76,6 +85,12 @@ class OuterState:
     def buffer_rows(self, rows: Rows, sync: int) -> Rows:
         window = self.windows.at(sync)
         return rows[self._part_rows :][: window.stop - window.start]
+
+    def clip(self, rows: Rows, limit: float) -> None:
+        """Lowers an offer's largest scales, so that their norm is at most `limit`."""
+        scales = rows[: self._part_rows, :SCALE_BYTES].view(np.uint16)[:, 0]
+        most = np.float32(ceiling((scales.astype(np.uint32) << 16).view(np.float32), limit))
+        np.minimum(scales, np.uint16(most.view(np.uint32) >> 16), out=scales)
 
     @property
     def update_bytes(self) -> int:
@@ -130,11 +145,14 @@ class OuterState:
         claims = {name: header.claim for name, header in headers.items()}
         if not any(header.due for header in headers.values()):
             return Outcome(None, headers, Verdict(self.memory.heard(claims)))
-        verdict = judge(self.memory, self.syncs % len(self.names), claims, update.absent)
+        part = self.syncs % len(self.names)
+        verdict = judge(self.memory, part, claims, update.absent, dealt=bool(self.dealer))
         announce(verdict, f"Sync {self.syncs}")
         self.memory = verdict.memory.among(staying(update))
         if verdict.put_off:
             return Outcome(None, headers, verdict)
+        if verdict.void:
+            headers = {name: header._replace(weight=0.0) for name, header in headers.items()}
         self._name_spoiled({name for name, header in headers.items() if header.spoiled})
         return Outcome(self.syncs, headers, verdict)
 
@@ -150,8 +168,8 @@ class OuterState:
     def _step_buffers(self, update: Update, outcome: Outcome) -> None:
         total = np.frombuffer(update.payload, np.uint8).reshape(self.rows, -1)
         mean = buffers.mean_in_rows(self.buffer_rows(total, self.syncs), self.bits, update.weight)
-        moves = buffer_moves({name: header.claim for name, header in outcome.headers.items()})
-        buffers.advance(self.buffers, self.windows.at(self.syncs), mean, moves)
+        senders = {name: (h.claim, h.weight) for name, h in outcome.headers.items() if h.weight}
+        buffers.advance(self.buffers, self.windows.at(self.syncs), mean, senders)
 
     def _step(self, part: int, step: Step, outcome: Outcome) -> None:
         """A trainer's state does more here, for its live weights."""

@@ -2,7 +2,8 @@
 
 A size cannot tell a faulty worker from a rare sample, so a verdict throws away no dealt batch and
 no worker. The outsized offer stays out, and a worker that has been in line trains on its batches.
-If that one's offer is as large, the data caused it, and it counts in full.
+If that one's offer is as large, the data caused it, and it counts in full. Without a sampler no
+other worker has those batches, so the offer is clipped to the usual size, and counts as that.
 
 Everything here is a function of the workers' notes and of `Memory`, so all reach one verdict.
 """
@@ -15,6 +16,9 @@ import math
 import statistics
 from collections.abc import Callable, Collection, Mapping
 from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from swarmfill.worker.hands import Checkers
 
@@ -49,17 +53,25 @@ class Claim(NamedTuple):
     life: int = 0
     """The group's step at which this worker entered."""
     buffers: float = 0.0
-    """The most that its offer moves any buffer's value."""
+    """The most that its trainer has moved any buffer's value."""
+    muted: bool = False
+    """What it has sent leaves its moves of the buffers out."""
+    clipped_to: float = 0.0
+    """The size of what it has sent, if that is less than its offer's."""
 
 
 class Standing(NamedTuple):
     streak: int = 0
     """Its offers in a row that were in proportion to their steps. A whole round earns trust."""
     held: bool = False
-    """It sends only the size of its offers, until one is in proportion for its very part."""
+    """It withholds or clips its offers, until one is in proportion for its very part."""
     proven: bool = False
     """It has been trusted at some time."""
     life: int = 0
+    limit: float = 0.0
+    """The size to which it clips its offers. If it is held and has none, it sends only sizes."""
+    clips: int = 0
+    """Its clipped offers in a row, up to a round's."""
 
 
 class Memory(NamedTuple):
@@ -91,9 +103,21 @@ class Memory(NamedTuple):
         standings = self.standings.items()
         return self.among({n for n, s in standings if n not in claims or claims[n].life == s.life})
 
+    @property
+    def held(self) -> set[str]:
+        return {name for name, standing in self.standings.items() if standing.held}
+
     def holds(self, name: str, life: int = 0) -> bool:
         standing = self.standings.get(name, Standing())
         return standing.held and standing.life == life
+
+    def limit(self, name: str, life: int = 0) -> float:
+        return self.standings[name].limit if self.holds(name, life) else 0.0
+
+    def discount(self, name: str, life: int = 0) -> float:
+        """Of its offers' weight. A rare sample reaches each part once, and a fault may last."""
+        lasts = self.holds(name, life) and self.standings[name].clips == len(self.medians)
+        return 1 / FACTOR if lasts else 1.0
 
     def trusts(self, name: str) -> bool:
         return self.standings.get(name, Standing()).streak >= len(self.medians)
@@ -120,38 +144,60 @@ class Verdict(NamedTuple):
     """Those that were not held before, with how many times the median their offers were."""
     cleared: tuple[str, ...] = ()
     """Those that were held, and are in line again."""
+    clipped: Collection[str] = ()
+    """Those whose offers are too large, and count only as far as they are clipped."""
+    void: bool = False
+    """Only such offers were sent, so nothing would outweigh them. The sync changes no weight."""
 
 
 def judge(
-    memory: Memory, part: int, claims: Mapping[str, Claim], absent: Collection[str] = ()
+    memory: Memory,
+    part: int,
+    claims: Mapping[str, Claim],
+    absent: Collection[str] = (),
+    dealt: bool = True,
 ) -> Verdict:
-    """Of one part's sync. `claims` has each trainer that answered, and `absent` the others."""
+    """Of one part's sync. `claims` has each trainer that answered, and `absent` the others.
+
+    The batches are `dealt` if the run has a sampler.
+    """
     memory = memory.heard(claims)
     offers = {name: claim.offer for name, claim in claims.items() if claim.offer}
     voters = {name: claim for name, claim in claims.items() if not claim.idle}
     voters |= dict.fromkeys(absent, Claim())
     if _lacks_voters(memory, voters):
         return Verdict(memory, put_off=True)
-    usual = _usual(memory, voters)
+    if memory.held.issuperset(voters):
+        voters = {"": Claim()}  # The last round's sizes stand in, or they would clear themselves.
+    usual, lone = _usual(memory, voters), len(claims) + len(absent) == 1
     strict = _in_proportion([claim.offer or memory.medians[part] for claim in voters.values()])
     stand_in = max(memory.medians)
     largest = _in_proportion([c.largest if c.largest.size else stand_in for c in voters.values()])
     parts, standings = len(memory.medians), dict(memory.standings)
     has_trusted = any(map(memory.trusts, standings))
     held, named, vouched, cleared, sound = {}, {}, set(), [], []
+    clipped, spoilers = set(), set[str]()
     for name, (size, steps) in offers.items():
         claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
         outsized = size > FACTOR * usual(0) and size > FACTOR * usual(steps)
         in_line = not outsized and (memory.trusts(name) or size <= FACTOR * strict(steps))
-        if not in_line and size <= claim.vouched:
+        may_vouch = before.proven or not (lone and before.held)
+        if not in_line and size <= claim.vouched and may_vouch:
             vouched.add(name)
             standings[name] = before._replace(held=False)
+        elif not dealt and (outsized or (before.held and not in_line)):
+            clipped.add(name)
+            spoils = outsized and (claim.clipped_to or size) > FACTOR * usual(steps)
+            spoilers |= {name} if spoils else set()
+            clips = min(before.clips * before.held + (not spoils), parts)
+            limit = min(size, usual(steps), largest(steps))
+            standings[name] = before._replace(streak=0, held=True, limit=limit, clips=clips)
         elif outsized or (before.held and claim.last and not in_line):
             # What a worker that stays out of line makes of a batch says nothing about the batch.
             held[name] = 0.0 if before.held and has_trusted else size
             standings[name] = before._replace(streak=0, held=True)
-            if not before.held:
-                named[name] = size / usual(steps)
+            if claim.sent:
+                spoilers.add(name)
         elif not in_line and (before.held or size > FACTOR * largest(steps)):
             standings[name] = before._replace(streak=0)
         elif size and steps:
@@ -162,21 +208,31 @@ def judge(
             standings[name] = before._replace(held=before.held and not size)
         if before.held and not standings[name].held:
             cleared.append(name)
-    if cleared or any(claims[name].sent for name in held):
+        elif (name in held or name in spoilers) and not before.held:
+            named[name] = size / usual(steps)
+    if spoilers or (cleared and dealt):
         # The others' offers are judged again, and must not count twice in their streaks.
-        changed = {name: standings[name] for name in held}
+        changed = {name: standings[name] for name in offers if name in held or name in spoilers}
         changed |= {name: memory.standings[name]._replace(held=False) for name in cleared}
         after = memory._replace(standings={**memory.standings, **changed})
-        return Verdict(after, True, held, (), named, tuple(cleared))
+        return Verdict(after, True, held, (), named, tuple(cleared), clipped)
     medians = list(memory.medians)
     medians[part] = statistics.median_low(sound) if sound else medians[part]
-    return Verdict(Memory(tuple(medians), standings), False, held, vouched, named)
+    after = Memory(tuple(medians), standings)
+    void = bool(clipped) and all(name in clipped for name in offers)
+    return Verdict(after, False, held, vouched, named, tuple(cleared), clipped, void)
 
 
-def buffer_moves(claims: Mapping[str, Claim]) -> dict[str, float]:
-    """Of the workers whose offers were sent. One that has not trained is listed if it has moved."""
-    sent = {name: claim for name, claim in claims.items() if claim.sent}
-    return {name: claim.buffers for name, claim in sent.items() if claim.buffers or not claim.idle}
+def ceiling(sizes: NDArray[np.floating], limit: float) -> float:
+    """The size to which the largest of an offer's blocks must be cut, for its norm to be `limit`.
+
+    So one outsized sample or weight does not take the rest of the round down with it.
+    """
+    squares = np.square(np.sort(sizes), dtype=np.float64)
+    below = np.concatenate([[0], np.cumsum(squares[:-1])])
+    shares = (limit**2 - below) / np.arange(len(squares), 0, -1)
+    over = np.flatnonzero(squares > shares)
+    return math.sqrt(max(shares[over[0]], 0)) if len(over) else math.inf
 
 
 def announce(verdict: Verdict, when: str) -> None:
@@ -184,8 +240,8 @@ def announce(verdict: Verdict, when: str) -> None:
     if verdict.named:
         log.warning(
             "%s held back %s, for an offer of at least %.3g times the usual size. Such a worker "
-            "starts again from the group's weights, and counts once its offers are in line. If it "
-            "stays out, check its learning rate, its data and its hardware.",
+            "starts again from the group's weights, and counts in full once its offers are in "
+            "line. If it stays out, check its learning rate, its data and its hardware.",
             *(when, ", ".join(sorted(verdict.named)), min(verdict.named.values())),
         )
     if verdict.cleared:
@@ -248,6 +304,7 @@ class History:
         self.life = life
         self._latest: dict[int, Offered] = {}
         self._vouched: dict[int, float] = {}
+        self._strikes = 0
 
     def claim(self, part: int, offer: Offered | None, mark: float = 0.0) -> Claim:
         """`mark` is the largest on the offer's batches."""
@@ -260,3 +317,15 @@ class History:
     def counted(self, part: int, size: float, vouched: bool) -> None:
         """The next offer holds this one's rounding error, and what a momentum adds to it."""
         self._vouched[part] = size if vouched else 0.0
+
+    def renews_optimizer(self, verdict: Verdict, name: str) -> bool:
+        """At the first, second, fourth and so on of a spell of outsized offers.
+
+        A fault may have spoiled the optimizer. But some, such as Adagrad, take their largest steps
+        when they are new, and come into line only if they are left alone.
+        """
+        if not verdict.memory.holds(name, self.life):
+            self._strikes = 0
+        struck = name in verdict.held or (name in verdict.clipped and not verdict.put_off)
+        self._strikes += struck
+        return struck and self._strikes.bit_count() == 1

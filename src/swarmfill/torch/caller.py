@@ -43,6 +43,8 @@ class Offer(NamedTuple):
     """The largest offer that was held back from any of its batches."""
     buffers: float = 0.0
     """See `Claim`."""
+    muted: bool = False
+    clipped_to: float = 0.0
 
 
 class End(NamedTuple):
@@ -52,12 +54,15 @@ class End(NamedTuple):
     used: bool = False
     """The group has applied an offer that held the trainer's latest step."""
     reloaded: bool = False
-    held: bool = False
-    """Its offer was too large."""
+    renew: bool = False
+    """It must reset its inner optimizer, since its offer was too large."""
 
 
 class Caller(Delegate):
-    """`standing` reads the state. `blank` gives what a worker with no offer must send, if any."""
+    """`standing` reads the state. `blank` gives what a worker with no offer must send, if any.
+
+    `restrain` rewrites an offer's values as the last verdict asks, given its limit or 0.
+    """
 
     def __init__(
         self,
@@ -66,8 +71,10 @@ class Caller(Delegate):
         inner_steps: int,
         standing: Callable[[], Round],
         blank: Callable[[], np.ndarray | None],
+        restrain: Callable[[Offer, float], Offer],
     ) -> None:
         super().__init__(core, settle)
+        self._restrain = restrain
         self._inner_steps, self._standing, self._blank = inner_steps, standing, blank
         self._timetable = Timetable(inner_steps, now := time.monotonic(), founding=core.ranked)
         self._timetable.stepped(now, timed=False)
@@ -78,7 +85,7 @@ class Caller(Delegate):
         self._ends = 0
         """Since the trainer last began a round."""
         self._resting = self._stopped = self._sent = False
-        self._history, self._outsized = History(core.step), False
+        self._history, self._renew = History(core.step), False
 
     # The training thread.
 
@@ -152,8 +159,9 @@ class Caller(Delegate):
         """Comes at the end of an `apply` that left the round open. The offer is sent again."""
         with self._changed:
             self._round = self._round._replace(memory=verdict.memory)
+            self._renew |= self._history.renews_optimizer(verdict, self._core.name)
             if self._core.name in verdict.held:
-                self._offer, self._outsized = Offer(), True
+                self._offer = Offer()
 
     def ended(self, contributors: tuple[str, ...], applied: bool, verdict: Verdict) -> None:
         """Comes at the end of a round's `apply`."""
@@ -161,17 +169,17 @@ class Caller(Delegate):
         with self._changed:
             if offered := self._offer.offered:
                 self._history.counted(0, offered.size, name in verdict.vouched)
-            held, self._outsized = self._outsized or name in verdict.held, False
+            renew, self._renew = self._history.renews_optimizer(verdict, name) or self._renew, False
             self._round = self._standing()
             self._timetable.round_ended(time.monotonic())
-            self._finish(End(contributors, applied and name in contributors, held=held))
+            self._finish(End(contributors, applied and name in contributors, renew=renew))
             self._ends += 1
             self._changed.notify_all()
 
     def _finish(self, end: End) -> None:
         earlier = self._end or end
         self._end = earlier._replace(
-            reloaded=earlier.reloaded or end.reloaded, held=earlier.held or end.held
+            reloaded=earlier.reloaded or end.reloaded, renew=earlier.renew or end.renew
         )
         self._forget()
         self._left = self._inner_steps
@@ -211,19 +219,27 @@ class Caller(Delegate):
             offer = self._offer if closing else Offer()
             stuck_on = batch.start if batch and self._timetable.overruns(now) else -1
             claim = self._history.claim(0, offer.offered, offer.mark)
-            held = self._round.memory.holds(self._core.name, claim.life)
-            withheld = held and bool(offer.offered and offer.offered.size)
+            memory, who = self._round.memory, (self._core.name, claim.life)
+            held, limit = memory.holds(*who), memory.limit(*who)
+            if offer.values is not None:
+                self._offer = offer = self._restrain(offer, limit)
+            withheld = held and not limit and bool(offer.offered and offer.offered.size)
             values = None if withheld else offer.values
             idle = bool(offer.offered and not offer.offered.steps)
             answer = answer._replace(
                 claim=claim._replace(
-                    sent=values is not None, last=True, idle=idle, buffers=offer.buffers
+                    sent=values is not None,
+                    last=True,
+                    idle=idle,
+                    buffers=offer.buffers,
+                    muted=offer.muted,
+                    clipped_to=offer.clipped_to,
                 ),
                 resting=self._resting,
-                weight=offer.weight,
+                weight=offer.weight * memory.discount(*who),
                 spoiled=offer.spoiled,
                 report=offer.report._replace(stuck_on=stuck_on),
             )
         if closing and offer.values is None and not offer.spoiled:
             values = self._blank()
-        self._core.commit(values, offer.weight or NO_WEIGHT, note=msgspec.msgpack.encode(answer))
+        self._core.commit(values, answer.weight or NO_WEIGHT, note=msgspec.msgpack.encode(answer))

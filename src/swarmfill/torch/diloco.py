@@ -19,7 +19,7 @@ from torch.optim.lr_scheduler import LRScheduler
 from swarmfill.config import Config, require_whole
 from swarmfill.outer import buffers, momentum
 from swarmfill.outer.notes import notes_of
-from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, buffer_moves, judge
+from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, ceiling, judge
 from swarmfill.torch import optim, stepping
 from swarmfill.torch.caller import Caller, Offer, Round
 from swarmfill.torch.components import Stateful
@@ -33,7 +33,7 @@ from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.roll_call import Answer, closes
-from swarmfill.torch.vector import Vector
+from swarmfill.torch.vector import BLOCK_VALUES, Vector
 from swarmfill.worker import api, quarantine
 from swarmfill.worker.leases import Lease
 from swarmfill.worker.lending import Lender, staying
@@ -190,12 +190,13 @@ class DiLoCo(LocalTraining[Caller]):
         claims = {name: answer.claim for name, answer in answers.items()}
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)
-            self._tell_progress(update.step, False, answers)
+            self._tell_progress(update.step, False, answers, self._memory.held)
             return
-        verdict = judge(self._memory, 0, claims, update.absent)
+        verdict = judge(self._memory, 0, claims, update.absent, dealt=bool(self.sampler))
         announce(verdict, f"Round {self._tally.rounds + 1}")
         self._memory = verdict.memory.among(staying(update))
-        self._tell_progress(update.step, bool(update.contributors) and not verdict.put_off, answers)
+        trained = bool(update.contributors) and not (verdict.put_off or verdict.void)
+        self._tell_progress(update.step, trained, answers, self._memory.held)
         if verdict.put_off:
             self._put_off(update, answers, verdict)
             return
@@ -257,11 +258,11 @@ class DiLoCo(LocalTraining[Caller]):
         if spoiled := [name for name in update.nonfinite if name not in excused]:
             text = "Round %d left out %s: the training was not finite."
             log.warning(text, tally.rounds + 1, ", ".join(spoiled))
-        applied = self._step_outer(update)
-        if applied and self._averaged.size:
-            moves = buffer_moves({name: answer.claim for name, answer in answers.items()})
-            buffers.advance(self.state.notes, ALL, self._vector.counts, moves)
-        if not applied and (spoiled or update.contributors):
+        applied = not verdict.void and self._step_outer(update)
+        if applied and self._averaged.group is not None:
+            senders = {n: (a.claim, a.weight) for n, a in answers.items() if a.claim.sent}
+            buffers.advance(self.state.notes, ALL, self._vector.counts, senders)
+        if not (applied or verdict.void) and (spoiled or update.contributors):
             log.warning("Skipped round %d: the group has no finite update.", tally.rounds + 1)
         if lender := self._lender:
             hung = {name for name, answer in answers.items() if answer.hung}
@@ -322,7 +323,19 @@ class DiLoCo(LocalTraining[Caller]):
             done = bool(self.sampler and self.sampler.done)
             return Round(self._tally.steps, self._tally.closing, lease, done, self._memory)
 
-        return Caller(core, self.state.complete, self._inner_steps, standing, self._blank)
+        settle, steps = self.state.complete, self._inner_steps
+        return Caller(core, settle, steps, standing, self._blank, self._restrain)
+
+    def _restrain(self, offer: Offer, limit: float) -> Offer:
+        """A worker that is clipped has no say in the buffers or in the group's loss."""
+        vector, size = self._vector, offer.offered.size if offer.offered else 0.0
+        if limit or self._core.name in buffers.strays(self.state.notes, ALL):
+            vector.counts[:], offer = 0, offer._replace(muted=True)
+        if 0 < limit < (offer.clipped_to or size):
+            vector.set_loss(None)
+            _clip(vector.values, limit)
+            offer = offer._replace(clipped_to=limit)
+        return offer
 
     def _blank(self) -> np.ndarray | None:
         """Only a juror settles the gradients' length, and at first the founder is the only one."""
@@ -388,7 +401,7 @@ class DiLoCo(LocalTraining[Caller]):
                 self._take_load()
             elif self._held != round.steps:
                 self._restart()
-            if end.held:
+            if end.renew:
                 self._inner.reset()
             self._step, self._share, self._finished = round.steps, caller.share, round.finished
             self._done, self._moves, self._mark, self._failed = 0, 0, 0.0, False
@@ -428,3 +441,12 @@ def _norm(values: torch.Tensor) -> float:
     pieces = torch.split(values, 1 << 18)
     norms = (torch.linalg.vector_norm(each, dtype=torch.float64) for each in pieces)
     return math.hypot(*map(float, norms))
+
+
+def _clip(values: torch.Tensor, limit: float) -> None:
+    """Scales the largest blocks down, so that the norm is `limit`."""
+    pieces = torch.split(values.view(-1, BLOCK_VALUES), 1 << 12)
+    norms = [torch.linalg.vector_norm(each, dim=1, dtype=torch.float64) for each in pieces]
+    most = ceiling(torch.cat(norms).numpy(), limit)
+    for piece, own in zip(pieces, norms, strict=True):
+        piece.copy_(piece * torch.where(own > most, most / own, 1)[:, None])

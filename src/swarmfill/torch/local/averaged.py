@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import bisect
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+import logging
+from collections.abc import Callable, Collection, Iterator, Sequence
 from fnmatch import fnmatchcase
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -19,14 +20,25 @@ from swarmfill.torch.names import plain
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.weights import Weights
 
+log = logging.getLogger(__name__)
+
 ALL = slice(0, None)
+
+
+class Room(NamedTuple):
+    """Under streaming each value takes a whole row of an offer, so large buffers stay out."""
+
+    rows: int
+    """That the weights take in a round."""
+    exempt: Sequence[str]
+    """Patterns for buffers that are synced whatever their size."""
 
 
 class Averaged:
     """The persistent floating-point buffers but for the constant and the `unsynced`, end to end.
 
-    A value that is not finite, as in a mask, is left alone. So is a buffer that has changed its
-    shape. With several ranks, rank 0's values are the worker's, and the others follow.
+    A value that is or stands for an infinity, as in a mask, is left alone. So is a buffer that has
+    changed its shape. With several ranks, rank 0's values are the worker's, and the others follow.
     """
 
     def __init__(
@@ -35,22 +47,23 @@ class Averaged:
         unsynced: Sequence[str],
         team: Team | None,
         notes: Callable[[], dict[str, Any]],
+        room: Room | None = None,
     ) -> None:
         self._notes, self._slots, self._shapes = notes, weights.buffer_slots, {}
-        unmatched, names = set(unsynced), dict[int, str]()
+        own, names = _matching(self._slots, unsynced, "unsynced_buffers"), dict[int, str]()
         self._ties: dict[str, str] = {}
         taken = {each.untyped_storage() for each in weights.replicated.values()}
         for name, slot in self._slots.items():
-            buffer, path = getattr(*slot), name.removeprefix("model.")
-            patterns = {each for each in unsynced if fnmatchcase(path, plain(each))}
-            unmatched -= patterns
-            if buffer.is_floating_point() and not (patterns or buffer.untyped_storage() in taken):
+            buffer = getattr(*slot)
+            if buffer.is_floating_point() and not (
+                name in own or buffer.untyped_storage() in taken
+            ):
                 if (first := names.setdefault(id(buffer), name)) == name:
                     self._shapes[name] = buffer.shape
                 else:
                     self._ties[name] = first
-        if unmatched:
-            raise ConfigError(f"unsynced_buffers: no persistent buffer matches {min(unmatched)!r}")
+        if room:
+            self._fit(room)
         self.sizes = {name: shape.numel() for name, shape in self._shapes.items()}
         self._names = list(self.sizes)
         self._edges = list(itertools.accumulate(self.sizes.values(), initial=0))
@@ -63,6 +76,21 @@ class Averaged:
         """The group's values as the model last got them."""
         self._offered: dict[int, Values] = {}
 
+    def _fit(self, room: Room) -> None:
+        exempt = _matching(self._slots, room.exempt, "large_synced_buffers")
+        exempt |= {first for name, first in self._ties.items() if name in exempt}
+        sizes = {name: shape.numel() for name, shape in self._shapes.items() if name not in exempt}
+        if large := buffers.too_large(sizes, room.rows):
+            log.warning(
+                "%d of the model's buffers, such as %r, are too large to be synced by default, so "
+                "each worker keeps its own. List each in constant_buffers if it never changes, in "
+                "large_synced_buffers to have it averaged, or else in unsynced_buffers.",
+                *(len(large), large[0].removeprefix("model.")),
+            )
+        for name in large:
+            del self._shapes[name]
+        self._ties = {name: first for name, first in self._ties.items() if first in self._shapes}
+
     @property
     def group(self) -> Values | None:
         return buffers.stored(self._notes(), self.sizes)
@@ -73,6 +101,7 @@ class Averaged:
         for _, buffer, _, flat in self._pieces(ALL):
             if group is not None and copy_with(buffer, ALL, group[flat]).equal(buffer):
                 np.copyto(values[flat], group[flat], where=np.isfinite(group[flat]))
+        values[np.abs(values) > buffers.LARGEST] = np.nan
         if self.size:
             buffers.store(self._notes(), self.sizes, self._ties, values)
         else:
@@ -89,7 +118,7 @@ class Averaged:
         self._offered[sync] = live = self._read(window)
         with np.errstate(invalid="ignore", over="ignore"):
             moves: Values = np.nan_to_num(live - self._base[window], nan=0, posinf=0, neginf=0)
-        return moves.clip(-1e17, 1e17)  # Or one would make the whole offer count as not finite.
+        return moves.clip(-buffers.LARGEST, buffers.LARGEST)
 
     def merge(self, window: slice, sync: int) -> None:
         """Gives the model what that sync has made of these values."""
@@ -146,6 +175,15 @@ class Averaged:
             if torch.is_tensor(buffer) and buffer.shape == self._shapes[name]:
                 own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
                 yield name, buffer, own, flat
+
+
+def _matching(names: Collection[str], patterns: Sequence[str], argument: str) -> set[str]:
+    found = set()
+    for each in patterns:
+        if not (own := {n for n in names if fnmatchcase(n.removeprefix("model."), plain(each))}):
+            raise ConfigError(f"{argument}: no persistent buffer matches {each!r}")
+        found |= own
+    return found
 
 
 def copy_with(buffer: torch.Tensor, own: slice, values: Values) -> torch.Tensor:

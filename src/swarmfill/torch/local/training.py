@@ -7,7 +7,7 @@ import contextlib
 import math
 import time
 from abc import abstractmethod
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Generic, TypeVar, cast
 
@@ -133,11 +133,13 @@ class LocalTraining(Training, Generic[D]):
         self._peer = cast(api.Worker | api.Standby, peer)
         return peer
 
-    def _tell_progress(self, step: int, trained: bool, timings: Mapping[str, Timing]) -> None:
+    def _tell_progress(
+        self, step: int, trained: bool, timings: Mapping[str, Timing], held: Collection[str]
+    ) -> None:
         """Comes in each `apply`, a standby's too."""
         if self._peer:
             self._peer._tell_trainers(
-                self._progress.heard(time.monotonic(), step, trained, timings)
+                self._progress.heard(time.monotonic(), step, trained, timings, held)
             )
 
     def worker(self, core: api.Worker) -> Worker:

@@ -20,12 +20,13 @@ from swarmfill.errors import ConfigError, NotReproducible, WorkerClosed
 from swarmfill.net import forks
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
+from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch import padding
 from swarmfill.torch.division import Division
 from swarmfill.torch.finite import SeededGuard
 from swarmfill.torch.inner import Inner
-from swarmfill.torch.local.averaged import Averaged
+from swarmfill.torch.local.averaged import Averaged, Room
 from swarmfill.torch.local.known_optimizers import Meaning
 from swarmfill.torch.local.training import LocalState, LocalTraining
 from swarmfill.torch.member import Worker, sampler_entries
@@ -80,6 +81,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         constant_buffers: Sequence[str] = (),
         local_buffers: Sequence[str] = (),
         unsynced_buffers: Sequence[str] = (),
+        large_synced_buffers: Sequence[str] = (),
         device: torch.device | str | None = None,
         outer_device: torch.device | str = "cpu",
         after_load: Callable[[], object] | None = None,
@@ -114,7 +116,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         rows = padding.laid_out(padding.padding_in(weights.source), params)
         self._padding = [padding.within(rows, *each) for each in self._live.ranges]
         self._synced.padding = self._padding
-        self._averaged = Averaged(weights, unsynced_buffers, team, lambda: self._synced.buffers)
+        room = Room(blocks_in(values), large_synced_buffers)
+        self._averaged = Averaged(
+            weights, unsynced_buffers, team, lambda: self._synced.buffers, room
+        )
         self._synced.carry_buffers(self._averaged.size)
         settings |= self._averaged.settings
         self.reduction = rule.quantizer.reduction
@@ -269,7 +274,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self.state.complete()
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
         trained = outcome.sync is not None and bool(outcome.contributors)
-        self._tell_progress(update.step, trained, outcome.headers)
+        self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
         if self._delegate:
             self._delegate.applied(outcome)
         elif outcome.sync is not None and not (update.partial or self._joining):
@@ -368,6 +373,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if news.held:
             self._start_again(syncer)
+        if news.renew:
             self._inner.reset()
         if lease := syncer.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:

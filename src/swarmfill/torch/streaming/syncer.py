@@ -22,7 +22,7 @@ from swarmfill.outer.dealer import Hand
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
-from swarmfill.outer.verdict import History, Offered
+from swarmfill.outer.verdict import Claim, History, Offered
 from swarmfill.torch.local.delegate import Delegate
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.streaming.pace import Pace
@@ -62,6 +62,7 @@ class _Staged:
     """Of the sync's window of the buffers."""
     offer: Offer | None = None
     encoded: bool = False
+    clipped_to: float = 0.0
 
 
 @dataclass
@@ -77,6 +78,8 @@ class News:
     reloaded: bool = False
     held: bool = False
     """Its offer was too large, so the trainer must drop all that it has yet to send."""
+    renew: bool = False
+    """It must reset its inner optimizer."""
     finished: bool = False
     """The sampler has nothing left, and all that was trained has been sent."""
 
@@ -218,12 +221,12 @@ class Syncer(Delegate):
             with self._changed:
                 staged = self._staged.get(sync)
             if staged and (offer := staged.offer) and name in outcome.contributors:
-                shift, part = offer.shift, self._schedule.part(sync)
+                shift, part = None if staged.clipped_to else offer.shift, self._schedule.part(sync)
                 self._history.counted(part, offer.size, name in verdict.vouched)
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=sync is not None)
-            if verdict.put_off and (verdict.held or verdict.cleared):
+            if verdict.put_off and (verdict.held or verdict.cleared or verdict.clipped):
                 self._pace.put_off(time.monotonic())
             if sync is not None:
                 part, waiting = self._schedule.part(sync), self._staged.pop(sync, None)
@@ -235,6 +238,7 @@ class Syncer(Delegate):
             if name in verdict.held:
                 self._staged.clear()
                 self._outsized = self._news.held = True
+            self._news.renew |= self._history.renews_optimizer(verdict, name)
             self._take_hand()
             self._news.finished |= outcome.finished
             self._changed.notify_all()
@@ -297,11 +301,15 @@ class Syncer(Delegate):
             else:
                 work = staged.work
                 claim = self._history.claim(part, Offered(made.size, work.moves), work.mark)
-                claim = claim._replace(buffers=float(np.abs(staged.moves).max(initial=0)))
-                if made.size and self._synced.memory.holds(self._core.name, claim.life):
+                memory, name = self._synced.memory, self._core.name
+                held = memory.holds(name, claim.life)
+                if made.size and held and self.lease:
                     offer = None  # With it, each sum would have to be made twice.
                 else:
-                    header = header._replace(weight=self._weight(work), still=made.still)
+                    claim = self._finish_rows(staged, made, claim, held)
+                    weight = self._weight(work) * memory.discount(name, claim.life)
+                    loss = math.nan if held else header.loss
+                    header = header._replace(weight=weight, still=made.still, loss=loss)
         header = header._replace(
             claim=claim._replace(
                 sent=offer is not None,
@@ -319,6 +327,18 @@ class Syncer(Delegate):
         if self._core.commit(offer, header.weight or NO_WEIGHT, note=note).used:
             self._sets_length = False
 
+    def _finish_rows(self, staged: _Staged, offer: Offer, claim: Claim, held: bool) -> Claim:
+        """Clips the offer if it must be, and adds the buffers' moves unless those must stay out."""
+        synced, name = self._synced, self._core.name
+        if 0 < (limit := synced.memory.limit(name, claim.life)) < (staged.clipped_to or offer.size):
+            synced.clip(offer.rows, limit)
+            staged.clipped_to = limit
+        muted = held or name in buffers.strays(synced.buffers, synced.windows.at(offer.sync))
+        moves = np.zeros_like(staged.moves) if muted else staged.moves
+        buffers.write_rows(synced.buffer_rows(offer.rows, offer.sync), moves, synced.bits)
+        largest = float(np.abs(staged.moves).max(initial=0))
+        return claim._replace(buffers=largest, muted=muted, clipped_to=staged.clipped_to)
+
     def _weight(self, work: Work) -> float:
         """An offer grows with its steps already, so by their sum a slow worker's samples would
         count for less than a fast one's. With a sampler, each counts the same."""
@@ -329,9 +349,6 @@ class Syncer(Delegate):
         the model may have been trained with that."""
         if not staged.encoded:
             staged.offer, staged.encoded = self._synced.offer(staged.copy, staged.spare), True
-            if (offer := staged.offer) and math.isfinite(offer.size):
-                rows = self._synced.buffer_rows(offer.rows, offer.sync)
-                buffers.write_rows(rows, staged.moves, self._synced.bits)
         return None if self._synced.seals.damaged else staged.offer
 
     def _steps_left(self) -> int:
