@@ -1,6 +1,6 @@
 # A misbuilt newcomer sets the gradients' length while the founder has yet to give any
 
-Subject: Group. Rank 2. Limit.
+Subject: Group. Rank 2. Open.
 
 **Found by** an independent test of [the fix that caused it](founder-without-gradient-silences-all.md), by a
 model. The founder gave `None` for its first 30 steps. The only other member gave a wrong length, which became
@@ -20,5 +20,7 @@ every gradient of the first run away for ever.
 
 The PyTorch adapter takes its length from the replicated state, so this needs a program that calls the core itself.
 
-**Test.**
-`tests/worker/test_first_length.py::test_a_misbuilt_newcomer_that_sets_the_length_raises_before_anything_is_trained`.
+**The end is safe only if `apply` raises.** One that broadcasts or slices would train on the wrong gradient, so this stays open.
+
+**Tests.** `tests/known/test_group.py::test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient` is expected
+to fail. `tests/worker/test_first_length.py` shows the usual end.

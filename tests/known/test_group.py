@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.group.test_jury import ruled, with_length
 from tests.simulator.test_nat import one_open
 
 
@@ -19,3 +20,8 @@ def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_
     world.pause("w0", pause_s)
     world.timeline.run(80)
     assert world.whole()
+
+
+@known("nobody has shown the right length yet")
+def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
+    assert not ruled("Db", with_length, audited=True).used
