@@ -45,6 +45,9 @@ So less code went than was planned, and the seals are new. The files that decide
 - **`recover` took a survivor that had not been compared for a mere copy, and did not ask.** But it may have computed that step, and be the senior's second voice against another program. `recover` asks
   whenever several hold another state of the newest step.
 - **The first staged stories of the votes passed with their rules removed,** because the self-check mended their flips first. Those stories now flip inside `apply`, or use a state that is not sealed. A fifth of the simulator's flips are inside `apply` too.
+- **Frozen weights and plain values were guarded too.** An independent test merged an adapter for an evaluation, and the lone worker stopped and refused to save. Only the library's own tensors
+  can be called damaged. The rest are sealed anew in turn, by the step's number: by a clock, each worker would have found a change that all had made at another step, and been repaired for it.
+- **A member that found itself changed repaired itself as soon as the log named another holder.** Both of a pair could do so at once, and then waited for each other for ever. One with a rank now waits for the verdict that names it.
 - **Waiting for two silent seniors** was tried earlier, and broke 22 tests of short gaps. A hung trainer has usually sealed its step already, so its sidecar now sends that root with its skip, and nobody waits.
 
 ## Figures

@@ -98,6 +98,19 @@ def test_a_part_that_nothing_reads_is_scrubbed(sealed):
     assert seals.broken == {3}
 
 
+def test_what_the_program_may_change_is_sealed_anew_and_never_taken_for_damage():
+    seals, memory = Seals(own=["a"]), Memory()
+    seals.bind(memory)
+    seals.seal()
+    memory.held[0], memory.held[2] = b"another flag", b"merged"
+    memory.time_s = SCRUB_S
+    seals.scrub()
+    assert seals.verify() and seals.check_shard(2, 0, b"merged")
+    memory.held[1] = b"flipped"
+    seals.seal(step=1)
+    assert seals.roots[2] == b"root of merged" and not seals.verify() and seals.broken == {1}
+
+
 def test_a_pass_may_check_only_the_blocks_that_it_reads(sealed):
     seals, memory = sealed
     memory.held[1] = b"weights, momentum"

@@ -253,6 +253,18 @@ def test_a_guarded_worker_that_was_dropped_comes_back_with_no_witness():
     assert not world.roots and world.workers["w2"].life.pulls == 1
 
 
+def test_a_pair_that_is_damaged_after_it_gave_its_roots_stops_and_does_not_wait_for_ever():
+    world = group("aa", **GUARDED, step_s=40.0)
+    next_step(world)
+    world.timeline.run(0.5)  # The roots are about to be logged between steps.
+    pair, said = world.live(), listen(world)
+    for place, each in enumerate(pair, 1):
+        flip_at(world, each.name, place)
+        each.seals.verify()
+    world.timeline.run(110)
+    assert sorted(said("with no update")) == ["w0", "w1"]
+
+
 def test_a_standby_repairs_the_only_trainer_of_a_guarded_state():
     world = group("a", **GUARDED)
     world.join(Host("spare"), standby=True)

@@ -73,9 +73,10 @@ class Petitioner:
         return Wish.RANK if self._trainer.alive and not context.ranked else None
 
     def _blocks_verdict(self) -> bool:
-        """A juror in mid-repair has no root to give, and its repair may wait for that verdict."""
+        """A member in mid-repair has no root to give, and its repair may wait for that verdict."""
         context, waited_for = self._context, self._stalls.current.cause == "jury"
-        return waited_for and self._trainer.repairing and context.me.name in context.view.jurors
+        has_say = context.ranked or context.me.name in context.view.jurors
+        return waited_for and self._trainer.repairing and has_say
 
     def poll(self, replica: Replica, follower: Follower) -> None:
         context, wish, source = self._context, self._wish(), follower.source

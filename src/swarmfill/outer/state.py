@@ -69,7 +69,7 @@ class OuterState:
         """Each part's pieces of the embeddings' rows for padding, in the founder's model."""
         self.lock = threading.RLock()
         """Held while a part changes."""
-        self.seals = Seals(fused=True)
+        self.seals = Seals(fused=True, own=self.names)
         self._passes = Passes()
         self._spoiled: set[str] = set()
 

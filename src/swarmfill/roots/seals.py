@@ -6,6 +6,7 @@ other worker has to be asked.
 
 from __future__ import annotations
 
+import itertools
 import threading
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
@@ -16,6 +17,8 @@ SCRUB_S = 60.0
 """A bundle that nothing has read for so long is checked anyway."""
 _SCRUB_SHARE = 0.02
 _HASH_BYTES = 16
+_TURN_BLOCKS = 512
+"""Of the bundles that the program may change, so many blocks are hashed in an average step."""
 
 
 class Source(Protocol):
@@ -38,10 +41,17 @@ class Source(Protocol):
 
 
 class Seals:
-    """A state whose own passes hash what they read and write reports that here, and is `fused`."""
+    """A state whose own passes hash what they read and write reports that here, and is `fused`.
 
-    def __init__(self, fused: bool = False) -> None:
-        self.fused = fused
+    `own` names the tensors that only the library writes, if they are not all. The program may
+    change any other, such as a frozen weight, and the plain values. Those are never taken for
+    damaged. They are sealed anew in turn, at the same steps everywhere, and are voted on.
+    """
+
+    def __init__(self, fused: bool = False, own: Collection[str] | None = None) -> None:
+        self.fused, self._own = fused, own
+        self._free: frozenset[int] = frozenset()
+        """The bundles that hold none of `own`."""
         self._lock = threading.RLock()
         self._source: Source | None = None
         self._roots: dict[int, bytes] = {}
@@ -130,7 +140,7 @@ class Seals:
 
         return put_back
 
-    def seal(self, touched: Collection[int] = ()) -> None:
+    def seal(self, touched: Collection[int] = (), step: int = 0) -> None:
         """After an `apply` that may have written these. After a load it seals every bundle.
 
         A `fused` state has checked only what it `wrote`, so the others keep their seals.
@@ -143,6 +153,11 @@ class Seals:
             if not self._roots:
                 touched = range(source.bundles())
                 hashes = {n: known for n in touched if n != COMMON and (known := source.known(n))}
+                if self._own is not None:
+                    self._free = frozenset(touched) - {source.home(name)[0] for name in self._own}
+            elif (due := self._due(step)) and not source.is_swapped():
+                found = source.scan(due)
+                hashes |= {} if source.is_swapped() else found
             hashes |= source.scan([n for n in sorted({COMMON, *touched}) if n not in hashes])
             for bundle, each in hashes.items():
                 self._roots[bundle], self._hashes[bundle] = source.root(each), each
@@ -158,7 +173,7 @@ class Seals:
             if not (self._source and self._roots):
                 return not self._unrepaired
             wanted = sorted(self._roots if bundles is None else {*bundles})
-            sealed = [bundle for bundle in wanted if bundle not in self._written]
+            sealed = [n for n in wanted if n not in self._written and n not in self._free]
             source, wary = self._source, bundles is None or wary
             found = {} if wary and source.is_swapped() else source.scan(sealed)
             for bundle, hashes in () if wary and source.is_swapped() else found.items():
@@ -166,22 +181,32 @@ class Seals:
             return self._broken.isdisjoint(wanted)
 
     def scrub(self) -> None:
-        """Checks the plain values, and at times the bundle that has gone unchecked for longest."""
+        """Checks the common bundle, and at times the one that has gone unchecked for longest."""
         with self._lock:
             if not ((source := self._source) and self._roots):
                 return
             self.verify([COMMON])
-            began, stalest = source.now(), min(self._checked_at, key=self._checked_at.__getitem__)
+            own = self._checked_at.keys() - self._free
+            began, stalest = source.now(), min(own, key=self._checked_at.__getitem__)
             if began >= max(self._scrub_at, self._checked_at[stalest] + SCRUB_S):
                 self.verify([stalest], wary=True)
                 self._scrub_at = began + (source.now() - began) / _SCRUB_SHARE
 
     def check_shard(self, bundle: int, block: int, hashes: bytes) -> bool:
         """Whether a donor's copy, which begins at that block of the bundle, is as it was sealed."""
-        sealed = self._hashes.get(bundle)  # No lock is needed, since nothing writes the bundle.
+        # No lock is needed, since nothing writes the bundle.
+        sealed = None if bundle in self._free else self._hashes.get(bundle)
         if sealed is not None and not sealed.startswith(hashes, _HASH_BYTES * block):
             self._broken.add(bundle)
         return bundle not in self._broken
+
+    def _due(self, step: int) -> list[int]:
+        """The program's bundles whose turn it is. That depends only on sizes and the step."""
+        free = sorted(self._free - {COMMON})
+        sizes = (len(self._hashes[bundle]) // _HASH_BYTES for bundle in free)
+        *starts, end = itertools.accumulate(sizes, initial=0)
+        turn = step % (end // _TURN_BLOCKS + 1)
+        return [n for n, start in zip(free, starts, strict=True) if start // _TURN_BLOCKS == turn]
 
     def _compare(self, source: Source, bundle: int, hashes: bytes) -> None:
         self._checked_at[bundle] = source.now()

@@ -17,10 +17,11 @@ Touches = Callable[[Any], Iterable[str] | str | None]
 class Parts:
     """An array that no part claims is common, and so is every plain value."""
 
-    def __init__(self, declared: Declaration) -> None:
+    def __init__(self, declared: Declaration, apart: Iterable[str] = ()) -> None:
         if not isinstance(declared, Mapping):
             raise ConfigError("`parts` maps each part's name to the paths of its arrays.")
-        self.names = tuple(declared)
+        self.names, self.apart = tuple(declared), frozenset(apart)
+        """Those that are `apart` share a bundle only with each other."""
         self._owners: dict[str, str] = {}
         for name, paths in declared.items():
             for path in [paths] if isinstance(paths, str) else paths:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import torch
 from torch.optim import Optimizer
@@ -37,14 +37,20 @@ class Division:
         self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
         self._separable: list[Separable] = []
         flat, places = state.survey()
-        declared = _gather(_leaders(state, objects, flat), _followers(state, objects), places)
-        # Workers agree on the names of these, but not on their sizes or on which are equal.
-        self._parts = Parts(
-            declared | ({buffers.NAME: [buffers.NAME]} if state.buffers.slots else {})
-        )
-        self._part_of = functools.cache(self._parts.of)
+        self._survey = _leaders(state, objects, flat), _followers(state, objects), places
+        self._divide()
         self._obstacle = obstacle or self._in_memory(flat, places) or self._in_optimizers(probe)
         self.review()
+
+    def _divide(self, apart: Collection[str] = ()) -> None:
+        """The tensors that are `apart` share no part, and no bundle, with any other."""
+        leaders, followers, places = self._survey
+        own = _gather([each for each in leaders if each.name in apart], followers, places)
+        declared = _gather([each for each in leaders if each.name not in apart], followers, places)
+        # Workers agree on the names of these, but not on their sizes or on which are equal.
+        declared |= {buffers.NAME: [buffers.NAME]} if self._state.buffers.slots else {}
+        self._parts = Parts(own | declared, apart=own)
+        self._part_of = functools.cache(self._parts.of)
 
     def review(self) -> None:
         """Comes before each life of a worker, since the program may have changed its objects."""
@@ -55,8 +61,10 @@ class Division:
                 reason = f"{_titled(name, optimizer)} {hook}, which may touch any parameter"
         self._state.parts, self._state.unparted = None if reason else self._parts, reason
 
-    def declare(self, writes: Callable[[Update], Iterable[str]]) -> None:
-        """`writes` names the tensors that an update changes. Nothing else ever changes any."""
+    def declare(self, writes: Callable[[Update], Iterable[str]], own: Collection[str] = ()) -> None:
+        """`writes` names the tensors that an update changes. No program can reach those `own`."""
+        self._divide({*own})
+        self.review()
 
         def touches(update: Update) -> set[str]:
             parts = map(self._part_of, writes(update))

@@ -153,7 +153,9 @@ def _bundled(tensors: tuple[Tensor, ...], parts: Parts) -> list[Bundle]:
         sizes[owner] += tensor.nbytes
     # A part with no bytes has nothing to wait for.
     groups = [[name for name in parts.names if not sizes[name]]]
-    groups += _packed(filter(sizes.get, parts.names), sizes, shard_bytes(sum(sizes.values())))
+    for apart in (True, False):
+        names = (name for name in parts.names if sizes[name] and (name in parts.apart) == apart)
+        groups += _packed(names, sizes, shard_bytes(sum(sizes.values())))
     places: list[list[int]] = [[] for _ in groups]
     homes = {name: own for group, own in zip(groups, places, strict=True) for name in group}
     for place, owner in enumerate(owners):

@@ -46,7 +46,7 @@ class Sealing:
         if not self._bundles.look(step):
             self.seals.clear()
         touched, self._touched = self._touched, set()
-        self.seals.seal(touched)
+        self.seals.seal(touched, step)
         return self._sealed()
 
     def inspect(self) -> Sealed:

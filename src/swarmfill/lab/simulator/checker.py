@@ -201,7 +201,8 @@ class Checker:
             return
         # One that has found its own state changed may stop, if nobody could repair it.
         rescuers = (each for each in self.truth.copies(run) if self.truth.can_speak(run.view, each))
-        if not (worker.corrupt and worker.flips) or any(rescuers):
+        certain = self._world.job.guarded or worker.life.rank is None  # Else a program may do it.
+        if not (worker.corrupt and worker.flips and certain) or any(rescuers):
             raise Violation(f"{worker.name} is sound, and was stopped: {error}")
         self.truth.excuse(f"{worker.name} stops", run, run.view, None, self.truth.can_speak)
 

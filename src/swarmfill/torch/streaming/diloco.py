@@ -145,7 +145,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             probe=False,
         )
         self.division = Division(self.state, {}, probe=False)
-        self.division.declare(self._synced.touches)
+        self.division.declare(self._synced.touches, self._synced.names)
         self.state.seals = self._synced.seals
         self.seeded = SeededGuard(weights)
         self._group_is_idle = self._fell_short = False
