@@ -208,7 +208,7 @@ def last_right_copy_is_a_dropped_members():
 
 
 def juror_is_outvoted_in_its_absence_and_left_alone():
-    world = group("aaa")
+    world = group("aaa", **unsealed())
     (spare,) = standbys(world, 1)
     next_step(world)
     flip(world, "w0")
