@@ -55,7 +55,8 @@ So less code went than was planned, and the seals are new. The files that decide
 The rule first ran against the unchanged judge, for 1,624 fresh seeds. One failed: the last copy of a stopped run withheld its damaged state, and the simulated operator
 went on trying to recover from it. The judge was then made stricter, and excuses no flip that its holder could have found.
 
-SEEDS
+Of 3,000 further seeds, 194 had an excuse, or 6.5%, against 1,880 of 25,000 at 3bb0b7c, or 7.5%. In 111 no right copy was alive, which is mostly a lone worker. In 64 only one worker had computed
+the right state, in 14 no right copy's `apply` had matched, and in 9 the second could not be heard. Of 1,500 seeds in which every state with parts was guarded, 50 had one.
 
 A small state is hashed three times in a step, where it was hashed once, so it is sealed only if one hash takes 1% of a step. Among three workers on four busy cores, the median `commit` in three alternating runs took:
 
