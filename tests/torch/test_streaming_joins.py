@@ -10,6 +10,7 @@ from torch import nn
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.transfer.store import HostStore
+from swarmfill.worker import backup
 from tests.torch.test_streaming import Run, Trainer, assert_equal_states, counts
 
 PARTS = 6
@@ -73,7 +74,7 @@ def test_nor_does_the_joiners_first_offer(configs, hashed):
 
 
 def flip(trainer):
-    trainer.part(3).view(torch.int16)[1, 70_000] ^= 1
+    trainer.part(3).view(torch.int16)[1, 70_000] ^= 0x2000  # A low bit may be rounded away.
 
 
 def test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner(configs):
@@ -92,3 +93,19 @@ def test_nor_a_checkpoint(configs, tmp_path):
         checkpoint.pull(dataclasses.replace(configs[2], neighbors=neighbors), tmp_path / "file")
         swarmfill.restore(restored.replica.state, tmp_path / "file")
         assert_equal_states(second, restored)
+
+
+def test_a_repair_fetches_the_flipped_part_and_sets_no_copy_aside(configs, monkeypatch):
+    monkeypatch.setattr(backup, "_Copy", None)
+    founder, damaged = Wide(), Wide(1)
+    with Run() as run:
+        run.start(founder, founder.replica.found(configs[0]))
+        worker = run.join(damaged, configs[1])
+        damaged.until(worker, counts("w1"))
+        with damaged.replica._synced.lock:
+            flip(damaged)
+        damaged.until(worker, lambda commit: commit.reloaded)
+        pulled = damaged.replica._core._engine._account.pulled
+        assert 0 < sum(pulled.bytes_by_source.values()) <= damaged.part(3).nbytes + 4
+        run.start(damaged, worker)
+    assert_equal_states(founder, damaged)
