@@ -78,8 +78,8 @@ never raise the median. A sync that holds only clipped offers is not applied, si
 
 ### What an independent test changed
 
-A held worker that was left alone became its own median, and [ruined the model at once](bugs/held-worker-is-released-when-alone.md). Now the last round's sizes stand in when
-every voter is held. The price is that the sound one of a pair whose other had far too low a rate stays held when that one leaves. That stalls the run and says so, which can be undone.
+A held worker that was left alone became its own median, and [ruined the model at once](bugs/held-worker-is-released-when-alone.md). Two of five did so when two sound ones left. Now the last round's sizes stand in for
+all that have left since a worker was held. They vote only on the held: after a large group has shrunk they would otherwise hold back every sound worker whose rate jumps. The price is that the sound one of a pair whose other had far too low a rate stays held when that one leaves. That stalls the run and says so, which can be undone.
 
 Resetting the inner optimizer at every outsized offer [kept a fresh Adagrad fresh for ever](bugs/fresh-optimizer-is-held-for-good.md). Resetting it only once would leave a second flip
 in its state, so it is reset at the first, second, fourth and so on.

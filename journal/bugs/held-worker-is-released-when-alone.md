@@ -9,6 +9,6 @@ A recovery also begins with one worker alone.
 
 **Cause.** The median was then the wild worker's own offer, so it was in line.
 
-**Fix.** If every voter is held, [the last round's sizes stand in](../wrong-rates.md#what-an-independent-test-changed), and the run counts as stalled. A lone held worker that was never trusted does not vouch for its own batches.
+**Fix.** [The last round's sizes stand in](../wrong-rates.md#what-an-independent-test-changed) for those that have left. If only held workers train, the run counts as stalled. A lone held worker that was never trusted does not vouch for its own batches.
 
 **Test.** `tests/torch/test_rates.py::test_a_held_worker_stays_held_when_it_is_left_alone`.

@@ -81,6 +81,20 @@ def test_nor_once_the_others_have_gone_even_with_its_own_held_batches():
     assert group.sync(c=1.0) == {"c"}
 
 
+def test_two_wild_workers_of_five_gain_no_majority_when_sound_ones_leave():
+    group = Group("abcde").settle("abcde")
+    group.sync(a=1.0, b=1.0, c=1.0, d=100.0, e=100.0)
+    group.histories = {name: group.histories[name] for name in "cde"}
+    assert all(group.sync(c=1.0, d=100.0, e=100.0) == {"c"} for _ in range(20))
+
+
+def test_those_that_have_left_have_no_say_on_a_worker_that_is_not_held():
+    group = Group("abcdefg").settle("abcdefg")
+    group.sync(**dict.fromkeys("abcdef", 1.0), g=1e4)
+    group.histories = {name: group.histories[name] for name in "abg"}
+    assert all(group.sync(a=100.0, b=100.0, g=1e6) == {"a", "b"} for _ in range(20))
+
+
 def test_nor_by_growing_a_step_at_a_time():
     group = Group("abc").settle("ab")
     assert not [group.sync(c=(7.0 * steps, steps)) for steps in range(1, 11)][-1]

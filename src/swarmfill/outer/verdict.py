@@ -72,6 +72,8 @@ class Standing(NamedTuple):
     """The size to which it clips its offers. If it is held and has none, it sends only sizes."""
     clips: int = 0
     """Its clipped offers in a row, up to a round's."""
+    crowd: int = 0
+    """If it is held, the most trainers that the group has had since."""
 
 
 class Memory(NamedTuple):
@@ -167,18 +169,20 @@ def judge(
     voters |= dict.fromkeys(absent, Claim())
     if _lacks_voters(memory, voters):
         return Verdict(memory, put_off=True)
-    if memory.held.issuperset(voters):
-        voters = {"": Claim()}  # The last round's sizes stand in, or they would clear themselves.
-    usual, lone = _usual(memory, voters), len(claims) + len(absent) == 1
-    strict = _in_proportion([claim.offer or memory.medians[part] for claim in voters.values()])
-    stand_in = max(memory.medians)
-    largest = _in_proportion([c.largest if c.largest.size else stand_in for c in voters.values()])
+    crowd = max([len(voters), *(each.crowd for each in memory.standings.values() if each.held)])
+    # Those that have left still vote on the held, whom their going would make a majority.
+    gone = {f" {at}": Claim() for at in range(crowd - len(voters))}
+    for_others = _medians(memory, part, voters)
+    for_held = _medians(memory, part, voters | gone) if gone else for_others
+    lone = len(claims) + len(absent) == 1
     parts, standings = len(memory.medians), dict(memory.standings)
     has_trusted = any(map(memory.trusts, standings))
     held, named, vouched, cleared, sound = {}, {}, set(), [], []
     clipped, spoilers = set(), set[str]()
     for name, (size, steps) in offers.items():
         claim, before = claims[name], standings.get(name, Standing(life=claims[name].life))
+        usual, strict, largest = for_held if before.held else for_others
+        before = before._replace(crowd=crowd if before.held else len(voters))
         outsized = size > FACTOR * usual(0) and size > FACTOR * usual(steps)
         in_line = not outsized and (memory.trusts(name) or size <= FACTOR * strict(steps))
         may_vouch = before.proven or not (lone and before.held)
@@ -255,6 +259,18 @@ def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
     known = sum(claim.largest.size > 0 for claim in voters.values())
     coming = sum(claim.coming and not claim.largest.size for claim in voters.values())
     return 0 < known <= coming
+
+
+def _medians(
+    memory: Memory, part: int, voters: Mapping[str, Claim]
+) -> tuple[Callable[[int], float], ...]:
+    """With every allowance, then with none for this part, and with none for the largest part."""
+    stand_in, claims = max(memory.medians), voters.values()
+    return (
+        _usual(memory, voters),
+        _in_proportion([claim.offer or memory.medians[part] for claim in claims]),
+        _in_proportion([claim.largest if claim.largest.size else stand_in for claim in claims]),
+    )
 
 
 def _usual(memory: Memory, voters: Mapping[str, Claim]) -> Callable[[int], float]:
