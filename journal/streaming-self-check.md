@@ -9,11 +9,13 @@ Each part now has a seal: the hashes of its blocks, from the pass that wrote it.
 | --- | --- | --- |
 | the offer | The blocks of the weights, in its own pass. It does not read the momentum. | 3 ms |
 | the step | All blocks before and after, in its own pass | 8 ms |
-| a copy into the model: after a missed sync, a lost lease, or training that was not finite | The whole part, after the copy | 12 ms |
+| a copy into the model: after a load, a missed sync, a lost lease, or training that was not finite | The whole part, before the next offer is staged | 12 ms |
 | `synced()` | The same | 12 ms |
 | either pass on a GPU, or for parts so small that they share a bundle | The whole bundle, in passes of its own | not measured |
 
-A check that comes after the copy is enough, since a bit does not flip back. The copy after a load is not checked again, because the load has just verified it.
+A check that comes after the copy is enough, since a bit does not flip back. The copy after a load was at first not checked, because the load had
+just verified it. That was [a wrong guess](bugs/flip-during-a-load-reaches-an-offer.md): a part is verified as it lands, which may be a whole join earlier.
+The check waits for the first commit, so that `join` takes no longer.
 
 **While any part is damaged, no part is offered.** The model may have been given the bad value, and then every gradient is wrong.
 

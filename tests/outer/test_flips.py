@@ -31,6 +31,8 @@ from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell, told
 from tests.torch.test_streaming import wait_for
 
+SPREAD_OUT = {"inner_steps": 3 * PARTS, "parts": PARTS}
+"""The model takes a few steps between two syncs."""
 rows = pytest.mark.parametrize("row", [WEIGHTS, MOMENTUM], ids=["weights", "momentum"])
 sizes = pytest.mark.parametrize("length", [LARGE, SMALL], ids=["large", "small"])
 
@@ -342,3 +344,62 @@ def training_on_the_damage(config):
 
 def test_no_other_part_is_offered_from_a_model_that_was_given_it(lab):  # noqa: F811
     lab.run(1, training_on_the_damage, lab.config("a"))
+
+
+def flips_before_the_model_is_loaded(trainer):
+    """The load has verified the part by then, and the other three will be offered first."""
+    replica, take_load = trainer.replica, trainer.replica._take_load
+
+    def flipping():
+        replica._take_load = take_load
+        trainer.flip(WEIGHTS, PARTS - 1)
+        take_load()
+
+    replica._take_load = flipping
+
+
+def loading_the_damage(config, when):
+    trainer = Trainer(Model(LARGE), **SPREAD_OUT)
+    if when == "join":
+        flips_before_the_model_is_loaded(trainer)
+    with trainer.watch(trainer.replica.join(config)) as worker:
+        if when == "repair":
+            trainer.run(worker, 2 * PARTS)
+            flips_before_the_model_is_loaded(trainer)
+            trainer.flip_soon(MOMENTUM)
+        trainer.until(worker, lambda _: trainer.reloads == (2 if when == "repair" else 1))
+        name_the_end(worker)
+        finish(trainer, worker)
+    return digest(trainer)
+
+
+def spread_out_bystander(config):
+    trainer, worker = entered(config, LARGE, 2, **SPREAD_OUT)
+    with worker:
+        finish(trainer, worker)
+    return digest(trainer)
+
+
+@pytest.mark.parametrize("when", ["join", "repair"])
+def test_nor_from_a_model_that_was_given_it_after_a_load(lab, when):  # noqa: F811
+    other = lab.start(1, spread_out_bystander, lab.config("a"))
+    assert lab.run(1, loading_the_damage, lab.config("b", "a"), when) == lab.results(other)
+
+
+def saving_beside_a_copy(config, row):
+    trainer, worker = entered(config, LARGE, 2)
+    with worker:
+        trainer.run(worker, 2 * PARTS)
+        assert trainer.flip_soon(row, PARTS - 1).wait(PATIENCE_S)
+        saved = safetensors.torch.load_file(worker.save("saved"))
+        assert len(saved) == PARTS
+        assert_sound(saved.values())
+        name_the_end(worker)
+        finish(trainer, worker)
+    return digest(trainer)
+
+
+@rows
+def test_a_save_that_finds_it_waits_for_the_repair(lab, row):  # noqa: F811
+    other = lab.start(1, bystander, lab.config("a"), LARGE, 2)
+    assert lab.run(1, saving_beside_a_copy, lab.config("b", "a"), row) == lab.results(other)

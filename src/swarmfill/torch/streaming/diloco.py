@@ -8,7 +8,8 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -16,7 +17,7 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from swarmfill.config import Config, require_whole
-from swarmfill.errors import ConfigError, NotReproducible, WorkerClosed
+from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.net import forks
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
@@ -154,6 +155,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._waited_s = self._round_began = 0.0
         self._work = [Work()] * schedule.parts
         self._spares: list[torch.Tensor] = []
+        self._copied: set[int] = set()
+        """The parts that have been copied into the model, and not checked since."""
         self._late: dict[int, torch.Tensor | None] = {}
         """The shifts of the syncs that landed after the last commit of a worker that has left."""
         accept_plain_names(model)
@@ -171,6 +174,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._averaged.found()
         self._synced.carry_buffers(self._averaged.size)
         self._restart()
+        self._copied.clear()  # They have yet to be sealed.
         return super()._found(config, size, step)
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
@@ -185,6 +189,16 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._synced.outer |= saved | self._named
         self._synced.seals.bind(None)
         self._fell_short = False
+
+    def save(self, core: api.Worker, path: Path | str) -> Path:
+        """A member waits for the repair of any part that it finds damaged."""
+        while True:
+            try:
+                return super().save(core, path)
+            except SwarmfillError:
+                syncer = self._delegate
+                if not (syncer and self._synced.seals.damaged and syncer.await_sound()):
+                    raise
 
     def update_bytes(self) -> int:
         return self._synced.update_bytes
@@ -343,6 +357,8 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         self._waited_s, self._round_began = 0.0, now
 
     def _stage(self, syncer: Syncer) -> None:
+        while self._copied:  # Damage that the model was given would spoil its offer for any part.
+            self._synced.check(self._copied.pop())
         for sync in syncer.wanted(self._step, self._syncs):
             part = self._schedule.part(sync)
             if (work := self._work[part]).steps:
@@ -388,12 +404,6 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
     def _start_again(self, syncer: Syncer) -> None:
         syncer.cancel()
         self._restart()
-        self._check_copied(range(self._schedule.parts))
-
-    def _check_copied(self, parts: Iterable[int]) -> None:
-        """Damage that the model has just been given would spoil its offers for every part."""
-        for part in parts:
-            self._synced.check(part)
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
         for part, shift in shifts.items():
@@ -402,9 +412,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             else:
                 self._live.add(part, shift)
                 self._spares = [*self._spares, shift][-_SPARE_COPIES:]
-        for part in (missed := list(self._synced.missed)):
+        for part in list(self._synced.missed):
             self._live.add(part, self._synced.take_missed(part))
-        self._check_copied({*missed, *(part for part, shift in shifts.items() if shift is None)})
+            self._copied.add(part)
 
     def _catch_up(self) -> None:
         self._synced.meet()
@@ -452,6 +462,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         else:
             self._live.write(part, synced.weights(part))
         self._work[part] = Work()
+        self._copied.add(part)
         return spare
 
 
