@@ -86,3 +86,6 @@ and the sampler's changes, so the gain of versions by themselves was not measure
 | transfer, s | 1.39 to 1.73 | 1.37 to 1.45 |
 | from the last byte to the end of the check, s | 0.03 to 0.04 | 0.01 |
 | training lost by the donor, s | 0.07 to 0.15 | 0.01 to 0.03 |
+
+A plain join of 300 MB from two donors was timed in the same way, in five runs of seven joins each. The runs' medians were 447 to 604 ms with parts, against 462 to 558 at 3bb0b7c, and 474 to 620 ms
+without, against 411 to 583. That is too noisy to show that nothing was lost. A first comparison had shown a steady loss of 100 ms, which shrank once the newer tree's stale bytecode was rebuilt: the sidecar starts during the join.
