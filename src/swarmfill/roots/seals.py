@@ -180,6 +180,12 @@ class Seals:
                 self._compare(source, bundle, hashes)
             return self._broken.isdisjoint(wanted)
 
+    def attested_roots(self) -> dict[int, bytes]:
+        """The roots, if the program's bundles still have them. `verify` reads only the others."""
+        with self._lock:
+            found = self._source.scan(sorted(self._free)) if self._source and self._roots else {}
+            return self.roots if all(self._hashes[n] == each for n, each in found.items()) else {}
+
     def scrub(self) -> None:
         """Checks the common bundle, and at times the one that has gone unchecked for longest."""
         with self._lock:

@@ -40,6 +40,7 @@ class Guard(Protocol):
     @property
     def broken(self) -> frozenset[int]: ...
     def verify(self, bundles: Iterable[int] | None = None) -> bool: ...
+    def attested_roots(self) -> dict[int, bytes]: ...
     def check_shard(self, bundle: int, block: int, hashes: bytes) -> bool: ...
 
 
@@ -258,7 +259,8 @@ class Reader:
     def _attest(self) -> bytes:
         """The root of the seals, if the state has any, once all of it has been checked."""
         self._require_sound(None)
-        roots = self._guard.roots if self._guard and not is_swapped(self.capture) else None
+        guard = self._guard
+        roots = guard.attested_roots() if guard and not is_swapped(self.capture) else None
         return root_of_parts(roots) if roots else b""
 
     def _require_sealed(self, copy: ipc.Copy, span: Range, hashes: bytes) -> None:

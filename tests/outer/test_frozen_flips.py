@@ -1,0 +1,54 @@
+"""A bit flips in a streaming worker's frozen weights, which its program may change too."""
+
+import contextlib
+from pathlib import Path
+
+import safetensors.torch
+import torch
+
+from swarmfill import SwarmfillError, checkpoint
+from tests.outer.flipping import LARGE, PARTS, Model, Trainer
+from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
+from tests.torch.nodes import hear, tell
+from tests.torch.test_streaming import wait_for
+
+
+def holding_a_step(config, flips):
+    """The group stays at one step, whose roots are logged, until the checkpoint has been taken."""
+    model = Model(LARGE)
+    model.frozen = torch.nn.Parameter(torch.ones(LARGE), requires_grad=False)
+    replica = (trainer := Trainer(model)).replica
+    worker = replica.join(config) if config.neighbors else replica.found(config, size=2)
+    core, commit = worker.core, worker.core.commit
+
+    def held(*arguments, **options):
+        if core.step == PARTS:
+            core.commit = commit
+            wait_for(lambda: core.poll() or core._engine.life.table.step == PARTS)
+            model.frozen.data[7] += flips
+            tell(f"held {flips}")
+            hear("taken")
+        return commit(*arguments, **options)
+
+    core.commit = held
+    with contextlib.suppress(SwarmfillError), worker:
+        trainer.until(worker, lambda _: Path("taken").exists())
+
+
+def pulling(config):
+    """Several times, since either worker may be the first to answer."""
+    hear("held True", "held False")
+    try:
+        for path in map(Path, "vwxyz"):
+            pulled, _ = checkpoint.pull(config, path)
+            assert (safetensors.torch.load_file(path)["model.frozen"] == 1).all()
+            assert len(pulled.witnesses) == 2
+    finally:
+        tell("taken")
+
+
+def test_the_log_confirms_no_checkpoint_that_has_it(lab):  # noqa: F811
+    flipped = lab.start(1, holding_a_step, lab.config("a"), True)
+    sound = lab.start(1, holding_a_step, lab.config("b", "a"), False)
+    lab.run(1, pulling, lab.config("c", "a"))
+    lab.results(flipped), lab.results(sound)
