@@ -15,9 +15,11 @@ waited for its storage could not act on a notice of preemption.
 
 - The trainer's thread writes, at the end of `commit`. If the sync thread did, the trainer could reach the fatal batch before the file was whole,
   and the last worker to finish a run would write a file only to delete it.
-- A worker writes only if it has seen a member go without a farewell, or a recovery. So a lone founder, and the last of a group that ends in order, write nothing.
+- With no suspect ahead, a worker writes only if it has seen a member go without a farewell, or a recovery. So a lone founder, and the last of a group that ends in order, write nothing.
   A worker does not know of standbys, and writes although one may exist. That costs only the write.
-- The file is written once for each time that the worker is left alone. Writing it again and again would be a checkpoint schedule, which is the program's or `pull`'s job.
+- The file is written when the worker is left alone, and again before each row of batches that have cost another worker. Writing it more often would be a checkpoint schedule, which is the program's or `pull`'s job.
+  At first it was written only once. But a suspect waits for the end of its epoch, so in one test the file was of step 2 and the death came at step 98. A worker that had restored, or had joined after the
+  death, tried the suspect with no file at all. Both were found by an independent test, by a model.
 - The disk must have room for two copies, so that the file cannot make the program's own checkpoint fail.
 - After a notice a thread watches the wait, and not the loader's loop, since one read can block for minutes. It watches only the wait for
   data. During a long step the write would hold up the sync thread, and with it a healthy group.

@@ -6,6 +6,8 @@ import pytest
 import torch
 
 import swarmfill
+from swarmfill.worker import spans
+from swarmfill.worker.spans import Span
 from tests.torch.nodes import KILLED, SCHEMES, Job, die, tell
 from tests.worker.test_rescue import rescue_files
 
@@ -47,3 +49,30 @@ def test_the_file_is_whole_before_the_last_workers_first_batch_alone(lab, scheme
     assert KILLED in lab.ends(first)
     [path] = rescue_files(lab.folder)
     assert lab.run(1, restored, scheme, path) == [True]
+
+
+def founder_with_a_suspect(config, scheme, folder):
+    """It goes on alone from a run in which the first batch has ended a worker, and then does so."""
+    os.environ["TMPDIR"] = str(folder)
+    job, first = Job(scheme, "plain", length=800), Span(0, 8).noting(lost=1, strikes=1)
+    job.sampler.state.update(next=8, open=0, quarantine=[spans.to_text(first)])
+    fatal = job.sampler.order.samples(first)[0]
+    with job.replica.found(config) as worker:
+        for batch in worker.batches(torch.arange(800)):
+            if fatal in batch:
+                die()
+            job.step(worker, batch)
+
+
+def batches_left(scheme, path):
+    job = Job(scheme, "plain", length=800)
+    swarmfill.restore(job.replica.state, path)
+    return (800 - job.sampler.state["next"]) // 8 + spans.total(job.sampler.returned())
+
+
+@pytest.mark.parametrize("scheme", SCHEMES)
+def test_a_worker_that_has_seen_no_death_writes_one_just_before_a_suspect(lab, scheme):
+    ranks = lab.start(1, founder_with_a_suspect, lab.config("a"), scheme, lab.folder)
+    assert lab.ends(ranks) == [KILLED]
+    [path] = rescue_files(lab.folder)
+    assert lab.run(1, batches_left, scheme, path)[0] <= 12

@@ -3,13 +3,16 @@
 import contextlib
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import Sampler
 from swarmfill.net.authority import throwaway_run
 from swarmfill.worker import backup, headroom, rescue
+from tests.ports import free_address
 
 
 def rescue_files(folder):
@@ -104,3 +107,36 @@ def test_a_full_disk_costs_one_warning_and_no_step(run, monkeypatch, caplog):
     assert all(run.worker.commit([1.0]).used for _ in range(3))
     assert caplog.text.count("no rescue file could be written") == 1
     assert not list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*"))
+
+
+def test_what_the_survivor_has_trained_alone_is_saved_before_it_tries_the_others_batch(run):
+    def build():
+        state = {"seen": np.zeros(400, np.int32), "data": (sampler := Sampler(400, 4)).state}
+
+        def apply(update):
+            for rank in update.ranks:
+                state["seen"][sampler.batch(rank, update.size)] += 1
+            sampler.advance(update)
+
+        return state, apply, sampler
+
+    def die_on_a_batch():
+        state, apply, sampler = build()
+        with swarmfill.join(state, apply, run.config("c", address)) as visitor:
+            while not visitor.commit([1.0]).used:
+                pass
+            return sampler.batch(visitor.rank, visitor.size)
+
+    state, apply, sampler = build()
+    config = replace(run.config("b"), listen=(address := free_address()))
+    with ThreadPoolExecutor() as pool:
+        visited = pool.submit(die_on_a_batch)
+        worker = swarmfill.found(state, apply, config, size=2)
+        while not visited.done() or worker.size > 1:
+            worker.commit([1.0])
+    with worker:
+        while sampler.batch(0, 1) != visited.result():
+            assert worker.commit([1.0]).step < 200
+        [path] = rescue_files(run.folder)
+        assert swarmfill.restore(rescued := build()[0], path) == worker.step
+    assert rescued["seen"].sum() == 396

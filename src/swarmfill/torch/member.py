@@ -220,6 +220,7 @@ class Worker:
         self._training, self.core = training, core
         handled.note_beginning()
         core._reviews_rescue = False
+        core._engine.rescue.samplers = lambda: filter(None, [training.sampler])
         self._closed = False
         self._commits = 0
         self._seen = Seen()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import logging
 import numbers
 import time
@@ -102,6 +103,10 @@ class Worker(_Peer):
     _reviews_rescue = True
     """False under an adapter, which does that on its trainer's thread."""
 
+    def __init__(self, engine: Engine, state: Any) -> None:
+        super().__init__(engine, state)
+        engine.rescue.samplers = functools.cache(functools.partial(_samplers_in, state))
+
     @property
     def ranked(self) -> bool:
         """False from a join until the first `commit`, whose gradient is therefore dropped."""
@@ -164,9 +169,7 @@ class Worker(_Peer):
         if the state has a `Sampler` and none has been asked for a batch since.
         """
         if result := self._poll():
-            owners = restoring.owners_in(self._state)
-            samplers = (each for each in owners if isinstance(each, Sampler))
-            self._polled = [(each, each.reads) for each in samplers if each.reads]
+            self._polled = [(each, each.reads) for each in _samplers_in(self._state) if each.reads]
             self._review_rescue()
         return result
 
@@ -388,6 +391,10 @@ def _start(engine: Engine, on_start: OnStart | None) -> Engine:
             on_start(engine.sidecar.interrupt)
         stack.pop_all()
     return engine
+
+
+def _samplers_in(state: Any) -> list[Sampler]:
+    return [each for each in restoring.owners_in(state) if isinstance(each, Sampler)]
 
 
 def _announced(state: State, apply: Apply) -> Apply:

@@ -11,13 +11,14 @@ import math
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 from swarmfill import shortage
 from swarmfill.errors import SwarmfillError
 from swarmfill.group import events
 from swarmfill.worker import backup, notice
+from swarmfill.worker.sampler import Sampler
 from swarmfill.worker.saver import Saver
 
 log = logging.getLogger(__name__)
@@ -63,6 +64,10 @@ class Rescue:
         """By the reason for which each was written."""
         self._run: bytes | None = None
         self._has_seen_death = self._closed = False
+        self.samplers: Callable[[], Iterable[Sampler]] = tuple
+        """Gives those that deal this worker's batches."""
+        self._covers_suspects = False
+        """The file was written for the coming batch, or for the first in its row of suspects."""
         self._retry_at = -math.inf
         self._ended_well: bool | None = None
         self._waiting_since: float | None = None
@@ -81,19 +86,26 @@ class Rescue:
         # A run is recovered because members were lost, though no step records that.
         self._has_seen_death |= self._run not in (None, standing.run)
         self._run = standing.run
-        if _ALONE in self._files:
-            return standing.members > 1
-        alone = standing.member and standing.members == 1
-        return alone and self._has_seen_death and time.monotonic() >= self._retry_at
+        if not (standing.member and standing.members == 1):
+            self._covers_suspects = False
+            return _ALONE in self._files and standing.members > 1
+        # A suspect waits for the end of its epoch, by when the first file may be days old.
+        faces_suspect = self._faces_suspect()
+        self._covers_suspects &= faces_suspect
+        is_stale = faces_suspect and not self._covers_suspects
+        is_missing = self._has_seen_death and _ALONE not in self._files
+        return (is_stale or is_missing) and time.monotonic() >= self._retry_at
 
     def review(self) -> None:
         """Comes before the program gets its next batch, which may be the one that ends it."""
         with self._lock:
             if self._closed or not self.is_due:
                 return
-            if _ALONE in self._files:
+            if (standing := self._standing()) and standing.members > 1:
                 self._delete(_ALONE)
-            elif not self._write(_ALONE):
+            elif self._write(_ALONE):
+                self._covers_suspects = self._faces_suspect()
+            else:
                 self._retry_at = time.monotonic() + _RETRY_S
 
     @contextlib.contextmanager
@@ -118,12 +130,15 @@ class Rescue:
 
     def close(self) -> None:
         with self._lock:
-            self._closed = True
+            self._closed, self.samplers = True, tuple
             for reason, path in list(self._files.items()):
                 if self._ended_well:
                     self._delete(reason)
                 else:
                     log.warning("This worker's rescue file stays: %s.", path)
+
+    def _faces_suspect(self) -> bool:
+        return any(each.faces_suspect() for each in self.samplers())
 
     def _write(self, reason: str) -> bool:
         if path := write(self._saver, reason):

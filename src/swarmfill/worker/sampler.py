@@ -193,6 +193,14 @@ class Sampler:
         state = self.state.copy()  # Another thread may be advancing it.
         return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
 
+    def faces_suspect(self) -> bool:
+        """Whether the only worker's coming batch has cost another worker."""
+        if self.lease:
+            coming = list(filter(None, [self.lease.batch(self.in_hand)]))
+        else:
+            coming = self._deal(self.open_pool(), 1) if self.state["quarantine"] else []
+        return any(span.record.lost for span in coming)
+
     def returned(self) -> list[Span]:
         """The batches that were handed out and are back, but for those that are owed."""
         found = map(spans.from_text, (*self.state["returned"], *self.state["quarantine"]))
