@@ -15,6 +15,8 @@ import swarmfill
 from swarmfill import Sampler, checkpoint
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.local import checksum
+from swarmfill.torch.streaming.rule import Rule
+from swarmfill.torch.streaming.synced import Synced
 from swarmfill.worker.lending import Lender
 from tests.torch.support import replicated, together
 from tests.torch.test_bad_data import LENGTH, Samples
@@ -478,3 +480,16 @@ def evaluates_and_founds_again(config, scheme):
 @pytest.mark.parametrize("scheme", [DiLoCo, StreamingDiLoCo])
 def test_ranks_that_evaluate_before_a_second_found_repeat_no_sample(lab, scheme):
     assert lab.run(2, evaluates_and_founds_again, lab.config("a"), scheme) == [[-1]] * 2
+
+
+@pytest.mark.parametrize("precision", [torch.bfloat16, torch.float32])
+def test_catching_up_with_a_missed_sync_widens_no_whole_part(precision):
+    """That took longer than a sync, so a joiner missed syncs as fast as it caught up."""
+    synced, dice = Synced([1_000_003], precision, Rule(4, 1.0, 0)), torch.manual_seed(0)
+    now, before = (torch.randn(1_000_003, generator=dice).to(precision) for _ in range(2))
+    synced.weights(0).copy_(now)
+    synced.missed[0] = before
+    with torch.profiler.profile(profile_memory=True) as profile:
+        moved = synced.take_missed(0)
+    assert torch.equal(moved, now.float() - before.float()) and not synced.missed
+    assert max(each.cpu_memory_usage for each in profile.events()) < 1 << 20

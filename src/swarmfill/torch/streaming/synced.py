@@ -23,6 +23,8 @@ from swarmfill.torch.quantizer import scales
 from swarmfill.torch.streaming import rule
 from swarmfill.torch.streaming.rule import Rule
 
+_PIECE_VALUES = 1 << 17
+
 
 @dataclass
 class Offer:
@@ -70,8 +72,11 @@ class Synced(OuterState):
         return self.tensors[self.names[part]][0]
 
     def _on_host(self, part: int, dtype: torch.dtype | None = None) -> torch.Tensor:
-        """A copy of the part's weights."""
-        return shortage.patiently(lambda: self.weights(part).to("cpu", dtype, copy=True))
+        """A copy of the part's weights, in huge pages, which take far less time to map."""
+        weights = self.weights(part)
+        return shortage.patiently(
+            lambda: memory.zeros(weights.shape, dtype or weights.dtype).copy_(weights)
+        )
 
     # The training thread.
 
@@ -107,10 +112,17 @@ class Synced(OuterState):
         return all(map(self.check, parts))
 
     def take_missed(self, part: int) -> torch.Tensor:
-        """How far the syncs that this worker missed have moved a part."""
+        """How far the syncs that this worker missed have moved a part.
+
+        A trainer misses more of them meanwhile, so this must take far less time than a sync does.
+        PyTorch would widen a whole operand into memory that it has yet to map, so it gets pieces.
+        """
         with self.lock:
             self.meet()
-            return self._on_host(part, torch.float32).sub_(self.missed.pop(part))
+            moved, before = self._on_host(part, torch.float32), self.missed.pop(part)
+            for new, old in zip(*(t.split(_PIECE_VALUES) for t in (moved, before)), strict=True):
+                new.sub_(old)
+            return moved
 
     def take_weights(self, part: int, spare: torch.Tensor | None) -> torch.Tensor:
         """A copy for the live weights to start again from. It holds every sync that was missed.
