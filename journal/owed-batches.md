@@ -31,3 +31,9 @@ The costs are means of 20 runs of three to eight workers that were replaced, on 
 
 The wrong guess was that a plain fixed count would do once sparing lost nothing. It does not, because the verdict itself cannot be undone. The count costs a few more workers than the odds where
 preemptions are very frequent and each worker holds one batch, and there workers are replaced all the time anyway. It needs no count of dealt batches.
+
+## No owed batch of one
+
+The samples that are moved out of a later epoch's batches gather one by one, so a worker that joined at the wrong moment got a batch of one. BatchNorm refuses that, which ended the newcomer and made
+the sample look fatal. The first batch of an epoch with an owed sample therefore waits whole until a second sample is found, or the epoch has no fresh batch left. Taking a sound sample along was the other option, but
+it makes more samples owed in each epoch. An independent test, by a model, found this.

@@ -554,3 +554,20 @@ def test_a_dozen_unlucky_deaths_convict_no_leased_batch_while_many_others_die():
         group.names += [next(names) for _ in going]
         deaths += len(unlucky)
         assert not group.sampler.skipped and group.step < 2000
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_company_never_gets_an_owed_batch_of_one_sample(seed):
+    """BatchNorm refuses it, which would end the newcomer."""
+    for steps_alone in range(40, 140, 3):
+        group, seen = Leases(Sampler(400, 8, epochs=4, seed=seed), "ab", held=1), Counter()
+        group.play()
+        seen.update((0, index) for index in group.in_hand("a"))
+        group.play({"b": group.in_hand("b").seed})
+        while not group.sampler.done:
+            group.names += ["c"] * (group.step == steps_alone)
+            for batch in map(group.in_hand, group.names):
+                seen.update((batch.epoch, index) for index in batch)
+                assert len(batch) != 1, steps_alone
+            group.play()
+        assert seen == dict.fromkeys(itertools.product(range(4), range(400)), 1)

@@ -224,8 +224,8 @@ class Pool:
             suspect = [index for index in barring.get(at, ()) if index not in left_out]
             # The last worker would wait for good. It trains on the rest of the batch instead.
             may_split = suspect and self._alone and not whole.record.owed
-            if may_split and self._barring_samples(span, owed_only=True).issuperset(suspect):
-                self._owe(whole, suspect)
+            may_owe = may_split and self._barring_samples(span, owed_only=True).issuperset(suspect)
+            if may_owe and self._owe(whole, suspect):
                 left_out, suspect = left_out + suspect, []
             piece = whole.noting(without=(*whole.record.without, *left_out))
             if suspect:
@@ -235,15 +235,30 @@ class Pool:
                 free.append(piece)
         return free
 
-    def _owe(self, batch: Span, samples: list[int]) -> None:
-        """Moves those samples of the batch to one that is owed for the same epoch."""
+    def _owe(self, batch: Span, samples: list[int]) -> bool:
+        """Moves those samples of the batch to one that is owed for the same epoch.
+
+        BatchNorm refuses a batch of one. So while its epoch may bring another, a single sample
+        stays where it is, and this gives False.
+        """
+
+        def is_alike(span: Span) -> bool:
+            return (self.epoch_of(span), span.carried) == (self.epoch_of(batch), batch.carried)
+
         for at, span in enumerate(self.quarantine):
             only = (*span.record.only, *samples)
-            alike = (self.epoch_of(span), span.carried) == (self.epoch_of(batch), batch.carried)
-            is_plain = span.record == Record(only=span.record.only, owed=True)
-            if span.record.only and is_plain and alike and len(only) <= self._state["batch_size"]:
+            is_plain = span.record.only and span.record == Record(only=span.record.only, owed=True)
+            if is_plain and is_alike(span) and len(only) <= self._state["batch_size"]:
                 record = Record(only=only, owed=True)
                 self.quarantine[at] = Span(span.start, len(only), 1, 0, span.carried, record)
-                return
+                return True
+        waiting = [span for span in self._barred if is_alike(span) and not span.record.owed]
+        if len(samples) == 1 and not (waiting or self.is_pressing(batch)):
+            return False
         record = Record(only=tuple(samples), owed=True)
         self.quarantine.append(Span(batch.start, len(samples), 1, 0, batch.carried, record))
+        for span in waiting[:1]:
+            self._barred.remove(span)
+            self.quarantine.remove(span)
+            self.quarantine += self._screened(span)
+        return True
