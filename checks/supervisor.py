@@ -122,6 +122,7 @@ class Supervisor:
             "SWARMFILL_ADVERTISE": self.address(slot),
             "SWARMFILL_NEIGHBORS": "" if role == "found" else ",".join(neighbors),
             "SWARMFILL_REGION": options.region,
+            "TMPDIR": str(options.folder),  # For the rescue files of killed workers.
         }
         command = [sys.executable, "-m", "checks.client", role, str(path), *self.passed_on]
         command += ["--build", build, *words]

@@ -52,11 +52,11 @@ def finish(process):
 
 
 def states_of_processes(folder):
-    """Everything that a command starts inherits its TMPDIR."""
+    """Everything that a command starts has its TMPDIR, or a folder inside that."""
     states = []
     for process in Path("/proc").glob("[0-9]*"):
         try:
-            if f"TMPDIR={folder}/tmp\0".encode() in (process / "environ").read_bytes():
+            if f"TMPDIR={folder}/tmp".encode() in (process / "environ").read_bytes():
                 states.append((process / "stat").read_text().rpartition(")")[2].split()[0])
         except OSError:
             continue

@@ -91,6 +91,7 @@ class Cast:
             for index, host in enumerate(scenario.hosts)
         }
         """What each host is called in its certificate, and in file names."""
+        self._folder = folder
         self._credentials = throwaway_run(folder / "run", self.names.values())
         joins = [(i, each) for i, each in enumerate(scenario.events) if isinstance(each, Join)]
         self._coming = dict(sorted(joins, key=lambda each: each[1].at_ms or -math.inf))
@@ -148,5 +149,6 @@ class Cast:
             size=sum(each.member for each in self._scenario.hosts),
             aliases={alias: name for name, alias in self.names.items() if alias != name},
         )
-        self.processes.append(Process(self._network, job, self._options.log_level, self._heard))
+        terms = self._folder, self._options.log_level, self._heard
+        self.processes.append(Process(self._network, job, *terms))
         return self.processes[-1]

@@ -10,6 +10,7 @@ import subprocess
 import sys
 from collections import deque
 from collections.abc import Callable
+from pathlib import Path
 from typing import IO, TypeVar
 
 import msgspec
@@ -28,8 +29,14 @@ class Process:
     """Starts at once, and allocates. It opens no connection until it is told to `Enter`."""
 
     def __init__(
-        self, network: Network, job: Job, log_level: str, heard: Callable[[Process, Record], None]
+        self,
+        network: Network,
+        job: Job,
+        folder: Path,
+        log_level: str,
+        heard: Callable[[Process, Record], None],
     ) -> None:
+        """If it is killed, it may leave a rescue file in `folder`."""
         self.job = job
         self.history = History(Started(job.host, job.workload, job.defect, history.VERSION))
         self.log: deque[bytes] = deque(maxlen=LOG_LINES)
@@ -46,7 +53,7 @@ class Process:
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             process_group=0,
-            env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            env={**os.environ, "OPENBLAS_NUM_THREADS": "1", "TMPDIR": str(folder)},
         )
         _follow(self._child.stdout, self._hear, self._trainer_gone)
         _follow(self._child.stderr, self.log.append, self.gone.set)
