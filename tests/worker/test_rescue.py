@@ -109,25 +109,26 @@ def test_a_full_disk_costs_one_warning_and_no_step(run, monkeypatch, caplog):
     assert not list(run.folder.glob(f"{rescue.FOLDER_PREFIX}*"))
 
 
+def counting_job():
+    state = {"seen": np.zeros(400, np.int32), "data": (sampler := Sampler(400, 4)).state}
+
+    def apply(update):
+        for rank in update.ranks:
+            state["seen"][sampler.batch(rank, update.size)] += 1
+        sampler.advance(update)
+
+    return state, apply, sampler
+
+
 def test_what_the_survivor_has_trained_alone_is_saved_before_it_tries_the_others_batch(run):
-    def build():
-        state = {"seen": np.zeros(400, np.int32), "data": (sampler := Sampler(400, 4)).state}
-
-        def apply(update):
-            for rank in update.ranks:
-                state["seen"][sampler.batch(rank, update.size)] += 1
-            sampler.advance(update)
-
-        return state, apply, sampler
-
     def die_on_a_batch():
-        state, apply, sampler = build()
+        state, apply, sampler = counting_job()
         with swarmfill.join(state, apply, run.config("c", address)) as visitor:
             while not visitor.commit([1.0]).used:
                 pass
             return sampler.batch(visitor.rank, visitor.size)
 
-    state, apply, sampler = build()
+    state, apply, sampler = counting_job()
     config = replace(run.config("b"), listen=(address := free_address()))
     with ThreadPoolExecutor() as pool:
         visited = pool.submit(die_on_a_batch)
@@ -138,5 +139,31 @@ def test_what_the_survivor_has_trained_alone_is_saved_before_it_tries_the_others
         while sampler.batch(0, 1) != visited.result():
             assert worker.commit([1.0]).step < 200
         [path] = rescue_files(run.folder)
-        assert swarmfill.restore(rescued := build()[0], path) == worker.step
+        assert swarmfill.restore(rescued := counting_job()[0], path) == worker.step
     assert rescued["seen"].sum() == 396
+
+
+def test_a_batch_that_was_begun_with_company_costs_only_the_steps_since_the_last_checkpoint(run):
+    """No file can come before it, since its worker does not know yet that it will be the last."""
+
+    def visit():
+        state, apply, _ = counting_job()
+        with swarmfill.join(state, apply, run.config("c", config.listen)) as visitor:
+            while visitor.step < 10:
+                visitor.commit([1.0])
+
+    (state, apply, _), config = counting_job(), replace(run.config("b"), listen=free_address())
+    with ThreadPoolExecutor() as pool, pytest.raises(IndexError):
+        visited = pool.submit(visit)
+        with swarmfill.found(state, apply, config, size=2) as worker:
+            while worker.step < 10:
+                if worker.commit([1.0]).step == 5:
+                    saved = worker.save(run.folder / "saved")
+            visited.result()
+            raise IndexError("a label is out of range")
+    state, apply, sampler = counting_job()
+    step = swarmfill.restore(state, saved)
+    with swarmfill.found(state, apply, run.config("b"), step=step) as worker:
+        while not sampler.done:
+            worker.commit([1.0])
+    assert step == 5 and state["seen"].tolist() == [1] * 400 and not sampler.skipped
