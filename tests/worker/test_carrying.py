@@ -237,3 +237,7 @@ def test_a_suspect_that_028297a_saved_is_still_one():
     sampler = restored(saved, Sampler(160, 4, epochs=3, seed=saved["seed"]))
     found = {each.start for each in sampler.returned() if each.record.lost}
     assert suspects and found >= {each["start"] for each in suspects}
+    group = Stream(sampler, "xy")
+    for step in range(200):
+        group.sync({"y": IN_ORDER} if step == 50 else None)
+    assert sampler.done

@@ -120,7 +120,8 @@ class Synced(OuterState):
         with self.lock:
             self.meet()
             moved, before = self._on_host(part, torch.float32), self.missed.pop(part)
-            for new, old in zip(*(t.split(_PIECE_VALUES) for t in (moved, before)), strict=True):
+            pieces = (torch.split(each, _PIECE_VALUES) for each in (moved, before))
+            for new, old in zip(*pieces, strict=True):
                 new.sub_(old)
             return moved
 
