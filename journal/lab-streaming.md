@@ -13,6 +13,8 @@ checker had never judged them. No option below was timed, since each was settled
 | | Hash the parts in the order of their coming syncs. A step waits only for the part that it rewrites. | Chosen. |
 | How does the trainer declare what it touches? | By the public `touches`. | Rejected. Swarmfill does not trust a program's own claim, and hashes every part afresh for a join. The lab would have timed another path than the real job's. |
 | | As the library's own state does. | Chosen. It is the only place where the lab's trainer goes beyond the public API. |
+| Which gradients come from a wrong state? | All after a flip, as in the other workloads. | This was the first choice, and was wrong. The checker reported 11 such gradients in a busy run, while the flipped part lay unread, as it may until its sync. In earlier runs its allowance for audits had excused them. |
+| | Only the offer for the step that rewrites the flipped part. | Chosen, with no allowance at all. The lab's trainer checks that part before it offers, as the real offer does. |
 
 Twenty scenarios of `scenarios/faults/` were played once each with this workload, with kills, pauses, cuts, flipped bits
 and NAT. The lab's checker found no violation. Three stay in `tests/faults/test_streaming.py`.

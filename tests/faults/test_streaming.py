@@ -25,3 +25,11 @@ def test_a_flipped_bit_is_repaired(streamed):
     flipped = {each.host for each in result.run.histories if each.first(Corrupted)}
     assert flipped
     assert {host for host, each in result.workers.items() if each.reloads} == flipped
+
+
+def test_the_checker_sees_an_offer_from_a_damaged_part(streamed, customize):
+    customize(
+        "from swarmfill.lab.streaming import DeclaredTree as T; T.may_offer = lambda *_: True"
+    )
+    with pytest.raises(AssertionError, match="an offer from a part with a flipped bit was used"):
+        streamed("bit-flips-unasked")

@@ -19,6 +19,7 @@ from swarmfill.lab.model import BLANK_BYTE, BYTES_PER_THREAD, cores, spread
 from swarmfill.lab.origin import CHUNK_BYTES, DrawnParts
 from swarmfill.lab.schedule import Schedule
 from swarmfill.lab.workload import STREAMING_PARTS, Workload, digest_of
+from swarmfill.roots import Seals
 from swarmfill.state.tree import Tree
 
 MANTISSAS = np.uint32(0x007F007F)
@@ -62,6 +63,8 @@ class StreamingModel:
         self._chunks = range(0, self._parts.shape[1], CHUNK_BYTES)
         self.threads = max(1, min(8, cores(), len(self._bytes) // BYTES_PER_THREAD))
         self._snapshot: _Snapshot | None = None
+        self.flipped: set[int] = set()
+        """The parts in which the lab has flipped a bit. The trainer clears it after a load."""
         tensors = {
             place.name: part.view(place.dtype).reshape(place.shape)
             for place, part in zip(origin.places, self._parts, strict=True)
@@ -115,7 +118,8 @@ class StreamingModel:
         return finish
 
     def flip(self, bit: int) -> None:
-        self._bytes[bit // 8 % len(self._bytes)] ^= 1 << bit % 8
+        self._bytes[at := bit // 8 % len(self._bytes)] ^= 1 << bit % 8
+        self.flipped.add(at // self._parts.shape[1])
 
     def _rewrite(self, part: int, change: Change) -> None:
         if self._snapshot:
@@ -136,8 +140,13 @@ class DeclaredTree(Tree):
     touches_exactly = True
 
     def __init__(self, model: StreamingModel) -> None:
+        self._model, self.seals = model, Seals()
         parts = model.division.declared
         super().__init__(model.state, None, parts, lambda update: model.touched(update.step))
+
+    def may_offer(self, step: int) -> bool:
+        """An offer for this step reads one part, and checks it as `StreamingDiLoCo`'s does."""
+        return self.seals.check(f"tensors.{self._model.touched(step)[0]}")
 
 
 class _Snapshot:

@@ -24,7 +24,7 @@ from swarmfill.lab.change import Change
 from swarmfill.lab.division import Scope
 from swarmfill.lab.history import Account, Hashed, Occasion, Record, Role, now_s
 from swarmfill.lab.model import Model
-from swarmfill.lab.streaming import DeclaredTree, StreamingModel
+from swarmfill.lab.streaming import DeclaredTree, StreamingModel, part_of
 from swarmfill.lab.workload import Defect, Flaw, Gradients, Workload, digest_of
 
 MEASURE_EVERY_S = 0.5
@@ -59,6 +59,7 @@ class Trainer:
             if job.workload.streaming
             else Model(job.workload, blank)
         )
+        self._tree = DeclaredTree(self._model) if isinstance(self._model, StreamingModel) else None
         self._gradients = Gradients(job.workload)
         self._gradients.of(job.host, 0)
         self._changing = threading.Condition()
@@ -113,7 +114,7 @@ class Trainer:
         with self._changing:
             self._record(history.Corrupted())
             self._model.flip(bit)
-            self._wrong = True
+            self._wrong |= not self._tree
 
     def spoil(self, flaw: Flaw) -> None:
         """Takes effect on the next gradient that is offered with a rank."""
@@ -148,8 +149,8 @@ class Trainer:
         job, (found, join, standby) = self._job, self._api
         state: object = self._model.state
         parts = self._model.division.declared if job.workload.parts else None
-        if isinstance(self._model, StreamingModel):
-            state, parts = DeclaredTree(self._model), None
+        if self._tree:
+            state, parts = self._tree, None
         arguments = state, self._apply, config
         self._record(history.Called(job.role))
         if job.role == "found":
@@ -175,6 +176,8 @@ class Trainer:
         while not until(worker.step):
             if occasion:
                 self._wrong = False
+                if isinstance(self._model, StreamingModel):
+                    self._model.flipped.clear()
             self._hash_if_due(occasion)
             _sleep_until(start_s)
             if worker.ranked:  # Without a rank there is no data to compute on.
@@ -196,9 +199,15 @@ class Trainer:
         flaw = "length" if job.defect == "length" else flaw
         gradients = self._gradients
         gradient = gradients.spoiled(job.host, step, flaw) if flaw else gradients.of(job.host, step)
-        known = flaw or ("state" if self._wrong else None)
-        self._record(history.Offered(step, rank, worker.size, known))
+        wrong, withheld = self._wrong, False
+        if self._tree and isinstance(self._model, StreamingModel):
+            with self._changing:
+                wrong |= part_of(step + 1) in self._model.flipped
+                withheld = not self._tree.may_offer(step + 1)
+        self._record(history.Offered(step, rank, worker.size, flaw or ("state" if wrong else None)))
         try:
+            if withheld:
+                return worker.commit(None)
             return worker.commit(gradient if job.workload.reduction == "mean" else gradient.data)
         except ValueError:
             if flaw != "length" or job.defect:

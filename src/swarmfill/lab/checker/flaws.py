@@ -43,6 +43,10 @@ def gradients_of_wrong_states(run: Run) -> Iterator[Finding]:
             start_s, end_s = used[0].at_s, used[-1].at_s
             if not run.stage:
                 reason = UNSTAGED
+            elif history.workload.streaming and not history.defect:
+                message = "an offer from a part with a flipped bit was used"
+                yield Violation(Promise.ONE_HISTORY, history.host, used[0].step + 1, message)
+                continue
             elif len(used) <= _window_steps(run.stage):
                 reason = "a state of this size may be audited less often than every step"
             elif no_sound_majority(run, end_s):

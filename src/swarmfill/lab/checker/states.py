@@ -21,6 +21,7 @@ from swarmfill.lab.history import (
     Probed,
 )
 from swarmfill.lab.run import Run
+from swarmfill.lab.workload import STREAMING_PARTS
 
 REPAIR_S = 30.0
 REPAIR_STEPS = 50
@@ -83,7 +84,9 @@ def _unrepaired(
         if last.began_s > flip.at_s and (last.probes, last.rest) == expected(last.step):
             continue
         later = [x.at_s for x in history.steps_as_member() if flip.at_s < x.at_s <= last.began_s]
-        if len(later) < REPAIR_STEPS or later[-1] - later[0] < REPAIR_S:
+        # Under streaming, a part may lie unread until its next sync.
+        steps = REPAIR_STEPS + STREAMING_PARTS * history.workload.streaming
+        if len(later) < steps or later[-1] - later[0] < REPAIR_S:
             reason = "it had too little time to be repaired"
         elif sum(not (x.first(Corrupted) or x.defect) for x in run.members_at(later[-1])) < 2:
             reason = "too few sound members were left to outvote it"
