@@ -37,3 +37,8 @@ preemptions are very frequent and each worker holds one batch, and there workers
 The samples that are moved out of a later epoch's batches gather one by one, so a worker that joined at the wrong moment got a batch of one. BatchNorm refuses that, which ended the newcomer and made
 the sample look fatal. The first batch of an epoch with an owed sample therefore waits whole until a second sample is found, or the epoch has no fresh batch left. Taking a sound sample along was the other option, but
 it makes more samples owed in each epoch. An independent test, by a model, found this.
+
+## Samples that 3bb0b7c had spared
+
+That release kept only their indices. So each becomes owed once, under the last complete epoch's number, and for every part. Of 900 states recorded from random streaming runs, 160 had such samples.
+In 5 of those, some parts had carried up to eight of them already, and so got them a second time. Leaving them skipped would lose them instead. Every other sample of the 900 reached each part exactly once an epoch, or was counted as skipped.
