@@ -8,6 +8,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Joining a state that cannot be copied](rolling-join.md)
 - [Rolling, or one pinned step](rolling-or-pinned.md)
 - [One pull, in place of two](one-pull.md)
+- [Parts have versions](versions.md)
 - [Scheduling shards over many donors](scheduling.md)
 - [Planning before any rate is known](first-flights.md)
 - [Planning in a crowd](crowded-pulls.md)
@@ -27,6 +28,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Bursts of joins](bursts.md)
 - [A crowd on too few cores](crowds-and-cores.md)
 - [What a load keeps of the program's own objects](what-a-load-keeps.md)
+- [A promotion keeps only what was set before `wait`](promotion-seeds.md)
 
 ## Moving bytes
 
@@ -57,6 +59,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [One lost stream](lost-streams.md)
 - [A second fault before the first is over](two-faults.md)
 - [How a trainer learns that its sidecar has failed](lifeline.md)
+- [A shortage is treated as a pause](shortages.md)
 - [Who votes](who-votes.md)
 
 ## Wrong and lost states
@@ -70,6 +73,9 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Checkpoints: pulling straight into the file](checkpoints.md)
 - [The caveats of the core API](api-caveats.md)
 - [The first root of a step](first-root.md)
+- [A worker checks itself, and the log holds the roots](logged-roots.md)
+- [Where a streaming worker checks its parts](streaming-self-check.md)
+- [The last holder of the state writes a rescue file](rescue-file.md)
 
 ## Training
 
@@ -80,20 +86,28 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [The same bits on different machines](torch-same-bits.md)
 - [A joiner that never initialised its model](torch-meta.md)
 - [A restore is not a join](torch-restore.md)
+- [A restore asks whose value wins](restore-preferences.md)
 - [A NaN on one worker, and gradients that never arrive](torch-nonfinite.md)
 - [Which compressed update to ship](torch-updates.md)
 - [A worker of several processes](ranks.md)
 - [A DiLoCo round that is not one step of the group](diloco-rounds.md)
 - [Streaming DiLoCo on a group that steps together](streaming-diloco.md)
+- [A sync in native passes](native-sync.md)
+- [Buffers under DiLoCo](buffers-under-diloco.md)
+- [An inner optimizer's copies of the weights are declared](weight-copies.md)
+- [What the model's weights mean at a second `found`](second-found.md)
 - [Guarding a DiLoCo group against one worker's wrong rate](wrong-rates.md)
 - [Does streaming DiLoCo still train?](streaming-curves.md)
 - [From a process's start to its first counted gradient](torch-start.md)
 - [Using each sample once](sampler.md)
 - [A sampler for workers that step alone](leases.md)
+- [The sampler's work follows the leases, and not the batches](sampler-at-scale.md)
 - [Telling bad data from bad luck](bad-data.md)
+- [A batch that the last worker is spared is owed](owed-batches.md)
 - [Why a worker went](farewells.md)
 - [The tools' checkpoints in a folder that workers share](tools-checkpoints.md)
 - [The best metric and early stopping](tools-decisions.md)
+- [The state of a program's own callbacks](callbacks-states.md)
 
 ## Operating
 
@@ -102,6 +116,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Starting together, upgrading, and taking the model out](launching.md)
 - [Doctor: measuring without disturbing](doctor.md)
 - [How a notice of preemption reaches `save`](notices.md)
+- [`pull` saves every run that trains](every-run-is-saved.md)
 
 ## Testing and measuring
 
@@ -111,6 +126,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Checking a run without trusting it, or slowing it](lab-checker.md)
 - [Shaping links without copying packets](lab-links.md)
 - [A workload in which a skewed part shows](lab-parts.md)
+- [A lab workload with the shape of streaming DiLoCo](lab-streaming.md)
 - [A learner whose news is queued behind its updates](lab-slow-learner.md)
 - [Giving the peers their best case](benchmark-fairness.md)
 - [Tests that failed by chance](flaky-tests.md)
