@@ -17,8 +17,9 @@ Before its next batch the worker also writes a [rescue file](../rescue-file.md).
 
 **Limit.** The survivor can still reach the batch before the group has recorded the other's departure. It then has no rescue file, and the run goes back to its last checkpoint.
 Before this fix, plain DiLoCo with steps of 0.05 s lost both workers so in 4 of 6 runs, within 0.5 s of each other. For a pair it takes one sample in two epochs' leases at once, and so a data set of few leases.
-In a group of three it is enough that the two others die together, since no step can record that. An independent test, by a model, killed workers of groups of two to four on top of a fatal sample in 150,
-and 6 of its 18 runs ended so. `tests/worker/test_rescue.py::test_a_batch_that_was_begun_with_company_costs_only_the_steps_since_the_last_checkpoint` shows the safe end.
+It is also enough that the others go while a worker is on the fatal batch. An independent test, by a model, killed workers of groups of two to four on top of one fatal sample in 150.
+Of its 18 runs, 6 ended so. In four of them the sample stalled its worker for 6 s before it killed it, and in two it raised just as the others were killed.
+`tests/worker/test_rescue.py::test_a_batch_that_was_begun_with_company_costs_only_the_steps_since_the_last_checkpoint` shows the safe end.
 
 **Tests.** `tests/worker/test_quarantine.py::test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company`,
 `test_the_last_worker_leaves_a_sample_that_has_raised_out_of_another_epochs_batch` and
