@@ -11,7 +11,7 @@ checker had never judged them. No option below was timed, since each was settled
 | | A multiply and add of the whole word, kept only in the two mantissas. | Chosen. It is one to one, so a flipped bit never heals. It does not compose, but the checker does not need that: a part changes only once in 100 steps, so it replays each. |
 | How does a trainer hash all its bytes while steps go on? | The next step waits for the hash, as in the dense workload. | Rejected. A joiner would then miss steps for the lab's own sake, and that would count as training that the join has cost. |
 | | Hash the parts in the order of their coming syncs. A step waits only for the part that it rewrites. | Chosen. |
-| How does the trainer declare what it touches? | By the public `touches`. | Rejected. Swarmfill does not trust a program's own claim, and hashes every part afresh for a join. The lab would have timed another path than the real job's. |
+| How does the trainer declare what it touches? | By the public `touches`. | Rejected. Swarmfill does not trust a program's own claim, and hashes every part afresh for a join. The lab would have timed another path than a streaming run's. |
 | | As the library's own state does. | Chosen. It is the only place where the lab's trainer goes beyond the public API. |
 | Which gradients come from a wrong state? | All after a flip, as in the other workloads. | This was the first choice, and was wrong. The checker reported 11 such gradients in a busy run, while the flipped part lay unread, as it may until its sync. In earlier runs its allowance for audits had excused them. |
 | | Only the offer for the step that rewrites the flipped part. | Chosen, with no allowance at all. The lab's trainer checks that part before it offers, as the real offer does. |

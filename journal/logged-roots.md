@@ -16,7 +16,7 @@ the parts' seals. It costs nothing, so every step is audited, and the machinery 
 
 | option | result |
 | --- | --- |
-| Seniority decides, with no self-check (earlier work). | It failed 8 of 334 seeds, since a flipped sole juror beat proven copies. |
+| Seniority decides, with no self-check, as was tried earlier. | It failed 8 of 334 seeds, since a flipped sole juror beat proven copies. |
 | A worker that finds a change repairs itself at once. | It was not built. If every worker's program changes the state alike, all would wait for a donor. Only the leader knows whether another copy exists. |
 | **It reports the change with its seal, and the step's verdict names the repair.** | It costs one step, in which its gradient does not count anyway. A worker that no audit hears repairs itself as soon as the log shows another holder. |
 | A program's own `touches` makes its state guarded too. | It was not built. A wrong claim would put stale roots into the log, and undoing that needs every member to hash everything whenever a joiner differs. Such a state is checked as if it had said nothing, so a wrong claim costs only a joiner's time. |
@@ -34,7 +34,7 @@ A large state that every update rewrites cannot be sealed: two hashes of 250 ms 
 | A second juror, asked through the only one that can be dialled | 18 staged stories failed. A joiner or a checkpoint from outside a NAT took the one open juror's flip. Waiting for the next audit instead would make a join of 0.25 s wait for a step. |
 | Witnesses that hash afresh at the end of a rolling join | This was not tried. Logging a root for each join would have every member hash everything, where a few now share that work. |
 
-So less code went than was planned, and the seals are new. The files that decide on roots grew by about 700 lines in all.
+So little code went, and the seals are new. The files that decide on roots grew by about 700 lines in all.
 
 ## What failed
 

@@ -54,7 +54,7 @@ A program's own claim therefore never reaches the log, and nobody is ever repair
 A wrong one makes the last check fail, and the join fetches those parts again or falls back to one step. The simulator plays such a program in a
 sixteenth of its seeds, and a staged story fails if the joiner keeps its hashes.
 
-A store of block hashes by version was built for donors and deleted within the hour, since a worker's seals hold the same hashes.
+A store of block hashes by version was built for donors and deleted again, since a worker's seals hold the same hashes.
 
 ## Checking against the log
 

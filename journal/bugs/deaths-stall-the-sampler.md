@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 2. Fixed.
 
-**Found by** an independent test of the real job, by a model.
+**Found by** an independent test of a large streaming run, by a model.
 
 **How it showed.** After six deaths, each `commit` of every worker took 27 to 84 s, also after a restore.
 

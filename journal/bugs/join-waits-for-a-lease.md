@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 3. Fixed.
 
-**Found by** an independent test of the real job, by a model.
+**Found by** an independent test of a large streaming run, by a model.
 
 **How it showed.** Of 21 joins of a tiny state, 9 took over 2 s.
 

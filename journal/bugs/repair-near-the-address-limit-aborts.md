@@ -2,7 +2,7 @@
 
 Subject: States. Rank 3. Fixed.
 
-**Found by** reruns of the case of [a repair with no room for its copy](repair-without-copy-loses-the-run.md), by a model.
+**Found by** reruns of the test of [a repair with no room for its copy](repair-without-copy-loses-the-run.md), by a model.
 
 **How it shows.** A worker with a state of 40 MB, 250 MB of addresses to spare and no disk begins a repair. With eight such runs at once on three or four cores, 4 of about 46
 failed there, while the donors still lived. In both that were traced, glibc ended the process with "cannot allocate memory for thread-local data". With 24 MB of state
@@ -10,9 +10,9 @@ and 28 to 44 MiB to spare, 3 of 6 repairs ended with "can't start new thread" or
 The worker's copy of the state is lost with it, which matters if its donors die too.
 
 **Cause.** A pull starts threads. Each takes addresses for its stack, and glibc may take 64 MiB more for an arena, so what is left depends on timing.
-Nothing reserves addresses for them, and glibc aborts if a new thread's first allocation fails. The limit is a real one, so this is no fault of the case.
+Nothing reserves addresses for them, and glibc aborts if a new thread's first allocation fails. The limit is a real one, so this is no fault of the test.
 
-**Tried.** A spare of 32 MiB beside the copy made the worker stop by name in 3 of 10 runs of that case, which loses its state just as well.
+**Tried.** A spare of 32 MiB beside the copy made the worker stop by name in 3 of 10 runs of that test, which loses its state just as well.
 
 **Fix.** A pull begins only with 48 MiB of addresses free, and a thread only with 4 MiB beside its stack. Until then the worker
 [waits](../shortages.md), and after ten minutes it stops by name with its state whole. A certificate is not called invalid while memory is that short.

@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 3. Fixed.
 
-**Found by** an independent test of the real job, by a model.
+**Found by** an independent test of a large streaming run, by a model.
 
 **Cause.** It was dealt the batches of workers that had gone, which the coming parts had carried already. So it had nothing to offer to those parts.
 

@@ -2,7 +2,7 @@
 
 Subject: Training. Rank 2. Fixed.
 
-**Found by** an independent test of the real job, by a model.
+**Found by** an independent test of a large streaming run, by a model.
 
 **How it showed.** Every worker spent 0.2 to 0.3 s of each sync in the sampler. Among 1,000 it was over 1 s, and 5 s after a quarter died. The garbage collector then stopped the trainer too.
 

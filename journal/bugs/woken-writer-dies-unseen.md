@@ -2,7 +2,7 @@
 
 Subject: Connectors. Rank 3. Open.
 
-**Found by.** The design named it, and an independent test, by a model, showed it with the writes ordered by hand.
+**Found by.** [The entry on the tools' checkpoints](../tools-checkpoints.md) foresaw it, and an independent test, by a model, showed it with the writes ordered by hand.
 
 **How it showed.** A writer was taken for dead, and another saved to the same folder. The first wrote one file meanwhile, and was killed before it could say so. A resume read files of two steps.
 
