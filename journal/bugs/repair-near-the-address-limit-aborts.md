@@ -18,4 +18,14 @@ Nothing reserves addresses for them, and glibc aborts if a new thread's first al
 [waits](../shortages.md), and after ten minutes it stops by name with its state whole. A certificate is not called invalid while memory is that short.
 Of 21 repairs with 26 to 106 MiB to spare, 20 succeeded or were refused within 10 s. One, whose addresses had gone to an arena, was still dialling again.
 
-**Test.** `tests/worker/test_address_space.py::test_a_repair_near_the_address_limit_succeeds_or_is_refused`
+No stream can start then, and the pull took that for the donor's failure: it dialled about eight times a second, and never named the cause.
+A repair that has lost all its streams now looks at its own addresses. If they are short it is refused at once, puts the old state back, and waits as above.
+
+The test met this by chance, and once ran out of time. It set its limit while the new standby was still mapping its pool and starting the thread that touches it,
+which take about 118 MiB. Of 35 repairs on busy cores that were meant to have 120 MiB, 13 were refused. The test now sets the limit after that, and 33 of 33 succeeded.
+
+**What is left.** More room is not always better. With 140 MiB to spare glibc found room for two arenas, and 8 of 8 repairs were refused by name for lack of room for their copy
+(no disk was allowed). The sidecar's arenas are capped, but the trainer's allocator is the program's. Under a tight `ulimit -v`, start the trainer with a small `MALLOC_ARENA_MAX`.
+
+**Test.** `tests/worker/test_address_space.py::test_a_repair_near_the_address_limit_succeeds_or_is_refused`, and
+`tests/transfer/test_pull.py::test_a_repair_with_no_addresses_for_a_stream_is_refused_by_name`

@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import errno
 import gc
 import threading
 import weakref
@@ -9,8 +10,9 @@ import weakref
 import numpy as np
 import pytest
 
-from swarmfill import transfer
+from swarmfill import shortage, transfer
 from swarmfill.bulk.blocks import BLOCK_BYTES
+from swarmfill.bulk.streams import Inflow
 from swarmfill.errors import CredentialsError, JoinRefused, LayoutMismatch
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
@@ -51,6 +53,23 @@ def test_standalone_with_odd_sizes(rig, sizes):
         server.publish(1, state)
         transfer.pull(ours := blank(state), rig.credentials("j0"), [server.address])
     assert same(ours, state)
+
+
+def test_a_repair_with_no_addresses_for_a_stream_is_refused_by_name(rig, monkeypatch):
+    """A thread's heap may take the last addresses after the pull has begun."""
+    members, ours = rig.start(STATE), blank(STATE)
+
+    def no_room(size_bytes):
+        raise OSError(errno.ENOMEM, "Cannot allocate memory")
+
+    def no_streams(*_):
+        monkeypatch.setattr(shortage, "require_addresses", no_room)
+        return False
+
+    monkeypatch.setattr(Inflow, "widen", no_streams)
+    with rig.puller(members, run=RUN) as puller, pytest.raises(JoinRefused, match="short of mem"):
+        puller.pull(Tree(ours))
+    assert same(ours, blank(STATE))
 
 
 def test_a_dead_donors_blocks_move_to_others(rig):

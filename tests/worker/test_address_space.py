@@ -7,7 +7,7 @@ from pathlib import Path
 from tests.worker.test_rolling import group  # noqa: F401
 
 PROGRAM = """
-import mmap, resource, sys
+import mmap, resource, sys, time
 import swarmfill
 from swarmfill.worker import effects, headroom
 from tests.worker.test_rolling import Trainer
@@ -23,6 +23,10 @@ with swarmfill.standby(trainer.state, trainer.apply, config) as standby:
         yield effects.Pull(standby._engine.life.run, (), 0)
         yield effects.Revert()
 
+    # A new standby maps its pool in the background, which takes about 118 MiB of addresses.
+    layouts = standby._engine._keeper._layouts
+    while not (layouts.latest and layouts.latest.pages._ready_bytes):
+        time.sleep(0.01)
     used = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
     resource.setrlimit(resource.RLIMIT_AS, (used + int(spare_bytes),) * 2)
     try:

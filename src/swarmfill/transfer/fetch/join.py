@@ -134,6 +134,8 @@ class Join:
         self.patience_s = PATIENCE_S
         self.changed = False
         """The state has been written to."""
+        self.lost_streams = False
+        """A donor's streams have all failed, and no other donor had any. The driver clears it."""
         self._ledger = Ledger(Shape(b"", [0]), 0)
         self._planner: Planner | None = None
         self._sink_number, self._sink = 0, cast("Sink | None", None)
@@ -375,6 +377,7 @@ class Join:
             if useful and not line.widen(min(count, FEW_STREAMS if few else most)):
                 member.fail("its streams failed", self.now)
                 line.close()
+                self.lost_streams |= not any(each.line.counters.threads for each in donors)
 
     def _fetch(self, planner: Planner) -> None:
         ledger, now = self._ledger, self.now

@@ -38,6 +38,8 @@ OnPinned = Callable[[bytes, int, Sequence[str], int], None]
 
 _TICK_S = (0.002, 0.01)
 """The least and the most. Ticks are short at the start and at the end."""
+_STREAM_BYTES = 8 << 20
+"""Addresses for one stream's thread, its margin and its buffers."""
 
 
 class Drive(Generic[J]):
@@ -70,12 +72,19 @@ class Drive(Generic[J]):
                 try:
                     while (work := resume(value)) is None:
                         self._on_wait()
+                        self._require_room_for_streams()
                         self._turn.wait()
                         resume, value = task.send, None
                 except StopIteration as end:
                     result: T = end.value
                     return result
             resume, value = _outcome(task, work)
+
+    def _require_room_for_streams(self) -> None:
+        """Without addresses no stream starts, and dialling again would only blame the donors."""
+        lost, self.join.lost_streams = self.join.lost_streams, False
+        if lost and self.join.roster.terms.run is not None:
+            shortage.require_addresses(_STREAM_BYTES)
 
     def close(self) -> None:
         """Once this returns, nothing writes to the state."""
