@@ -23,5 +23,9 @@ waited for its storage could not act on a notice of preemption.
 - The disk must have room for two copies, so that the file cannot make the program's own checkpoint fail.
 - After a notice a thread watches the wait, and not the loader's loop, since one read can block for minutes. It watches only the wait for
   data. During a long step the write would hold up the sync thread, and with it a healthy group.
+- A worker that stops with a damaged part writes its state too, with those tensors marked. The file has a format version of its own, so every release refuses to restore it.
+  The parts are checked again after the write, so no flip goes in unmarked. `checkpoint.mend` joins such files. The write is part of `close`, since a refused `save` ends a program as surely as a verdict does.
+- A newcomer that is misbuilt stops after every restart, and each of its files could be the right state. The first shows the dispute as it began, so that and the latest stay.
+  The files of a worker whose `apply` has ever matched are never deleted.
 
 **Limit.** A batch that the worker had begun while it still had company can end it before any file exists. So can a failure that takes all workers at once.

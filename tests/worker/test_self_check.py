@@ -87,3 +87,21 @@ def test_a_pair_whose_applies_differ_stops_and_both_copies_are_kept(run, folder)
         with pytest.raises(swarmfill.NotReproducible, match="none has a majority"):
             job.result()
     assert rescued(folder) == [0, 1]
+
+
+@pytest.mark.parametrize("members", ["a", "ab"])
+def test_a_misbuilt_newcomer_keeps_only_its_first_and_its_latest_file(run, folder, members):  # noqa: F811
+    for name in members:
+        run.start(name, swarmfill.found if name == "a" else swarmfill.join)
+        take_steps(run, name, 10)
+    neighbors = [run.peers["a"].address]
+    config = swarmfill.Config(credentials=run.keys["c"], listen="127.0.0.1:0", neighbors=neighbors)
+    state = {"w": np.zeros(1000, np.float32)}
+    for start in range(1, 5):
+
+        def misbuilt(update, wrong=start):
+            state["w"][:wrong] += 1
+
+        with pytest.raises(swarmfill.NotReproducible):
+            swarmfill.standby(state, misbuilt, config).wait()
+    assert rescued(folder) == [1, 4]

@@ -10,13 +10,14 @@ from pathlib import Path
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.mending import mend
 from swarmfill.checkpoint.saving import pull
 from swarmfill.errors import SwarmfillError
 from swarmfill.net import revocation
 from swarmfill.state import restoring
 from swarmfill.state.layout import State
 
-__all__ = ["pull", "read", "restore"]
+__all__ = ["mend", "pull", "read", "restore"]
 
 
 def restore(state: State, path: Path | str, prefer: restoring.Preferences | None = None) -> int:

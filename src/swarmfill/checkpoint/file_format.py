@@ -26,6 +26,8 @@ from swarmfill.state.layout import Count, Description, Tensor
 
 VERSION, _WITH_TAIL = "2", "3"
 _READABLE = ("1", VERSION, _WITH_TAIL)
+_DAMAGED = "damaged"
+"""The version of a file with damaged tensors, so that no release takes it for a checkpoint."""
 MAX_INLINE_BYTES = 16 << 20
 LENGTH = struct.Struct("<Q")
 MAX_HEADER_BYTES = 1 << 31
@@ -72,6 +74,8 @@ class Contents:
     """How many earlier files a writer of this name was last told to keep."""
     linked_as: str = ""
     """The file's name, if it was saved through a link that has another."""
+    damaged: tuple[tuple[str, int], ...] = ()
+    """The tensors in which a bit may have flipped, each with the last step that wrote it."""
 
 
 class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
@@ -93,6 +97,7 @@ class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     time_ms: str = "0"
     keep: str = ""
     linked_as: str = ""
+    damaged: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class _Header(msgspec.Struct):
@@ -146,7 +151,7 @@ def header(contents: Contents) -> bytes:
     last = [Tensor(name, "uint8", (len(each),), len(each)) for name, each in pieces.items()]
     metadata = _Metadata(
         "0" * 32,
-        _WITH_TAIL if pieces else VERSION,
+        _DAMAGED if contents.damaged else _WITH_TAIL if pieces else VERSION,
         str(contents.step),
         contents.run.hex(),
         contents.root.hex(),
@@ -160,6 +165,7 @@ def header(contents: Contents) -> bytes:
         str(contents.time_ms),
         "" if contents.keep is None else str(contents.keep),
         os.fsencode(contents.linked_as).hex(),
+        msgspec.json.encode(contents.damaged).decode() if contents.damaged else msgspec.UNSET,
     )
     entries: dict[str, object] = {_METADATA: metadata}
     for tensor, start in zip(stored := [*tensors, *last], _offsets(stored), strict=True):
@@ -209,9 +215,9 @@ def open_file(path: Path | str) -> memoryview:
     return Stored(path).map()
 
 
-def check(file: File) -> Contents:
+def check(file: File, allow_damaged: bool = False) -> Contents:
     """Raises `ValueError`, with the reason, unless every byte is as it was sealed."""
-    contents = read(file)
+    contents = read(file, allow_damaged)
     if not intact(file):
         raise ValueError("it was altered: its checksum does not match")
     return contents
@@ -221,7 +227,7 @@ def intact(file: File) -> bool:
     return file[CHECKSUM] == checksum(file)
 
 
-def read(file: File) -> Contents:
+def read(file: File, allow_damaged: bool = False) -> Contents:
     """What the header claims, without a look at the data. Raises `ValueError`, with the reason."""
     if file[LENGTH.size : CHECKSUM.start] != _OPENING:
         raise ValueError("it is not a checkpoint from `swarmfill pull`, or it was rewritten")
@@ -230,7 +236,7 @@ def read(file: File) -> Contents:
         raise ValueError("it is truncated within its header, or altered")
     try:
         metadata = msgspec.json.decode(file[LENGTH.size : start], type=_Header).metadata
-        contents = _contents(metadata) if metadata.version in _READABLE else None
+        contents = _contents(metadata) if metadata.version in (*_READABLE, _DAMAGED) else None
         lengths = msgspec.json.decode(metadata.tail, type=tuple[Count, ...]) if contents else ()
         values_bytes, seeded_bytes = lengths or (0, 0)
     except (msgspec.DecodeError, ValueError, RecursionError):
@@ -239,6 +245,11 @@ def read(file: File) -> Contents:
         raise ValueError(
             f"its format is version {metadata.version[:20]!r}, and this release reads "
             f"{_READABLE[0]} to {_READABLE[-1]}"
+        )
+    if contents.damaged and not allow_damaged:
+        raise ValueError(
+            "it is the rescue file of a worker in whose state a bit had flipped. Give it and "
+            "another worker's file to `swarmfill.checkpoint.mend`, which makes a checkpoint of them"
         )
     end = start + contents.description.nbytes
     if len(file) < (size := end + values_bytes + seeded_bytes):
@@ -262,6 +273,7 @@ def _contents(metadata: _Metadata) -> Contents:
         int(metadata.time_ms),
         int(metadata.keep) if metadata.keep else None,
         os.fsdecode(bytes.fromhex(metadata.linked_as)),
+        msgspec.json.decode(metadata.damaged or "[]", type=tuple[tuple[str, Count], ...]),
     )
 
 

@@ -97,7 +97,7 @@ class Engine:
         self._sealing = Sealing(state, self._versioning, self._pulls) if exact else None
         self._sources: tuple[str, ...] = ()
         self._pulls_at_join = self._wire_bytes = 0
-        self._torn = False
+        self._torn = self._was_proven = False
         self._backup, self._cadence = Backup(), Cadence()
         self.means = Means()
         self._published_step = self._kept_step = 0
@@ -222,6 +222,8 @@ class Engine:
             self._release_puller()
             self._backup.discard()
             self._exit.close()
+            with contextlib.suppress(Exception):  # It must not hide why the worker stops.
+                self._keep_damaged_parts()
             if isinstance(self._state, Tree):
                 self._state.release()
             # Cycles, here and in finished pulls, must not keep the caller's arrays alive.
@@ -437,8 +439,29 @@ class Engine:
 
     def _keep_disputed_copy(self) -> None:
         """Nothing has shown that it is the wrong one, and it would end with this process."""
-        if self.life.held and self._saver.ready and not self._backup.held:
-            self.write_rescue_file(_DISPUTED)
+        if not self._saver.ready or self._backup.held:
+            return
+        if self._sealing and not self._sealing.seals.verify():
+            return  # `close` writes it, with the damage marked.
+        if self.life.held:
+            rescue.write(self._saver, _DISPUTED, self._series)
+        elif self.life.check.changed:  # Without seals, the flip may be in any tensor.
+            step, capture = self.life.step, self._state.capture()
+            damaged = {tensor.name: step for tensor in capture.describe().tensors}
+            rescue.write_damaged(self._saver, step, capture, lambda: damaged, self._series)
+
+    def _keep_damaged_parts(self) -> None:
+        """Every other copy may be damaged too, and this one may have the parts that they lack."""
+        sealing, step = self._sealing, self.life.step
+        if sealing and sealing.seals.broken and not self._torn and self._versioning.step == step:
+            capture = self._state.capture()
+            rescue.write_damaged(self._saver, step, capture, sealing.damaged_tensors, self._series)
+
+    @property
+    def _series(self) -> bytes:
+        """One whose `apply` never matched may be misbuilt, and then stops after every restart."""
+        proven = self._was_proven or self.life.credence.proven
+        return b"" if proven else (self.life.run or b"") + self.credentials.name.encode()
 
     def _undo_repair(self, error: BaseException) -> None:
         """A verified repair stands, unless the worker stops because it never reproduces it."""
@@ -450,12 +473,13 @@ class Engine:
                 error.add_note("The state was outvoted, and not yet repaired: do not train on it.")
             elif disowned:  # It may be the others whose `apply` has changed.
                 self._saver.publish(self._kept_step, self._state.capture())
-                self.write_rescue_file(_DISPUTED)
+                rescue.write(self._saver, _DISPUTED, self._series)
 
     def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> None:
         names = self._parts.names if self._parts else ()
         partial = scope is not None and len(scope) < len(names)
         self.rescue.note_step(stepped)
+        self._was_proven |= self.life.credence.proven
         self._hasher.drop()
         self._saver.withdraw()
         update = Update.of(stepped, names if scope is None else scope, partial, self.means)

@@ -8,15 +8,19 @@ from __future__ import annotations
 import contextlib
 import logging
 import math
+import os
 import shutil
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
+
+import xxhash
 
 from swarmfill import shortage
 from swarmfill.errors import SwarmfillError
 from swarmfill.group import events
+from swarmfill.state.layout import Capture
 from swarmfill.worker import backup, notice
 from swarmfill.worker.sampler import Sampler
 from swarmfill.worker.saver import Saver
@@ -26,18 +30,51 @@ log = logging.getLogger(__name__)
 FOLDER_PREFIX, FILE_NAME = "swarmfill-rescue-", "state.safetensors"
 _RETRY_S = 60.0
 _ALONE = "This worker is the only member left"
+_DAMAGED = "This worker stops with a damaged state"
+_MENDING = (
+    "If no other worker goes on, `swarmfill.checkpoint.mend` makes a checkpoint of the sound parts "
+    "in their files."
+)
 _NOTICED = "A notice of preemption has come while this worker waits for its data"
 
 
-def write(saver: Saver, reason: str) -> Path | None:
-    """Logs `reason` with the path. It never raises: with no room it logs that, and gives None."""
+def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
+    """Logs `reason` with the path. It never raises: with no room it logs that, and gives None.
+
+    Of the files of one `series`, only the first and the latest stay.
+    """
+    if path := _write(saver.state_bytes, saver.save, reason, series):
+        log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
+    return path
+
+
+def write_damaged(
+    saver: Saver,
+    step: int,
+    capture: Capture,
+    damaged: Callable[[], Mapping[str, int]],
+    series: bytes = b"",
+) -> None:
+    """Like `write`, for a state whose other tensors may be the only sound ones in the run."""
+
+    def save(path: Path) -> Path:
+        return saver.save_damaged(path, step, capture, damaged)
+
+    if path := _write(lambda: capture.describe().nbytes, save, _DAMAGED, series):
+        log.warning("%s, so that is saved in %s. %s", _DAMAGED, path, _MENDING)
+
+
+def _write(
+    state_bytes: Callable[[], int], save_to: Callable[[Path], Path], reason: str, series: bytes
+) -> Path | None:
     folder = None
+    prefix = f"{FOLDER_PREFIX}{xxhash.xxh3_64_hexdigest(series)}-" if series else FOLDER_PREFIX
 
     def save() -> Path:
         nonlocal folder
         # The file must leave room for the checkpoint that the program may save beside it.
-        folder = folder or backup.new_folder(2 * saver.state_bytes(), FOLDER_PREFIX)
-        return saver.save(folder / FILE_NAME)
+        folder = folder or backup.new_folder(2 * state_bytes(), prefix)
+        return save_to(folder / FILE_NAME)
 
     try:
         # Memory is not waited for: a worker that can train and not save would then never train.
@@ -48,8 +85,22 @@ def write(saver: Saver, reason: str) -> Path | None:
         text = "%s, and no rescue file could be written: %s. Point TMPDIR at a disk with room."
         log.warning(text, reason, str(error).rstrip("."))
         return None
-    log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
+    if series:
+        with contextlib.suppress(OSError):
+            _thin_out(path.parent, prefix)
     return path
+
+
+def _thin_out(latest: Path, prefix: str) -> None:
+    """The first file shows the dispute as it began, and may hold a state that has since lost."""
+    files = [
+        file
+        for file in latest.parent.glob(f"{prefix}*/{FILE_NAME}")
+        if file.parent != latest and file.parent.lstat().st_uid == os.geteuid()
+    ]
+    for file in sorted(files, key=lambda each: each.stat().st_mtime_ns)[1:]:
+        shutil.rmtree(file.parent, ignore_errors=True)
+        log.info("Deleted the rescue file %s, which an earlier start of this worker left.", file)
 
 
 class Rescue:

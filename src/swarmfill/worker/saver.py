@@ -3,13 +3,17 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
+import itertools
 import logging
+import os
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 
 from swarmfill.bulk.blocks import thread_count
+from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.checkpoint.file_format import Contents, order
 from swarmfill.errors import CredentialsError, SwarmfillError
@@ -75,12 +79,35 @@ class Saver:
             with self._changed:
                 step, capture = self._await_whole()
                 run, doubt = self._origin()
-                contents = self._copy(run, step, capture, draft, stalled)
+                contents = self._contents(run, step, capture, stalled)
+                contents = draft.write(contents, _tensors(capture, contents.description))
                 self._require_sound()
             placed = draft.place(contents, doubt)
         if placed.reason:
             log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
         return placed.path
+
+    def save_damaged(
+        self, path: Path, step: int, capture: Capture, damaged: Callable[[], Mapping[str, int]]
+    ) -> Path:
+        """Writes a state that is no longer published, and marks the tensors that `damaged` names.
+
+        That is asked again after the write, so no flip goes into the file unmarked.
+        """
+        if is_swapped(capture):
+            raise SwarmfillError("Cannot save while other weights are swapped into the model.")
+        contents = self._contents(self._origin()[0], step, capture, stalled=False)
+        draft, marked = path.with_suffix(".partial"), None
+        while marked != (found := tuple(damaged().items())):
+            marked = found
+            text = form.header(dataclasses.replace(contents, damaged=marked))
+            tail = form.tail(contents.description).values()
+            with draft.open("wb") as file:
+                data = itertools.chain(_tensors(capture, contents.description), tail)
+                form.write(file, len(text) + -len(text) % form.LENGTH.size, text, data)
+                file.flush()
+                os.fsync(file.fileno())
+        return draft.rename(path)
 
     def _await_whole(self) -> tuple[int, Capture]:
         wait_s = 0.0 if self._changer is threading.current_thread() else _WAIT_S
@@ -100,17 +127,14 @@ class Saver:
             return held.run, _REPLACED
         return run, _UNCOMPARED if held and not held.compared else ""
 
-    def _copy(
-        self, run: bytes, step: int, capture: Capture, draft: Draft, stalled: bool
-    ) -> Contents:
+    def _contents(self, run: bytes, step: int, capture: Capture, stalled: bool) -> Contents:
         description = capture.describe()
         with contextlib.suppress(OSError, CredentialsError):
             self._credentials.revocations.reread()
         own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
         held = step, run, root_of(capture)
         alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
-        contents = Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
-        return draft.write(contents, _tensors(capture, description))
+        return Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
 
 
 def _tensors(capture: Capture, description: Description) -> Iterator[memoryview]:

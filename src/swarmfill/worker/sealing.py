@@ -66,6 +66,15 @@ class Sealing:
                 "has flipped in this worker's memory. Take the checkpoint from another worker."
             )
 
+    def damaged_tensors(self) -> dict[str, int]:
+        """Checks every part, and gives the last step that wrote each tensor of a damaged one."""
+        self.seals.verify()
+        return {
+            name: self._bundles.version(bundle)
+            for bundle in sorted(self.seals.broken)
+            for name in self._bundles.tensors(bundle)
+        }
+
     def _sealed(self) -> Sealed:
         roots, broken = self.seals.roots, sorted(self.seals.broken)
         root = root_of_parts({**roots, len(roots): b"broken"} if broken else roots)
@@ -97,6 +106,12 @@ class _Bundles:
     def label(self, bundle: int) -> str:
         names = self._division.bundles[bundle].parts
         return "the plain values" if bundle == COMMON else f"part {' or '.join(map(repr, names))}"
+
+    def tensors(self, bundle: int) -> list[str]:
+        return [name for name, (home, _) in self._homes.items() if home == bundle]
+
+    def version(self, bundle: int) -> int:
+        return self._versioning.versions.of(self._layout, bundle, self._versioning.step)
 
     def now(self) -> float:
         return time.monotonic()
