@@ -25,6 +25,7 @@ waited for its storage could not act on a notice of preemption.
   data. During a long step the write would hold up the sync thread, and with it a healthy group.
 - A worker that stops with a damaged part writes its state too, with those tensors marked. The file has a format version of its own, so every release refuses to restore it.
   The parts are checked again after the write, so no flip goes in unmarked. `checkpoint.mend` joins such files. The write is part of `close`, since a refused `save` ends a program as surely as a verdict does.
+  It also comes before a wait for a donor or for a stopped group, since an operator ends such a wait with a signal. An ordinary repair writes nothing.
 - A newcomer that is misbuilt stops after every restart, and each of its files could be the right state. The first shows the dispute as it began, so that and the latest stay.
   The files of a worker whose `apply` has ever matched are never deleted.
 

@@ -6,10 +6,11 @@ Subject: States. Rank 3. Open.
 
 **How it shows.** A worker that has found a damaged part serves none of its parts. If every other copy is damaged too before it has been repaired, all raise
 `NotReproducible`, although each part is sound somewhere. Each writes a rescue file with its damaged parts marked, and
-`checkpoint.mend` makes a checkpoint of them, so no step is lost (`tests/outer/test_mending.py`). An operator has to do that, and found the run again. A worker that has yet to find its own flip may be told of a tie.
+`checkpoint.mend` makes a checkpoint of them, so no step is lost (`tests/outer/test_mending.py`).
+An operator has to do that, and found the run again. A worker that has yet to find its own flip may be told of a tie.
 
 If one of them had already begun its repair when the last sound worker left, they wait instead. The log then says that the group has stopped, and `recover` calls the run alive.
-Each writes its file when it is closed, but not if it is killed, or if its repair has begun to overwrite its state.
+Each writes its file as it begins to wait. One whose donor fails after the repair has begun to overwrite its state has no whole copy, and writes none.
 
 **What would fix it.** The log holds each part's root, so a damaged worker could serve its other parts safely. A repair would have to accept donors that are not whole, and the verdict
 would have to name a holder for each part.

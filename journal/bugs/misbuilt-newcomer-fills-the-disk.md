@@ -1,6 +1,6 @@
 # A misbuilt newcomer left a rescue file at every restart
 
-Subject: Operations. Rank 3. Fixed.
+Subject: Operators. Rank 3. Fixed.
 
 **Found by** reading the code, by a model. At 3bb0b7c it wrote no file.
 

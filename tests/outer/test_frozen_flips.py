@@ -3,14 +3,18 @@
 import contextlib
 from pathlib import Path
 
+import pytest
 import safetensors.torch
 import torch
 
-from swarmfill import SwarmfillError, checkpoint
+from swarmfill import NotReproducible, SwarmfillError, checkpoint
 from tests.outer.flipping import LARGE, PARTS, Model, Trainer
+from tests.outer.test_flips import finish, name_the_end
+from tests.outer.test_mending import keep_files_here
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell
 from tests.torch.test_streaming import wait_for
+from tests.worker.test_rescue import rescue_files
 
 
 def holding_a_step(config, flips):
@@ -52,3 +56,34 @@ def test_the_log_confirms_no_checkpoint_that_has_it(lab):  # noqa: F811
     sound = lab.start(1, holding_a_step, lab.config("b", "a"), False)
     lab.run(1, pulling, lab.config("c", "a"))
     lab.results(flipped), lab.results(sound)
+
+
+def training(config, size, flips):
+    """Says whether it went on, and whether its frozen weight is right in the end."""
+    keep_files_here()
+    model = Model(LARGE)
+    model.frozen = torch.nn.Parameter(torch.ones(LARGE), requires_grad=False)
+    replica, went_on = (trainer := Trainer(model)).replica, False
+    worker = replica.join(config) if config.neighbors else replica.found(config, size=size)
+    with contextlib.suppress(NotReproducible), worker:
+        trainer.run(worker, 3 * PARTS - worker.step)
+        model.frozen.data[7] += flips
+        if flips:
+            trainer.until(worker, lambda _: trainer.reloads or (size == 1 and worker.step > 30))
+            name_the_end(worker)
+        finish(trainer, worker)
+        went_on = True
+    return went_on, bool((model.frozen == 1).all())
+
+
+@pytest.mark.parametrize(
+    ("ends", "kept"),
+    [([(True, False)], []), ([(False, False), (False, True)], [1, 2]), ([(True, True)] * 3, [])],
+    ids=["alone", "pair", "three"],
+)
+def test_it_is_voted_on_and_no_right_copy_is_lost(lab, ends, kept):  # noqa: F811
+    configs = [lab.config(name, "" if name == "a" else "a") for name in "abc"[: len(ends)]]
+    workers = [lab.start(1, training, each, len(ends), not each.neighbors) for each in configs]
+    assert [lab.results(each)[0] for each in workers] == ends
+    files = map(safetensors.torch.load_file, rescue_files(lab.folder))
+    assert sorted(each["model.frozen"][7] for each in files) == kept

@@ -2,16 +2,20 @@
 
 import contextlib
 import os
+import signal
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
 import torch.distributed as dist
 
-from swarmfill import ConfigError, NotReproducible, SwarmfillError, checkpoint, restore
+from swarmfill import ConfigError, JoinRefused, NotReproducible, SwarmfillError, checkpoint, restore
 from tests.outer.flipping import LARGE, MOMENTUM, PARTS, PATIENCE_S, WEIGHTS, Model, Trainer
-from tests.outer.test_flips import entered
+from tests.outer.test_flips import bystander, entered, finish, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
+from tests.torch.nodes import hear, tell
+from tests.torch.test_streaming import wait_for
 from tests.worker.test_rescue import rescue_files
 
 
@@ -80,3 +84,70 @@ def refused_its_save(config):
 
 def test_a_lone_worker_that_cannot_save_keeps_its_copy(lab):  # noqa: F811
     assert lab.run(1, refused_its_save, lab.config("a"))[0] > 0
+
+
+def refused_a_repair(config):
+    """It may be killed while it waits, so its file must be there by then."""
+    keep_files_here()
+    trainer, worker = entered(config, LARGE, 2)
+    engine, found = worker.core._engine, []
+    pull = engine._pull
+
+    def refused_once(_):
+        engine._pull = lambda effect: (found.extend(rescue_files(Path.cwd())), pull(effect))[1]
+        assert not rescue_files(Path.cwd())
+        raise JoinRefused("no donor")
+
+    engine._pull = refused_once
+    with worker:
+        trainer.run(worker, 2 * PARTS)
+        trainer.flip_soon(MOMENTUM)
+        trainer.until(worker, lambda _: trainer.reloads)
+        name_the_end(worker)
+        finish(trainer, worker)
+    assert len(found) == 1 and not found[0].exists()
+
+
+def test_a_worker_that_waits_for_a_donor_has_a_file_until_it_is_repaired(lab):  # noqa: F811
+    other = lab.start(1, bystander, lab.config("a"), LARGE, 2)
+    lab.run(1, refused_a_repair, lab.config("b", "a"))
+    lab.results(other)
+
+
+def stranded(config):
+    """The bit flips while the group is stopped, and another thread than the worker's finds it."""
+    keep_files_here()
+    trainer, worker = entered(config, LARGE, 3)
+    life = worker.core._engine.life
+
+    def flip_and_wait():
+        try:
+            wait_for(lambda: "voters" in life.stalled)
+            trainer.flip(MOMENTUM)
+            trainer.synced.seals.verify()
+            wait_for(lambda: rescue_files(Path.cwd()))
+            tell("kept")
+        finally:
+            worker.core.interrupt()
+
+    (thread := threading.Thread(target=flip_and_wait)).start()
+    with pytest.raises(SwarmfillError), worker:
+        trainer.until(worker, lambda _: False)
+    thread.join()
+    return Path("kept").exists(), len(rescue_files(Path.cwd()))
+
+
+def dying(config):
+    trainer, worker = entered(config, LARGE, 3)
+    with contextlib.suppress(SwarmfillError), worker:
+        trainer.run(worker, 2 * PARTS)
+        tell(config.credentials.name + " is done")
+        hear("b is done", "c is done")
+        os.kill(worker.core._engine.sidecar._process.result().pid, signal.SIGKILL)
+
+
+def test_damage_that_is_found_in_a_stopped_group_is_kept_at_once(lab):  # noqa: F811
+    survivor = lab.start(1, stranded, lab.config("a"))
+    others = [lab.start(1, dying, lab.config(name, "a")) for name in "bc"]
+    assert lab.results(survivor) == [(True, 1)]
+    assert [lab.results(each) for each in others] == [[None]] * 2

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.worker import hasher
 from tests.worker.test_audits import Run, run  # noqa: F401
 from tests.worker.test_rescue import rescue_files
@@ -105,3 +106,24 @@ def test_a_misbuilt_newcomer_keeps_only_its_first_and_its_latest_file(run, folde
         with pytest.raises(swarmfill.NotReproducible):
             swarmfill.standby(state, misbuilt, config).wait()
     assert rescued(folder) == [1, 4]
+
+
+def test_a_last_standby_that_has_flipped_keeps_its_copy_marked_as_damaged(run, folder):  # noqa: F811
+    run.start("a", swarmfill.found)
+    run.start("b", swarmfill.standby)
+    take_steps(run, "b", 10)
+    trainer, standby = run.peers["a"], run.jobs.pop()
+
+    def flip_and_leave(_):
+        run.wait(lambda: run.peers["b"]._engine.life._told.step == trainer.step)
+        run.states["b"]["w"][5] = 3
+        raise InterruptedError
+
+    run.gradient = flip_and_leave
+    with pytest.raises(swarmfill.NotReproducible, match="with no update"):
+        standby.result()
+    (file,) = rescue_files(folder)
+    with pytest.raises(swarmfill.ConfigError, match="a bit had flipped"):
+        swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, file)
+    swarmfill.restore(state, checkpoint.mend([file], folder / "kept", keep_damage=True))
+    assert (state["w"] == run.states["b"]["w"]).all()

@@ -52,6 +52,7 @@ T = TypeVar("T")
 
 MIN_BACKLOG_BYTES = 256 << 20
 _REPAIR_DONORS = 8
+_LOOK_FOR_DAMAGE_S = 1.0
 _DISPUTED = "This worker stops with a state that may be the right one"
 _ONE_PART = "The state is one part, so serving a join takes up to two more copies of it: %s."
 
@@ -318,7 +319,7 @@ class Engine:
                     self._cadence.sent(time.monotonic())
                 self.sidecar.tell(command)
             case effects.Receive(timeout_s=timeout_s):
-                for each in (news := self.sidecar.receive(timeout_s)):
+                for each in (news := self._receive(timeout_s)):
                     self._differences.note(each)
                 self._show_differences()
                 return news
@@ -378,6 +379,20 @@ class Engine:
             case effects.Clock(phase=phase):
                 return self._account.mark(phase)
         return None
+
+    def _receive(self, timeout_s: float | None) -> Any:
+        """A damaged worker that waits for a donor or for the group may well be killed there.
+
+        The thread that serves can find the damage during such a wait, so that looks again.
+        """
+        life = self.life
+        while self._sealing and timeout_s != 0 and (life.stalled or not life.standing):
+            self._keep_damaged_parts()
+            if timeout_s is not None:
+                break
+            if news := self.sidecar.receive(_LOOK_FOR_DAMAGE_S):
+                return news
+        return self.sidecar.receive(timeout_s)
 
     def _receive_or_pause(self, timeout_s: float | None, since: float | None) -> Any:
         """It pauses only where the state can be saved. With no `since`, it does so at once."""
@@ -454,8 +469,8 @@ class Engine:
         """Every other copy may be damaged too, and this one may have the parts that they lack."""
         sealing, step = self._sealing, self.life.step
         if sealing and sealing.seals.broken and not self._torn and self._versioning.step == step:
-            capture = self._state.capture()
-            rescue.write_damaged(self._saver, step, capture, sealing.damaged_tensors, self._series)
+            damaged = sealing.damaged_tensors
+            self.rescue.keep_damaged(step, self._state.capture, damaged, self._series)
 
     @property
     def _series(self) -> bytes:
@@ -502,6 +517,8 @@ class Engine:
         self._keeper.publish(step, served, versions=versions)
         self._saver.publish(step, capture)
         self._published_step, self._repairing = step, False
+        if self._sealing and not self._sealing.seals.damaged:
+            self.rescue.note_repaired()
         hashing = self._hasher.published(capture, spot)
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}
         figures["entered_at_s"] = self._saver.entered_at_s

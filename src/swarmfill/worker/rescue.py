@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 FOLDER_PREFIX, FILE_NAME = "swarmfill-rescue-", "state.safetensors"
 _RETRY_S = 60.0
 _ALONE = "This worker is the only member left"
-_DAMAGED = "This worker stops with a damaged state"
+_DAMAGED = "This worker has a damaged state that it could not repair"
 _MENDING = (
     "If no other worker goes on, `swarmfill.checkpoint.mend` makes a checkpoint of the sound parts "
     "in their files."
@@ -54,7 +54,7 @@ def write_damaged(
     capture: Capture,
     damaged: Callable[[], Mapping[str, int]],
     series: bytes = b"",
-) -> None:
+) -> Path | None:
     """Like `write`, for a state whose other tensors may be the only sound ones in the run."""
 
     def save(path: Path) -> Path:
@@ -62,6 +62,7 @@ def write_damaged(
 
     if path := _write(lambda: capture.describe().nbytes, save, _DAMAGED, series):
         log.warning("%s, so that is saved in %s. %s", _DAMAGED, path, _MENDING)
+    return path
 
 
 def _write(
@@ -103,6 +104,12 @@ def _thin_out(latest: Path, prefix: str) -> None:
         log.info("Deleted the rescue file %s, which an earlier start of this worker left.", file)
 
 
+def _remove(file: Path | None) -> None:
+    if file:
+        shutil.rmtree(file.parent, ignore_errors=True)
+        log.info("Deleted the rescue file %s, which is no longer needed.", file)
+
+
 class Rescue:
     """Decides when a worker needs a rescue file, and deletes it when the danger has passed."""
 
@@ -123,6 +130,9 @@ class Rescue:
         self._ended_well: bool | None = None
         self._waiting_since: float | None = None
         self._watching = False
+        self._damaged_file: Path | None = None
+        self._damaged_step: int | None = None
+        """The step of the last attempt to write that file."""
         heard.on_signal = self._begin_watch
 
     def note_step(self, stepped: events.Stepped) -> None:
@@ -174,6 +184,24 @@ class Rescue:
         with self._lock:
             self._delete(_NOTICED)
 
+    def keep_damaged(
+        self,
+        step: int,
+        capture: Callable[[], Capture],
+        damaged: Callable[[], Mapping[str, int]],
+        series: bytes,
+    ) -> None:
+        """Writes a state with damaged parts, once for each step. Only a repair deletes the file."""
+        if step != self._damaged_step:
+            self._damaged_step = step
+            if path := write_damaged(self._saver, step, capture(), damaged, series):
+                _remove(self._damaged_file)
+                self._damaged_file = path
+
+    def note_repaired(self) -> None:
+        _remove(self._damaged_file)
+        self._damaged_file = self._damaged_step = None
+
     def note_ending(self, well: bool) -> None:
         """The first call counts, since a sync thread does not see its trainer's exception."""
         if self._ended_well is None:
@@ -198,9 +226,7 @@ class Rescue:
         return path is not None
 
     def _delete(self, reason: str) -> None:
-        if path := self._files.pop(reason, None):
-            shutil.rmtree(path.parent, ignore_errors=True)
-            log.info("Deleted the rescue file %s, which is no longer needed.", path)
+        _remove(self._files.pop(reason, None))
 
     def _begin_watch(self) -> None:
         """Runs in the signal's handler. A thread watches, since a read may block for minutes."""
