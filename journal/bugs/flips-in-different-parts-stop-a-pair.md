@@ -6,7 +6,7 @@ Subject: States. Rank 3. Open.
 
 **How it shows.** A worker that has found a damaged part serves none of its parts. If every other copy is damaged too before it has been repaired, all raise
 `NotReproducible`, although each part is sound somewhere. Each writes a rescue file with its damaged parts marked, and
-`checkpoint.mend` makes a checkpoint of them, so no step is lost (`tests/outer/test_mending.py`).
+`checkpoint.mend` makes a checkpoint of them, so no step is lost ([the fix](damaged-workers-stop-with-no-file.md)).
 An operator has to do that, and found the run again. A worker that has yet to find its own flip may be told of a tie.
 
 If one of them had already begun its repair when the last sound worker left, they wait instead. The log then says that the group has stopped, and `recover` calls the run alive.

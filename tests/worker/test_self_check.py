@@ -1,5 +1,6 @@
 """A small state changes outside `apply` in a real worker. Each trainer is a thread."""
 
+import functools
 import threading
 
 import numpy as np
@@ -108,16 +109,18 @@ def test_a_misbuilt_newcomer_keeps_only_its_first_and_its_latest_file(run, folde
     assert rescued(folder) == [1, 4]
 
 
-def test_a_last_standby_that_has_flipped_keeps_its_copy_marked_as_damaged(run, folder):  # noqa: F811
+def test_a_last_standby_that_has_flipped_keeps_a_marked_copy(run, folder, monkeypatch):  # noqa: F811
     run.start("a", swarmfill.found)
+    monkeypatch.setattr(swarmfill, "Config", functools.partial(swarmfill.Config, stable=True))
     run.start("b", swarmfill.standby)
+    run.wait(lambda: run.peers["b"]._engine.life.member)
     take_steps(run, "b", 10)
     trainer, standby = run.peers["a"], run.jobs.pop()
 
     def flip_and_leave(_):
         run.wait(lambda: run.peers["b"]._engine.life._told.step == trainer.step)
         run.states["b"]["w"][5] = 3
-        raise InterruptedError
+        raise SystemExit
 
     run.gradient = flip_and_leave
     with pytest.raises(swarmfill.NotReproducible, match="with no update"):
