@@ -50,7 +50,7 @@ def resumed(config):
     trainer = Trainer(Model(LARGE))
     assert len(files) == 2
     for each in files:
-        with pytest.raises(ConfigError, match="checkpoint.mend"):
+        with pytest.raises(ConfigError, match=r"checkpoint\.mend"):
             restore(trainer.replica.state, each)
         with pytest.raises(ConfigError, match="no file has a sound 'synced"):
             checkpoint.mend([each], "mended")

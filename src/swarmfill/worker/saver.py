@@ -103,7 +103,9 @@ class Saver:
             text = form.header(dataclasses.replace(contents, damaged=marked))
             tail = form.tail(contents.description).values()
             with draft.open("wb") as file:
-                data = itertools.chain(_tensors(capture, contents.description), tail)
+                data = itertools.chain[bytes | memoryview](
+                    _tensors(capture, contents.description), tail
+                )
                 form.write(file, len(text) + -len(text) % form.LENGTH.size, text, data)
                 file.flush()
                 os.fsync(file.fileno())
