@@ -1,6 +1,6 @@
 # Another program's gradients count while the two longest-serving jurors are silent
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Open.
 
 **Found by** a run of fresh seeds, by a model. Seed 910007516 fails, at 01f64e6 too.
 
@@ -18,4 +18,6 @@ Waiting would not save the seed's run either, if the cut lasted: the two are evi
 
 **Since then** the sidecar of a trainer that hangs sends that trainer's seal with its skip ([logged roots](../logged-roots.md)), so the seniors' roots count without their gradients. If they are cut off, or hang inside `apply`, or the state is large, no right root can arrive in time. The juniors then go on, and the seniors stop with their own states in rescue files.
 
-**Tests.** The story "a hung trainer's seal votes" and `test_seniors_that_wake_beside_another_program_stop_with_their_own_states`, in `tests/simulator/test_self_check.py`.
+**Why it stays open.** The step cannot be decided, but the end is not safe. Once two seniors dispute a logged root, every worker should stop and keep its state. Today the run trains on with the other program, and its checkpoints hold that state. The simulator's judge calls this a violation, so a rare random seed fails.
+
+**Tests.** `tests/known/test_stories.py::test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang` is expected to fail. What holds today is shown by the story "a hung trainer's seal votes" and `test_seniors_that_wake_beside_another_program_stop_with_their_own_states`, in `tests/simulator/test_self_check.py`.

@@ -2,7 +2,10 @@
 
 import pytest
 
+from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
+from swarmfill.lab.simulator.violation import Violation
+from tests.simulator.staging import group, run_briskly_until
 
 
 def known(reason):
@@ -22,3 +25,14 @@ def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
 @known("Members try only the voters, so nobody renews the mark of a hidden one that has no vote.")
 def test_a_member_stays_hidden_while_later_joiners_cannot_dial_it():
     play(930017357)
+
+
+@pytest.mark.xfail(
+    reason="A step goes on when all who have answered agree.", strict=True, raises=Violation
+)
+def test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang():
+    world = group([Host("w0"), Host("w1"), *(Host(f"j{n}", differs_at=12) for n in range(3))])
+    run_briskly_until(world, lambda: all(each.step == 12 for each in world.live()))
+    for name in ("w0", "w1"):
+        world.pause(name, 6.0, trainer_only=True)
+    world.timeline.run(10)

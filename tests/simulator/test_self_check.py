@@ -444,3 +444,26 @@ def test_a_large_states_flipped_bit_counts_only_until_its_spot_comes():
     flip(world, "w1")
     world.timeline.run(0.25 / AUDIT_SHARE + 2)
     assert not world.workers["w1"].corrupt and not world.checker.truth.excuses
+
+
+def test_the_judge_sees_an_offer_from_a_damaged_part():
+    def story():
+        world = group("aab", **GUARDED)
+        take_steps(world, 3)
+        at_rest(world)
+        flip_at(world, "w1", view(world).step % 9)
+        world.workers["w1"].wild = True
+        take_steps(world, 1)
+
+    assert_needs_its_rule(story, Seals, "_compare", lambda *_: None)
+
+
+def test_the_judge_does_not_let_a_sound_copy_pass_for_a_damaged_one():
+    world = group("aa", **GUARDED)
+    at_rest(world)
+    world.kill("w0", silent=True)  # The only voter.
+    survivor = world.workers["w1"]
+    survivor.sealing.scan = lambda parts: dict.fromkeys(parts, b"a wrong hash")
+    assert not survivor.seals.verify()
+    with pytest.raises(Violation):
+        world.settle()

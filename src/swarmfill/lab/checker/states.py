@@ -35,7 +35,8 @@ def right_states(run: Run) -> Iterator[Finding]:
     if beyond := len(run.applied) - len(updates):
         reason = f"no history holds step {len(updates) + 1}, so later states were only compared"
         yield Unjudged(Promise.ONE_HISTORY, reason, "steps that were not recomputed", beyond)
-    trusted_until_s = _corrupted_alone_s(run)
+    # Under streaming a worker checks itself, so not even a lone one may pass a flip on.
+    trusted_until_s = math.inf if run.histories[0].workload.streaming else _corrupted_alone_s(run)
     for history in (each for each in run.histories if each.defect != "apply"):
         yield from _unrepaired(run, history, lambda step: (probes[step], rests[step]))
         yield from _unhashed(run, history)
@@ -79,16 +80,17 @@ def _unhashed(run: Run, history: History) -> Iterator[Unjudged]:
 def _unrepaired(
     run: Run, history: History, expected: Callable[[int], tuple[str, str]]
 ) -> Iterator[Finding]:
-    """A corrupt member is found and reloads, given time and two sound members to outvote it."""
+    """A corrupt member is found and reloads, given time and enough sound members."""
     for flip, last in zip(history.all(Corrupted)[-1:], history.all(Hashed)[-1:], strict=False):
         if last.began_s > flip.at_s and (last.probes, last.rest) == expected(last.step):
             continue
         later = [x.at_s for x in history.steps_as_member() if flip.at_s < x.at_s <= last.began_s]
         # Under streaming, a part may lie unread until its next sync.
         steps = REPAIR_STEPS + STREAMING_PARTS * history.workload.streaming
+        needed = 1 if history.workload.streaming else 2
         if len(later) < steps or later[-1] - later[0] < REPAIR_S:
             reason = "it had too little time to be repaired"
-        elif sum(not (x.first(Corrupted) or x.defect) for x in run.members_at(later[-1])) < 2:
+        elif sum(not (x.first(Corrupted) or x.defect) for x in run.members_at(later[-1])) < needed:
             reason = "too few sound members were left to outvote it"
         else:
             message = f"its flipped bit was not repaired in {later[-1] - flip.at_s:.0f} s"

@@ -116,7 +116,7 @@ class Checker:
                 self.truth.concede(what, Doubt.UNHEARD)
                 worker.corrupt = True
                 self._misled.add(worker)
-            elif (step, worker.state) in self._wrong and _began_from(run.view):
+            elif (step, worker.state) in self._wrong and _began_from(run):
                 worker.corrupt, self._on_one_word[worker] = True, what
             elif (step, worker.state) in self._wrong and self._may_ask_second(run, worker):
                 if not self._world.troubled(worker.name):  # Else it could not dial the others.
@@ -135,7 +135,7 @@ class Checker:
         run, world = self.runs[worker.life.run or b""], self._world
         if disputes or run.knows(worker.step, worker.state):
             return
-        if _began_from(run.view) and not world.troubled(worker.name):
+        if _began_from(run) and not world.troubled(worker.name):
             raise Violation(f"{what}, though the run remembers the root that it began from")
         donor = world.workers.get(worker.lineage.donor)
         way = donor and not donor.lane.dead and self.truth.is_juror(run.view, donor)
@@ -385,9 +385,10 @@ class Checker:
             raise Violation(f"promise {number}: {worker.name} {deed} with a wrong step {step}")
 
 
-def _began_from(view: View) -> bool:
+def _began_from(run: Run) -> bool:
     """It is at the step from which it was recovered, and has logged that step's root."""
-    return bool(view.logged_root and view.formers and not view.roots.by)
+    first = run.views[min(run.views)]
+    return bool(first.logged_root and first.formers) and run.view.step == first.step
 
 
 def _change(before: View, view: View) -> str:

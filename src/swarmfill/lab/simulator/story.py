@@ -359,6 +359,7 @@ class _Story:
             if self._timing.random() < _IN_APPLY:
                 world.fault(worker.name, "will have a bit flipped")
                 worker.flip_in_apply(self._timing.randrange(len(worker.state)))
+                worker.wild = self._timing.random() < 0.5
                 return
             world.fault(worker.name, "has a bit flipped")
             worker.wild = self._chance.random() < 0.5

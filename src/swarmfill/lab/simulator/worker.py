@@ -121,6 +121,11 @@ class Worker:
         return self.defect in ("apply", "length") or self._sent_wrong_length
 
     @property
+    def damaged(self) -> bool:
+        """It has found its own state changed, and a fault that was played bears that out."""
+        return bool(self.seals.broken and self.corrupt and self.flips)
+
+    @property
     def _is_small(self) -> bool:
         job = self._world.job
         return job.hash_s <= events.SEAL_SHARE * max(job.step_s, self._host.compute_s)
@@ -187,10 +192,16 @@ class Worker:
                 yield _Sleep(self._host.compute_s)
             self._sent_wrong_length = self.defect == "length"
             # A guarded state's offer is made from one part, which is checked as it is read.
-            wild = self.wild and self.corrupt and not job.guarded
-            self.seals.verify([life.step % len(self.state)])
+            part = life.step % len(self.state)
+            wild = self.wild and self.corrupt and (not job.guarded or self._is_wrong(part))
+            self.seals.verify([part])
             peak, self.spike = model.WILD_PEAK if wild else self.spike, 1.0
             yield from life.commit(model.contribution(self.serial, life.step, self.defect, peak))
+
+    def _is_wrong(self, part: int) -> bool:
+        run = self._world.checker.runs.get(self.life.run or b"")
+        right = run.states.get(self.step) if run else None
+        return right is not None and right[part] != self.state[part]
 
     def _resume(self, wait: int, result: object) -> None:
         if wait != self._wait:
@@ -236,7 +247,7 @@ class Worker:
                 return bool(early)
             case effects.Withdraw():
                 if self.life.credence.strikes and not self.proven and not donor.held:
-                    self.owed &= not self.seals.broken
+                    self.owed &= not self.damaged
                 elif self.life.credence.strikes and not self.proven:
                     self._world.checker.outvoted(self)
                     self.owed = False

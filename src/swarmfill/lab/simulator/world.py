@@ -216,7 +216,7 @@ class World:
 
     def _salvage(self) -> bool:
         """No member holds the state. True if nobody does, so that only a checkpoint can help."""
-        owed = [each for each in self.live() if each.owed and not each.seals.broken]
+        owed = [each for each in self.live() if each.owed and not each.damaged]
         causes = (each.sidecar.status.stall_cause for each in owed)
         stopped = all(cause in recovery.STOPPED_FOR_GOOD for cause in causes)
         if owed and stopped and all(each.sidecar.donor.held for each in owed):
@@ -262,7 +262,7 @@ class World:
 
     def _orphaned(self, survivors: list[Worker]) -> bool:
         """The last copy has died in the middle of the survivors' repairs, and they say so."""
-        if any(w.sidecar.node.context.testimony and not w.seals.broken for w in self.live()):
+        if any(w.sidecar.node.context.testimony and not w.damaged for w in self.live()):
             return False
         return all(each.sidecar.stalled for each in survivors)
 
