@@ -36,3 +36,8 @@ def test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang():
     for name in ("w0", "w1"):
         world.pause(name, 6.0, trainer_only=True)
     world.timeline.run(10)
+
+
+@known("The simulated operator passes over a senior juror that only a copy seconds.")
+def test_an_operator_who_is_asked_to_choose_takes_the_right_state():
+    play(5100120)
