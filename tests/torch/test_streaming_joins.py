@@ -9,6 +9,7 @@ from torch import nn
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.roots import Seals
 from swarmfill.transfer.store import HostStore
 from swarmfill.worker import backup
 from tests.torch.test_streaming import Run, Trainer, assert_equal_states, counts
@@ -61,7 +62,9 @@ def test_a_join_makes_no_member_hash_anything(configs, hashed):
                 assert_equal_states(*trainers)
 
 
-def test_nor_does_the_joiners_first_offer(configs, hashed):
+def test_nor_does_the_joiners_first_offer(configs, hashed, monkeypatch):
+    # Frozen weights are hashed in turn at every step, with or without a joiner.
+    monkeypatch.setattr(Seals, "_due", lambda *_: [])
     founder, joiner = Wide(), Wide(1)
     with Run() as run:
         run.start(founder, founder.replica.found(configs[0]))
