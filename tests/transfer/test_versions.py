@@ -1,5 +1,6 @@
 """A bundle keeps its version until an update touches it, and so do its locks and copies."""
 
+import itertools
 import socket
 import threading
 
@@ -32,6 +33,8 @@ class Bench:
         self.keeper = Keeper(theirs, parts=tree.parts)
         self.reading, self.free = threading.Event(), threading.Event()
         self.free.set()
+        # As a donor's, each is used once: the keeper forgets a read only after it has answered it.
+        self._serials = itertools.count(1)
         self.step, self.versions = 5, Versions(self.shape.layout, (5, 2, 3, 5))
         self.keeper.publish(5, self, versions=self.versions)
         self._made = self.hear(ipc.PoolMade)
@@ -51,7 +54,7 @@ class Bench:
 
     def order(self, bundle, step, claimed=None):
         where = self._made.pool, self.shape.layout, (self.shape.shards[bundle][0],), (0,)
-        copy = ipc.Copy(1, b"j", step, True, *where, False, claimed or bundle)
+        copy = ipc.Copy(next(self._serials), b"j", step, True, *where, False, claimed or bundle)
         shared.send(self.channel, ipc.Reads((copy,)))
 
     def copied_at(self):
