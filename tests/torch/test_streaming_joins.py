@@ -46,6 +46,8 @@ def hashed(monkeypatch):
         return scan(store, ranges, copies)
 
     monkeypatch.setattr(HostStore, "scan", noted)
+    # Frozen weights are hashed in turn at every step, with or without a joiner.
+    monkeypatch.setattr(Seals, "_due", lambda *_: [])
     return lambda trainer: [size for held, size in scans if trainer.part(0).data_ptr() in held]
 
 
@@ -62,9 +64,7 @@ def test_a_join_makes_no_member_hash_anything(configs, hashed):
                 assert_equal_states(*trainers)
 
 
-def test_nor_does_the_joiners_first_offer(configs, hashed, monkeypatch):
-    # Frozen weights are hashed in turn at every step, with or without a joiner.
-    monkeypatch.setattr(Seals, "_due", lambda *_: [])
+def test_nor_does_the_joiners_first_offer(configs, hashed):
     founder, joiner = Wide(), Wide(1)
     with Run() as run:
         run.start(founder, founder.replica.found(configs[0]))
