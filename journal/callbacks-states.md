@@ -20,10 +20,26 @@ since a program may change a batch in place.
 ## A step that was missed by being late
 
 The plain rule would be to take all states from the worker that has missed the fewest steps. It was tried before, and [lost the best checkpoint](bugs/slow-writer-forgets-its-best.md): the late worker
-is usually the one that has just written a checkpoint, and only it has noted the metric. So a late worker takes only the objects whose bytes were the same as those that another worker told for the step that it
-missed. It then loses nothing that only it knew.
+is usually the one that has just written a checkpoint, and only it has noted the metric. So a late worker only fast-forwards. It keeps the first and the last state that each teller has told since
+its own last commit. If an object's bytes are those of a teller's first, it loads that teller's last. This needs no guess at what the bytes mean, since the new state was made out of the old one.
 
-That rule was once undone, since a program that divides a local sum by a registered count then logs a wrong mean. Under the fixed meaning that count must be `seeded`, which is the upgrade step.
+A first version compared with any teller, and loaded the state that was kept for joiners. Over an epoch's end it loaded one commit after the comparison, and so [forgot what it had noted in between](bugs/late-worker-forgets-its-best.md).
+Now it loads the last state of its loop's epoch at once, runs that epoch's end itself, and compares again at its next commit.
+
+To load equal states was once undone, since a program that divides a local sum by a registered count then logs a wrong mean. Under the fixed meaning that count must be `seeded`, which is the upgrade step.
+
+### The states that cannot be fast-forwarded
+
+A large state is not told, and one that holds a value of this worker's own equals no other. Both stay short, with a warning. These options were weighed by reading the code, and none was built.
+
+| option | fault |
+| --- | --- |
+| Prefer a writer whose hooks have run for every step | A slow save is what makes a worker late. The writing would pass to a worker that has not noted the best metric, which would overwrite the best checkpoint. After one slow save on each worker, none is complete. Under Accelerate and Lightning the program chooses who saves. |
+| Refuse a save on a worker that has missed steps | That ends ordinary runs with slow saves, and loses the weights for the sake of a count. |
+| Merge by entry | It gave [a mean of 1.25 for 2.0](bugs/callbacks-miss-steps-sat-out.md). |
+| Give the loop one padded turn for each missed step | Counts are right at any size, but an average sees the newest weights each time. A turn takes as long as the group's step, so the worker is late again at once. |
+| Tell a hash of each large state, and fetch it as a joiner does | Every worker reads the state at every step, and the fetch of 500 MB made a joiner late again. It does nothing for states that differ. |
+| The group waits for each live worker in such a program, as DDP does | It is exact for slow saves and evaluations, at any size, and costs only time. It needs a deadline that the program's kind decides, and a worker that is cut off still misses steps. It is the one to try next. |
 
 ## Large states
 
@@ -44,3 +60,5 @@ One joiner came to a founder under Accelerate, on three cores of a busy machine,
 
 A large state is not read at each step, so there is nothing to compare it by, and a late worker keeps its own. A fetch that outlasts the group's deadline makes the joiner such a worker. To fetch again
 would never end.
+
+A joiner that could not get a state knows that. It then counts only the steps since, so a worker that has the state is preferred as the source for later joiners. If no such worker is left, they are warned too.

@@ -28,12 +28,10 @@ Both make a program wrong that is right today and was at 028297a, so both were u
 equal states at every commit. One means the group's steps and must be taken, and the other means this worker's batches and must not. No rule
 that sees only the states can serve both. Neither rule mended a run's last step either, since no commit follows its hooks.
 
-**Fixed in part.** A registered state now always means the group's. A worker with no batch runs its loop on a repeated one, and a late worker takes the states that were the same as another's. See [the design](../callbacks-states.md).
+**Fixed in part.** A registered state now always means the group's. A worker with no batch runs its loop on a repeated one, and a late worker fast-forwards the states that were the same as another's. See [the design](../callbacks-states.md).
 
-**Still open.** An independent test, by a model, found three wrong answers, and nothing is logged for any of them. A late worker keeps a short count in a state over 2 KiB, such as an average of the weights. It
-does so too in a small state that holds one value of its own. And one that is late over an epoch's end loads at its next commit, and so forgets what it has noted in between, which 3bb0b7c kept. To leave out that load
-would make every such worker's count short. Equal bytes remain a guess at what the program means.
+**Still open.** An independent test, by a model, found that a late worker keeps a short count in a state over 2 KiB, such as an average of the weights. It does so too in a small state that holds one value of its own.
+A warning now names the object, but that worker's checkpoints hold the short state. The design lists [the options that were weighed](../callbacks-states.md#the-states-that-cannot-be-fast-forwarded).
+A third finding, [a forgotten best metric](late-worker-forgets-its-best.md), is fixed.
 
-**Not tried.** A late worker could apply one update for each turn of its loop, on a repeated batch. That is exact at any size, but it catches up only if its turn is shorter than the group's step.
-
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it` and `test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted` pass. `test_a_late_worker_has_counted_every_step_in_any_state` and `test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there` are expected failures.
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it` and `test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted` pass. `test_a_late_worker_has_counted_every_step_in_any_state` is an expected failure.

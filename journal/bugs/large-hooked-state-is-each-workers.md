@@ -18,7 +18,12 @@ copies at every step, with or without a joiner: a step of 28 ms took 36 ms with 
 
 **Fixed in part.** A joiner asks for such states, and fetches them from one worker at a known point of the loop, up to 768 MiB. See [the design](../callbacks-states.md#large-states).
 
+A joiner that had failed to get a state could become the source for the next one, which then began afresh with no warning. Now a worker that has the state is preferred, and the warning is passed on.
+
 **Still open.** A joiner only gets a warning, and trains and saves with its own first state, if the states take over 768 MiB or it cannot dial their worker. An average of 200 million weights is past that limit. A fetch that
 outlasts the group's deadline leaves it a step short, with no warning. An independent test, by a model, put the entry back on the list. To refuse such a joiner would leave a run that works today with no replacements.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner` pass. `test_a_joiner_has_a_state_that_is_too_large_for_a_description` is an expected failure.
+**Not built.** Such a joiner could leave the checkpoints to a worker that has the state. That covers only the saves that go by `leads`: at a stop the first worker to ask writes, and under Accelerate and Lightning the program
+chooses. Once the last holder has gone, the state is lost all the same. To close this, the states must travel as parts of the group's state do, in pieces and through any donor.
+
+**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner` pass, and so does `test_a_joiner_that_lacks_a_state_does_not_pass_for_a_worker_that_has_it`. `test_a_joiner_has_a_state_that_is_too_large_for_a_description` is an expected failure.

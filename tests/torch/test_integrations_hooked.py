@@ -9,6 +9,7 @@ import torch
 
 from swarmfill.state import codec
 from swarmfill.torch.integrations.hooked import Hooked, Kept, choose
+from swarmfill.torch.integrations.missed import Missed, Telling
 from tests.torch.test_integrations import (
     DATA,
     alone,  # noqa: F401
@@ -301,6 +302,25 @@ def test_a_state_arrives_or_is_named_and_costs_no_other(state, arrives, caplog, 
     assert caplog.text.count("A joiner will lack the state of Large") == (not arrives)
 
 
+def test_a_joiner_that_lacks_a_state_does_not_pass_for_a_worker_that_has_it(caplog):
+    def worker(steps=None):
+        return Hooked([Kept.of(Large()), Kept.of(Steps())], steps)
+
+    founder, lacking, later = worker(7), worker(), worker()
+    founder.after_commit(8, (0, b""))
+    told = founder.before_commit(0, (0, b""))
+    assert lacking.lacks_large(told)
+    lacking.load_large(b"")
+    lacking.after_commit(9, told)
+    assert not lacking.before_commit(0, told)
+
+    caplog.clear()  # The founder leaves, and another worker joins.
+    lacking.after_commit(10, told := (1, told[1]))
+    assert later.lacks_large(lacking.before_commit(0, told))
+    later.load_large(lacking.pack_large(()))
+    assert "A joiner will lack the state of Large, since its source lacks it too" in caplog.text
+
+
 def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners(together):  # noqa: F811
     """The second worker outcounts the founder, leaves, and comes back as a joiner."""
 
@@ -502,17 +522,114 @@ def test_a_late_worker_has_counted_every_step_in_any_state(together, kind):  # n
     assert together(work) == [30, 30]
 
 
-@pytest.mark.xfail(reason="It loads one commit later.", raises=AssertionError, strict=True)
-def test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there():
-    late, teller = Hooked([Kept.of(best := Steps())], 3), Hooked([Kept.of(Steps())], 8)
-    teller.after_commit(9, (0, b""))
-    told = teller.before_commit(0, (0, b""))
-    late.before_commit(1, (0, b""))
-    late.after_commit(9, (0, b""), passed=True, others=[told[1]])
-    best.count = -1  # It writes the epoch's checkpoint, and notes its metric.
-    late.before_commit(1, told)
-    late.after_commit(10, told)
-    assert best.count == -1
+def hold_up(group, at, until):
+    """The second worker's commit for the step `at` comes back only at the step `until`."""
+
+    def commit_late(*arguments):
+        del group.worker.commit
+        group.worker.commit(*arguments)
+        group.replica.telling_hooked = None
+        while group.step < until:
+            group.replica.sit_out(group.worker.core)
+
+    if not group.founds and group.step == at - 1:
+        group.worker.commit = commit_late
+
+
+@pytest.mark.parametrize(("at", "until"), [(6, 13), (10, 11), (6, 24)])
+def test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there(together, at, until):  # noqa: F811
+    """An epoch has 10 steps."""
+
+    def work(group, index):
+        loop, steps, epochs, best = Loop(own := group(), [torch.ones(2)] * 40), *counts(3)
+        loop.accelerator.register_for_checkpointing(steps, epochs, best)
+        for epoch in loop.accelerator.epochs(3):
+            for batch in loop.loader:
+                hold_up(own, at, until)
+                loop.usual(batch)
+                steps.count += 1
+            epochs.count += 1
+            if index and not epoch:
+                best.count = -1
+        return own.step - steps.count, epochs.count, best.count
+
+    assert together(work) == [(0, 3, 0), (0, 3, -1)]
+
+
+def counts(number):
+    return [Steps() for _ in range(number)]
+
+
+@pytest.mark.parametrize("tool", ["trainer", "lightning", "across epochs", "by the data"])
+@pytest.mark.parametrize(("every", "at", "until"), [(4, 4, 11), (4, 9, 13), (5, 8, 11)])
+def test_a_worker_that_is_late_over_an_epochs_end_counts_each_evaluation_once(
+    together,  # noqa: F811
+    tool,
+    every,
+    at,
+    until,
+):
+    """An epoch has 10 steps."""
+
+    class Evaluations(Counting):
+        def on_step_begin(self, *_, **__):
+            hold_up(self.group, at, until)
+
+        def on_step_end(self, *_, **__):
+            pass
+
+        def on_evaluate(self, *_, **__):
+            self.ended += 1
+
+        def state(self):
+            return {"args": {}, "attributes": {"ended": self.ended}}
+
+    class Validations(Steps, lightning.Callback):
+        def on_train_batch_start(self, trainer, *_):
+            hold_up(trainer.strategy.group, at, until)
+
+        def on_validation_end(self, *_):
+            self.count += 1
+
+    def work(group, _):
+        if tool == "trainer":
+            options = {"eval_strategy": "steps", "eval_steps": every, "save_strategy": "no"}
+            trainer = trainer_of(group(), dataset=(DATA * 4)[:80], max_steps=20, **options)
+            trainer.add_callback(counted := Evaluations())
+            counted.group = trainer.group
+            trainer.train()
+            return counted.ended
+        options = {"max_epochs": 2, "accumulate_grad_batches": 1, "num_sanity_val_steps": 0}
+        options["val_check_interval"] = every / 10 if tool == "by the data" else every
+        options["check_val_every_n_epoch"] = None if tool == "across epochs" else 1
+        counted = Validations()
+        fit(group(), loader=loader_of((DATA * 2)[:40]), callback=lambda: counted, **options)
+        return counted.count
+
+    founder, late = together(work)
+    assert late == founder >= 4
+
+
+def test_a_late_worker_loads_only_from_the_teller_whose_state_was_its_own(caplog):
+    """Another teller has seen more steps, but never knew the best metric."""
+
+    def told(*values):
+        objects = counts(len(values))
+        for each, value in zip(objects, values, strict=True):
+            each.count = value
+        return Hooked(map(Kept.of, objects), 0).founding()[1]
+
+    steps, best, own = objects = counts(3)
+    steps.count, best.count, own.count = 3, -1, -2
+    late, missed = Hooked(map(Kept.of, objects), 3), Missed()
+    for step in (4, 5, 6):
+        missed.hear("a", Telling(step, step - 1, told(step - 1, 0, 0)), later_epoch=False)
+    for step in (4, 5):
+        missed.hear("b", Telling(step, step - 1, told(step - 1, -1, 0)), later_epoch=False)
+    late.before_commit(2, (0, b""))
+    late.after_commit(6, (5, told(5, 0, 0)), passed=True, missed=missed.take())
+    assert [each.count for each in objects] == [5, -1, -2]
+    assert caplog.text.count("This worker was late, so its Steps lacks") == 1
 
 
 @pytest.mark.xfail(reason="It only gets a warning.", raises=AssertionError, strict=True)

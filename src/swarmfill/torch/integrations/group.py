@@ -196,13 +196,13 @@ class Group:
             weight = sum(micro.samples for micro in self.share)
         replica, hooked, before = self.replica, self._hooked, self.step
         replica.telling_hooked = hooked.before_commit(self.worker.rank, replica.hooked)
-        replica.hooked_by_others = self.worker.step + 1, (others := list[bytes]())
         attachments.attach(hooked, replica, self.worker)
         self._commit(None if self._is_padding else loss, weight)
         replica.telling_hooked, replica.attaching = None, ""
         attachments.fetch(hooked, replica, self.worker)
         self.draw_alike()
-        hooked.after_commit(self.step, replica.hooked_in_epoch, self.step > before + 1, others)
+        missed = replica.missed.take()
+        hooked.after_commit(self.step, replica.hooked_in_epoch, self.step > before + 1, missed)
 
     def draw_alike(self) -> None:
         """Gives the program its random generators back, until `next_share` is called."""
@@ -260,6 +260,12 @@ class Group:
     def loads(self) -> int:
         """How often the program's hooks have been given another worker's state."""
         return self._hooked.loads
+
+    @property
+    def steps_past_load(self) -> int:
+        """How many steps the group has taken since the commit in which that state was told."""
+        told_at = self._hooked.told_at
+        return 0 if told_at is None else self.step - told_at
 
     @property
     def leads(self) -> bool:

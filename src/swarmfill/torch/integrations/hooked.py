@@ -1,9 +1,9 @@
 """The state of a program's own callbacks and registered objects, which only its loop changes.
 
 A worker's hooks do not run for the steps that it replays. So a few workers tell their states with
-each commit. A worker that has joined, or was late for a step, loads those of the teller whose hooks
-have seen the most steps, at the same point of the loop. A state that does not fit in a commit's
-note is only named there, and a joiner fetches it from the teller.
+each commit. A joiner loads those of the teller whose hooks have seen the most steps, at the same
+point of the loop. A state that does not fit in a commit's note is only named there, and a joiner
+fetches it from the teller. A worker that was late only ever fast-forwards a state.
 """
 
 from __future__ import annotations
@@ -11,13 +11,14 @@ from __future__ import annotations
 import contextlib
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Sequence
 from typing import Any, NamedTuple
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.group.events import MAX_NOTE_BYTES
 from swarmfill.state import codec
 from swarmfill.torch import tensors
+from swarmfill.torch.integrations.missed import Span
 from swarmfill.transfer.wire import MAX_DESCRIPTION_BYTES
 
 log = logging.getLogger(__name__)
@@ -66,13 +67,18 @@ class Hooked:
         """Of each state, the entries that every worker keeps to itself."""
         self._large: set[str] = set()
         self._large_before: dict[str, Any] = {}
-        self._behind: set[str] = set()
-        """The objects that were the same as another worker's until this one was late."""
+        self._short: set[str] = set()
+        """The objects that lack steps for which this worker was late."""
+        self._lacking: set[str] = set()
+        """The objects whose state this worker could not get. They are told like large ones."""
+        self._steps_since_lack = 0
         self._tried = False
         self._loaded = b""
         self._to_fetch: set[str] | None = set() if self._joining else None
         """The large states that a joiner has heard of. None once it has had its turn."""
         self.loads = 0
+        self.told_at: int | None = None
+        """The step in which the states of the last load were told. None for a joiner's."""
 
     def __bool__(self) -> bool:
         return bool(self._objects)
@@ -84,27 +90,24 @@ class Hooked:
     def begin_with(self, founding: Told | None, step: int) -> None:
         """For a joiner that is there before the first step."""
         if founding and founding[0] == step:
-            self._load(founding, self._objects)
+            self._load(founding)
 
     def before_commit(self, rank: int, told: Told) -> Told | None:
         """What to tell. The first ranks do, and every worker once they have fallen silent."""
         self._before = self._read()
         self._large_before = self._plain_values_of_large()
-        tells = rank < _TELLERS or self._steps > told[0] + 1
-        if not (tells and self._tried and self._before and self._steps > told[0]):
+        seen = self._steps_since_lack if self._lacking else self._steps
+        tells = rank < _TELLERS or seen > told[0] + 1
+        if not (tells and self._tried and self._before and seen > told[0]):
             return None
-        return self._steps, codec.encode(self._before)
+        return seen, codec.encode(self._before)
 
     def after_commit(
-        self, step: int, told: Told, passed: bool = False, others: Iterable[bytes] = ()
+        self, step: int, told: Told, passed: bool = False, missed: Sequence[Span] = ()
     ) -> None:
-        """`others` are the states that were told in the step that this worker committed for.
+        """A joiner that has passed steps may make up an evaluation that the teller has counted.
 
-        A worker that has `passed` steps loads the objects that were the same as in one of those.
-        Any other holds something that only this worker knows, such as its best checkpoint.
-
-        A joiner that has passed steps may make up an evaluation that the teller has counted. So it
-        stays a step behind, and loads once more.
+        So it stays a step behind, and loads once more.
         """
         for name, content in self._read().items():
             if content and (before := self._before.get(name)) and before != content:
@@ -112,23 +115,18 @@ class Hooked:
         for name, now in self._plain_values_of_large().items():
             self._leave_alone(name, self._large_before.get(name, now), now)
         self._tried, self._large_before = True, {}
-        for theirs in map(codec.decode, others if passed and not self._joining else ()):
-            self._behind |= {n for n, own in self._before.items() if own and own == theirs.get(n)}
-        if self._behind and told[0] > self._steps:
-            steps = told[0] if self._behind >= self._objects.keys() else self._steps
-            self._load((steps, told[1]), self._behind)
-            self._behind = set()
-        elif not passed:
-            self._behind = set()
+        if missed and not self._joining:
+            self._fast_forward(missed)
         if not (self.catch_up(told) and passed):
             self._steps = min(self._steps + 1, step)
+        self._steps_since_lack += 1
         self._joining &= passed
 
     def catch_up(self, told: Told) -> bool:
         """For a joiner."""
         is_later = told[0] > self._steps or told[1] not in (b"", self._loaded)
         if behind := self._joining and is_later:
-            self._load(told, self._objects)
+            self._load(told)
         return behind
 
     def lacks_large(self, told: Told) -> bool:
@@ -139,7 +137,7 @@ class Hooked:
 
     def pack_large(self, shared: Container[int]) -> bytes:
         """For a joiner. `shared` has the addresses of the storages of the group's own tensors."""
-        found: dict[str, bytes | str] = {}
+        found: dict[str, bytes | str] = dict.fromkeys(self._lacking, "its source lacks it too")
         room = MAX_LARGE_BYTES
         for name in sorted(self._large & self._objects.keys()):
             try:
@@ -164,20 +162,45 @@ class Hooked:
             if isinstance(content := found.get(name, "it could not be fetched"), bytes):
                 self._write(name, content)
             else:
-                self._give_up(name, content)
+                self._lack(name, content)
 
     def _note_large(self, states: dict[str, bytes | None]) -> None:
         if self._to_fetch is not None:
             self._to_fetch |= {n for n in self._objects if n in states and states[n] is None}
 
-    def _load(self, told: Told, names: Collection[str]) -> None:
+    def _load(self, told: Told) -> None:
         (self._steps, self._loaded), self.loads = told, self.loads + 1
-        states = codec.decode(told[1])
-        if self._joining:
-            self._note_large(states)
+        self._note_large(states := codec.decode(told[1]))
         for name, content in states.items():
-            if content and name in names and name in self._objects:
+            if content and name in self._objects:
                 self._write(name, content)
+
+    def _fast_forward(self, missed: Sequence[Span]) -> None:
+        """Replaces a state only with what a teller's hooks have made out of those very bytes.
+
+        That loses nothing. Any other state may hold what only this worker knows, such as its best
+        checkpoint.
+        """
+        left, gains, steps = set(self._objects), [], []
+        for first, last in missed:
+            was, now = codec.decode(first.states), codec.decode(last.states)
+            for name in sorted(left):
+                if (own := self._before.get(name)) and own == was.get(name) and now.get(name):
+                    self._write(name, now[name])
+                    left.remove(name)
+                    gains.append(last.seen - first.seen)
+                    steps.append(last.step)
+        if steps:
+            self.loads, self.told_at = self.loads + 1, max(steps)
+            self._steps += 0 if left else min(gains)
+        for name in sorted(left - self._short):
+            log.warning(
+                "This worker was late, so its %s lacks what the hooks of the missed steps would "
+                "have changed, and so do its checkpoints. To make it the group's, give the object "
+                "to Group as extra, and change it in after_step.",
+                type(self._objects[name].target).__name__,
+            )
+        self._short |= left
 
     def _write(self, name: str, content: bytes) -> None:
         each = self._objects[name]
@@ -187,7 +210,7 @@ class Hooked:
                 state.update({k: v for k, v in each.read().items() if k in own})
             each.write(state)
         except Exception as error:
-            self._give_up(name, f"loading it raised {error!r}")
+            self._lack(name, f"loading it raised {error!r}")
 
     def _leave_alone(self, name: str, old: Any, new: Any) -> None:
         """What a commit changes is a clock, or is the group's already."""
@@ -226,10 +249,17 @@ class Hooked:
                     found[name] = tensors.pack((state, self._own_keys[name]))
             except UnsupportedValue as error:
                 self._give_up(name, str(error))
-        while found and len(codec.encode(found | dict.fromkeys(self._large))) > MAX_BYTES:
+        lacking = dict.fromkeys(sorted(self._lacking))
+        while found and len(codec.encode(found | dict.fromkeys(self._large) | lacking)) > MAX_BYTES:
             del found[largest := max(found, key=lambda name: len(found[name]))]
             self._large.add(largest)
-        return found | dict.fromkeys(sorted(self._large & self._objects.keys()))
+        return found | dict.fromkeys(sorted(self._large & self._objects.keys())) | lacking
+
+    def _lack(self, name: str, why: str) -> None:
+        """The steps so far no longer count, so a worker that has the state is the better teller."""
+        self._lacking.add(name)
+        self._steps_since_lack = 0
+        self._give_up(name, why)
 
     def _give_up(self, name: str, why: str) -> None:
         log.warning(

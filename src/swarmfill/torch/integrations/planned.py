@@ -15,6 +15,7 @@ from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
 from swarmfill.torch import stepping, tensors
 from swarmfill.torch.integrations.hooked import choose
+from swarmfill.torch.integrations.missed import Missed, Telling
 from swarmfill.torch.integrations.padding import PaddedWorker
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.replica import Replica
@@ -84,8 +85,7 @@ class PlannedReplica(Replica):
         self.telling_hooked: tuple[int, bytes] | None = None
         self.attaching = ""
         """This worker's address, if its next commit is to say that it has attached states."""
-        self.hooked_by_others: tuple[int, list[bytes]] = (0, [])
-        """A step, and the hooks' states that are told in it. The caller chooses the step."""
+        self.missed = Missed()
         self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
         self._epoch = self._epoch_before = 0
@@ -183,6 +183,7 @@ class PlannedReplica(Replica):
 
     def begin_epoch(self) -> None:
         self._epoch = self.sampler.epoch
+        self.missed.begin_epoch()
 
     def finished(self) -> bool:
         """Ends `batches` at the end of each epoch too."""
@@ -298,9 +299,8 @@ class PlannedReplica(Replica):
                 if kind == _TOLD and step == self.tally[0]:
                     notes["tally"] = update.step, content
                 elif kind == _HOOKED:
-                    tellings.append((step, content, names.get(rank, "")))
-                    if update.step == self.hooked_by_others[0]:
-                        self.hooked_by_others[1].append(content)
+                    tellings.append((step, content, name := names.get(rank, "")))
+                    self.missed.hear(name, Telling(update.step, step, content), self.has_left_epoch)
                 elif kind == _ATTACHED:
                     notes["attachment"] = update.step, names.get(rank, ""), content.decode()
         if tellings:

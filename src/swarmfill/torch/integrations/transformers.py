@@ -269,7 +269,7 @@ class _Flow(transformers.TrainerCallback):
             every = state.save_steps
             control.should_save |= ended or (every > 0 and not self._step % every)
         if group.loads != self._loads:  # The callbacks' state holds the passed evaluations.
-            before, self._loads = max(before, self._step - 1), group.loads
+            before, self._loads = max(before, self._step - 1 - group.steps_past_load), group.loads
         if self._step >= args.eval_delay:
             last = ended and args.eval_strategy == "steps"
             control.should_evaluate |= last or passed(args.eval_strategy, state.eval_steps)

@@ -52,8 +52,12 @@ class Validation:
                 self._trainer.val_check_batch = 1
 
     def skip_passed(self) -> None:
-        """For callbacks that have been given a state which holds all up to the last commit."""
+        """For callbacks that have been given a state, which holds the validations before it."""
         passed = self._place(before=True) + self._accumulate - 1
+        if self._across_epochs:
+            passed -= self._group.steps_past_load * self._accumulate
+        elif self._group.replica.has_left_epoch and not self._by_data:
+            passed = self._trainer.fit_loop.epoch_loop.batch_progress.current.ready
         self._reached = max(self._reached, self._within(passed))
 
     def _place(self, before: bool = False) -> int:
