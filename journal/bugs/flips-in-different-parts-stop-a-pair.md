@@ -10,7 +10,8 @@ Subject: States. Rank 3. Open.
 An operator has to do that, and found the run again. A worker that has yet to find its own flip may be told of a tie.
 
 If one of them had already begun its repair when the last sound worker left, they wait instead. The log then says that the group has stopped, and `recover` calls the run alive.
-Each writes its file as it begins to wait. One whose donor fails after the repair has begun to overwrite its state has no whole copy, and writes none.
+Each writes its file as it begins to wait. One whose donor has failed in mid-repair writes the step that it had before, and marks whatever has been overwritten as damaged.
+It may be told of a tie too, in words that blame its `apply`.
 
 **What would fix it.** The log holds each part's root, so a damaged worker could serve its other parts safely. A repair would have to accept donors that are not whole, and the verdict
 would have to name a holder for each part.

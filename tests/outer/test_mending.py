@@ -11,6 +11,7 @@ import pytest
 import torch.distributed as dist
 
 from swarmfill import ConfigError, JoinRefused, NotReproducible, SwarmfillError, checkpoint, restore
+from swarmfill.checkpoint import file_format as form
 from tests.outer.flipping import LARGE, MOMENTUM, PARTS, PATIENCE_S, WEIGHTS, Model, Trainer
 from tests.outer.test_flips import bystander, entered, finish, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
@@ -84,6 +85,37 @@ def refused_its_save(config):
 
 def test_a_lone_worker_that_cannot_save_keeps_its_copy(lab):  # noqa: F811
     assert lab.run(1, refused_its_save, lab.config("a"))[0] > 0
+
+
+def cut_off_in_its_repair(config):
+    """The pull has overwritten a sound part by then."""
+    keep_files_here()
+    trainer, worker = entered(config, LARGE, 2)
+    engine, synced, marked = worker.core._engine, trainer.synced, []
+    pinned = engine._pinned
+
+    def failing(*arguments):
+        flipped = synced.names.index(*engine._sealing.remains().damaged())
+        pinned(*arguments)
+        marked.extend([synced.names[flipped], synced.names[flipped - 1]])
+        synced.tensors[marked[1]][WEIGHTS, 0] = 7
+        raise InterruptedError
+
+    engine._pinned = failing
+    with pytest.raises(InterruptedError), worker:
+        trainer.run(worker, 2 * PARTS)
+        trainer.flip_soon(MOMENTUM)
+        trainer.until(worker, lambda _: False)
+    name_the_end(worker)
+    (file,) = rescue_files(Path.cwd())
+    contents = form.check(form.Stored(file), allow_damaged=True)
+    assert (contents.step, dict(contents.damaged).keys()) == (worker.core.step, {*marked})
+
+
+def test_a_repair_that_fails_leaves_a_file_of_the_parts_that_are_still_sound(lab):  # noqa: F811
+    other = lab.start(1, bystander, lab.config("a"), LARGE, 2)
+    lab.run(1, cut_off_in_its_repair, lab.config("b", "a"))
+    lab.results(other)
 
 
 def refused_a_repair(config):

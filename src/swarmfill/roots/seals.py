@@ -112,6 +112,11 @@ class Seals:
         with self._lock:
             return dict(sorted(self._roots.items()))
 
+    @property
+    def hashes(self) -> dict[int, bytes]:
+        with self._lock:
+            return dict(self._hashes)
+
     def bind(self, source: Source | None) -> None:
         """With None, whoever is about to write the state answers for all of it."""
         with self._lock:

@@ -104,6 +104,7 @@ class Engine:
         self._published_step = self._kept_step = 0
         self._kept_outvoted = False
         self._kept_run: bytes | None = None
+        self._sealed_run: bytes | None = None
         self._repairing = False
         """From the start of a pull until its state is verified, and so published."""
         self.on_revert: Callable[[], None] | None = None
@@ -363,6 +364,7 @@ class Engine:
                     self._hasher.drop()
                 return self._hasher.root(self._state, spot)
             case effects.Seal() if self._sealing:
+                self._sealed_run = self.life.run
                 return self._sealing.seal(self.life.step)
             case effects.Inspect() if self._sealing:
                 return self._sealing.inspect()
@@ -467,10 +469,9 @@ class Engine:
 
     def _keep_damaged_parts(self) -> None:
         """Every other copy may be damaged too, and this one may have the parts that they lack."""
-        sealing, step = self._sealing, self.life.step
-        if sealing and sealing.seals.broken and not self._torn and self._versioning.step == step:
-            damaged = sealing.damaged_tensors
-            self.rescue.keep_damaged(step, self._state.capture, damaged, self._series)
+        remains = self._sealing.remains() if self._sealing else None
+        if remains and self._sealed_run in (None, self.life.run):
+            self.rescue.keep_damaged(*remains, self._series)
 
     @property
     def _series(self) -> bytes:

@@ -187,14 +187,14 @@ class Rescue:
     def keep_damaged(
         self,
         step: int,
-        capture: Callable[[], Capture],
+        capture: Capture,
         damaged: Callable[[], Mapping[str, int]],
         series: bytes,
     ) -> None:
         """Writes a state with damaged parts, once for each step. Only a repair deletes the file."""
         if step != self._damaged_step:
             self._damaged_step = step
-            if path := write_damaged(self._saver, step, capture(), damaged, series):
+            if path := write_damaged(self._saver, step, capture, damaged, series):
                 _remove(self._damaged_file)
                 self._damaged_file = path
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import xxhash
 
@@ -18,6 +19,15 @@ from swarmfill.worker.pulls import Pulls
 from swarmfill.worker.versioning import Versioning
 
 
+class Remains(NamedTuple):
+    """A damaged state, as it was last sealed."""
+
+    step: int
+    capture: Capture
+    damaged: Callable[[], dict[str, int]]
+    """Reads it all, and names the tensors that are no longer so, with their versions."""
+
+
 class Sealing:
     """A guarded state is one that `touches_exactly`. It may bring its own `seals`."""
 
@@ -26,6 +36,7 @@ class Sealing:
         self._is_own = hasattr(state, "seals")
         self._bundles = _Bundles(state, versioning, pulls)
         self._touched: set[int] = set()
+        self._overwritten: Remains | None = None
         self.seals.bind(self._bundles)
         self.put_back: Callable[[], None] = self.seals.clear
         """For when the copy that was taken before a load has been put back."""
@@ -33,6 +44,7 @@ class Sealing:
     def before_load(self, copied: bool) -> None:
         if copied:
             self.put_back = self.seals.set_aside()
+        self._overwritten = self.remains()
         self.seals.clear()
 
     def before_apply(self, touched: frozenset[int] | None) -> None:
@@ -47,6 +59,7 @@ class Sealing:
             self.seals.clear()
         touched, self._touched = self._touched, set()
         self.seals.seal(touched, step)
+        self._overwritten = None
         return self._sealed()
 
     def inspect(self) -> Sealed:
@@ -55,6 +68,7 @@ class Sealing:
 
     def close(self) -> None:
         """A state's own seals stay bound, so that it can still check what it hands out."""
+        self._overwritten = None
         if not self._is_own:
             self.seals.bind(None)
 
@@ -66,14 +80,11 @@ class Sealing:
                 "has flipped in this worker's memory. Take the checkpoint from another worker."
             )
 
-    def damaged_tensors(self) -> dict[str, int]:
-        """Checks every part, and gives the last step that wrote each tensor of a damaged one."""
-        self.seals.verify()
-        return {
-            name: self._bundles.version(bundle)
-            for bundle in sorted(self.seals.broken)
-            for name in self._bundles.tensors(bundle)
-        }
+    def remains(self) -> Remains | None:
+        """Of a damaged state, if there is one. A repair may have overwritten some of it."""
+        if not self.seals.roots:
+            return self._overwritten
+        return self._bundles.remains(self.seals) if self.seals.broken else None
 
     def _sealed(self) -> Sealed:
         roots, broken = self.seals.roots, sorted(self.seals.broken)
@@ -92,7 +103,7 @@ class _Bundles:
         """Takes in the state as it is at this step. False if its layout is new."""
         capture = self._state.capture()
         self._division = division = self._versioning.look(step, capture)
-        self._capture = capture
+        self._step, self._capture = step, capture
         self._store, known = store_of(capture), division.shape.layout == self._layout
         if not known:
             self._layout = division.shape.layout
@@ -107,11 +118,22 @@ class _Bundles:
         names = self._division.bundles[bundle].parts
         return "the plain values" if bundle == COMMON else f"part {' or '.join(map(repr, names))}"
 
-    def tensors(self, bundle: int) -> list[str]:
-        return [name for name, (home, _) in self._homes.items() if home == bundle]
+    def remains(self, seals: Seals) -> Remains:
+        division, store, step = self._division, self._store, self._step
+        sealed, broken, versions = seals.hashes, {*seals.broken}, self._versioning.at(step)
+        salt = self._salt(self._capture)
 
-    def version(self, bundle: int) -> int:
-        return self._versioning.versions.of(self._layout, bundle, self._versioning.step)
+        def damaged() -> dict[str, int]:
+            found = Hashing(division, store, b"", sorted(sealed)).hashes()
+            found[COMMON] = salt + found[COMMON]
+            broken.update(bundle for bundle in sealed if found[bundle] != sealed[bundle])
+            return {
+                division.tensors[place].name: versions.of(division.shape.layout, bundle, step)
+                for bundle in sorted(broken)
+                for place in division.bundles[bundle].tensors
+            }
+
+        return Remains(step, self._capture, damaged)
 
     def now(self) -> float:
         return time.monotonic()
