@@ -41,3 +41,8 @@ def test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang():
 @known("The simulated operator passes over a senior juror that only a copy seconds.")
 def test_an_operator_who_is_asked_to_choose_takes_the_right_state():
     play(5100120)
+
+
+@known("An audit waits only 2.4 s and three hashes for a right copy that is far behind.")
+def test_two_juniors_of_another_program_do_not_outvote_the_senior_beside_a_lagging_copy():
+    play(1100041175)
