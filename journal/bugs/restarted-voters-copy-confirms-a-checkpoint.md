@@ -7,8 +7,13 @@ Subject: States. Rank 2. Fixed.
 **How it shows.** The only voter of a pair dies and is restarted under its name. The other member's state is wrong, and no right copy is left. The restarted worker copies that state.
 A `pull` from the stopped run then names both as witnesses, although the state rests on one word.
 
-**Cause.** A question for a second juror went by name. The restarted worker had that juror's name, and answered before it had said where its state came from.
+**Cause.** Each holder names the worker that it copied. The survivor named the dead voter, and the restarted voter named the survivor, so they passed for copies of two sources.
+A copy of a copy counted twice in the same way.
 
-**Fix.** Only the incarnation that is a member answers.
+**A wrong guess.** The first fix stopped a restarted worker from answering under a juror's name. That was a hole too, but the seed passed only because new kinds of fault had changed its story.
+An independent test, by a model, played it without those faults, and it failed as before.
 
-**Test.** `tests/simulator/test_self_check.py::test_a_worker_that_has_restarted_under_a_jurors_name_seconds_no_checkpoint`
+**Fix.** A copy whose donor is itself a mere copy has no known source, and adds no voice. Only the incarnation that is a member answers for a juror.
+
+**Tests.** `tests/transfer/test_roster.py::test_a_copy_of_a_mere_copy_is_no_second_witness` and
+`tests/simulator/test_self_check.py::test_a_worker_that_has_restarted_under_a_jurors_name_seconds_no_checkpoint`

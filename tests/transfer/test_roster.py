@@ -333,6 +333,18 @@ def test_a_copy_is_no_witness_for_its_donor_but_is_one_against_it():
     assert juror_standby_and_copy("xyy") == (["s", "t"], {"a"})
 
 
+@pytest.mark.parametrize("source", ["a", "gone"])
+def test_a_copy_of_a_mere_copy_is_no_second_witness(source):
+    """If b's donor has restarted as a and copied it back, each names the other."""
+    roster = start("ab", salvage=True)
+    for name, donor in (("a", "b"), ("b", source)):
+        answer(roster, name, size=1, juror=False, stopped=True, compared=False, donor=donor)
+    ballot = Ballot(roster)
+    for name in "ab":
+        ballot.cast(name, "x")
+    assert ballot.root and len(ballot.witnesses) == 1
+
+
 def test_a_neighbor_of_a_stopped_run_does_not_win_by_answering_first():
     roster = start(["left", "live"])
     answer(roster, "left", run=b"former", stopped=True, ended=True)

@@ -225,7 +225,11 @@ class Vote:
         def claim(name: str) -> Claim:
             ballot = self._votes[name]
             credit = ballot.credit
-            lineage = Lineage() if credit.compared else Lineage.of_copy(self._step, credit.donor)
+            # A copy of a mere copy has no known source. After a restart, two may name each other.
+            source = self._votes.get(credit.donor)
+            relayed = source and source.root == ballot.root and not source.credit.compared
+            donor = "" if relayed else credit.donor
+            lineage = Lineage() if credit.compared else Lineage.of_copy(self._step, donor)
             seniority = 0 if name == senior else math.inf
             # A juror breaks a tie with those who only back it.
             return Claim(name, ballot.root, True, lineage, {}, seniority, name in jurors)
