@@ -44,3 +44,29 @@ The last comparison ran the same two commands, and the processors waited under 2
 | ... p99 | 114.9, 112.8, 113.0 | 112.4, 113.4, 112.8 |
 
 The p95 join is 15 ms higher at the median, which is within the earlier release's range. A step costs the same.
+
+## A join from far donors is about 95 ms slower than at 3bb0b7c
+
+This is open, and its cause is not proven. The figures are from `python benchmarks/joins.py --brief scenarios/far.json` on the idle machine, after the seals and the versions were added.
+
+| ms, in each of three runs | 3bb0b7c | with seals and versions |
+| --- | --- | --- |
+| median join | 698, 712, 682 | 795, 797, 774 |
+
+The transfer rose from about 620 to about 715 ms. `mixed.json` was no slower, and nor was either scenario with `"parts": false`. In `mixed.json` the training lost to a join rose from 1-11 ms to 14-128 ms.
+
+The first guess was one more round trip, and two models speak against it. The simulator gave the same times at both commits for ten joins from six donors in another region, with a cheap hash and with a dear one.
+So did the planner on the modelled links of `far.json` (`tests/transfer/links.py`), at 20 phases of a step. Neither model shares out processors, and neither runs the real sockets or the keeper's threads.
+
+The search on real processes had 8 cores of a machine at a load of 40 to 140, where a join took 1.3 to 2 s at both commits. So it could count work, but not see 95 ms. The sidecars used about the same processor time,
+and a joiner's trainer imported nothing during its join. A sidecar's first imports take 12 ms more, which a join without parts would pay too.
+
+The best suspect is the [seal](logged-roots.md). It is meant for small states, but the test is whether one hash takes 1% of a step, which is 4 ms here, and eight threads hashed 300 MB in 4.7 ms even on the busy machine.
+The step's length in that test also rises at once after one long step, as a join may cause. A sealed member hashes its state three times in a step, and serves nothing during the first of them. The lab's members all do so at once, on one machine.
+
+- On the busy machine, 4 and 7 of 215 steps were sealed in two runs. The share on an idle one was not counted.
+- With sealing forced at every step, the median transfer took 1,651 ms and a join cost the group 866 ms. At 3bb0b7c, with an audit forced at every step, they were 1,336 and 299 ms. That is one run of each, short of cores.
+- With sealing turned off, the busy machine showed no difference above its noise.
+
+Nothing was changed, since a state that is not sealed has less protection from a flipped bit. The next step is to run `far.json` on an idle machine with `SEAL_SHARE` at 0. If that removes the gap, the test for a seal
+should count the processor time of all the hash's threads, and use the usual step's length.
