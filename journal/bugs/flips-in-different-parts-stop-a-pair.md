@@ -12,6 +12,7 @@ An operator has to do that, and found the run again. A worker that has yet to fi
 If one of them had already begun its repair when the last sound worker left, they wait instead. The log then says that the group has stopped, and `recover` calls the run alive.
 Each writes its file as it begins to wait. One whose donor has failed in mid-repair writes the step that it had before, and marks whatever has been overwritten as damaged.
 It may be told of a tie too, in words that blame its `apply`.
+If the other has gone on alone meanwhile, and has synced its damaged part since, that part has no sound copy. `mend` then refuses, unless it is told to keep the flipped bit.
 
 **What would fix it.** The log holds each part's root, so a damaged worker could serve its other parts safely. A repair would have to accept donors that are not whole, and the verdict
 would have to name a holder for each part.

@@ -9,6 +9,9 @@ The three agree, so the step is taken from their gradients, with no verdict. If 
 
 **Cause.** A step waits for absent jurors only if those who have answered differ, or are a single voice.
 
+Seed 1100049327 takes the same step although the proposer differs from the two juniors. It has just been repaired, so its `apply` counts as unproven, and it has no say.
+Its test is `tests/known/test_stories.py::test_juniors_give_no_gradient_against_a_repaired_proposer_that_is_cut_off_from_the_seniors`.
+
 **Tried.** The step waited whenever two jurors were unheard and the longest-serving was not in the winning camp. The seed and a staged story then pass. But that is also what
 the death of a founding proposer and any other member looks like. Twenty of the stories in `tests/simulator/test_two_faults.py` failed, as did `test_a_region_vanishes_in_one_gap` and
 `test_every_founder_leaves_with_no_timeout`. It was undone.

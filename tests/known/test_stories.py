@@ -46,3 +46,8 @@ def test_an_operator_who_is_asked_to_choose_takes_the_right_state():
 @known("An audit waits only 2.4 s and three hashes for a right copy that is far behind.")
 def test_two_juniors_of_another_program_do_not_outvote_the_senior_beside_a_lagging_copy():
     play(1100041175)
+
+
+@known("A step goes on when all who have answered, and have a say, agree.")
+def test_juniors_give_no_gradient_against_a_repaired_proposer_that_is_cut_off_from_the_seniors():
+    play(1100049327)
