@@ -47,11 +47,19 @@ def group(tmp_path, monkeypatch):
 
 
 @pytest.mark.parametrize("wrong", [False, True])
-def test_a_join_that_steps_overtake_is_right_even_if_the_claim_is_wrong(group, wrong, monkeypatch):
+def test_a_join_that_steps_overtake_is_right_even_if_the_claim_is_wrong(
+    group, wrong, monkeypatch, caplog
+):
+    def slowly(progress):
+        """A whole pull holds training up, so waiting in it for a step would only spoil it."""
+        if "pulled whole" not in caplog.text:
+            group.slowly(progress)
+
     monkeypatch.setattr(Turns, "wrong", wrong)
     group.start()
+    caplog.clear()  # A member's own join may have fallen back too.
     trainer = Turns(seed=9)
-    with group.enter("x", trainer, on_progress=group.slowly) as worker:
+    with group.enter("x", trainer, on_progress=slowly) as worker:
         assert trainer.partial
         assert wrong or (worker.report.parts, worker.report.fallback) == (len(trainer.parts), "")
         group.assert_trains_alike(worker, trainer)
