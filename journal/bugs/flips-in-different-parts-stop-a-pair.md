@@ -14,6 +14,9 @@ Each writes its file as it begins to wait. One whose donor has failed in mid-rep
 It may be told of a tie too, in words that blame its `apply`.
 If the other has gone on alone meanwhile, and has synced its damaged part since, that part has no sound copy. `mend` then refuses, unless it is told to keep the flipped bit.
 
+`mend` can also refuse when two workers are in mid-repair as the last sound one leaves, which a second independent test, by a model, found. Both repairs had overwritten a part in which no bit had flipped,
+so neither file had it sound. The run then goes back to its last checkpoint, since `keep_damage=True` would take that part as the repair left it. No test in the suite stages this case or the wait.
+
 **What would fix it.** The log holds each part's root, so a damaged worker could serve its other parts safely. A repair would have to accept donors that are not whole, and the verdict
 would have to name a holder for each part.
 

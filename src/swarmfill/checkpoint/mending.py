@@ -43,8 +43,9 @@ class _Mended:
 def mend(files: Iterable[Path | str], path: Path | str, *, keep_damage: bool = False) -> Path:
     """Writes the latest step in `files` to `path`, with each tensor from a file where it is sound.
 
-    It raises if a tensor is sound in none, unless `keep_damage` accepts the flipped bit. Returns
-    where the checkpoint is, as `Worker.save` does. The `files` are not changed.
+    It raises if a tensor is sound in none, unless `keep_damage` accepts it as it is: with its
+    flipped bit, or with whatever a failed repair wrote over it. Returns where the checkpoint is,
+    as `Worker.save` does. The `files` are not changed.
     """
     opened = sorted(map(_File, files), key=lambda each: -each.step)
     if not opened:
@@ -77,7 +78,8 @@ def _sound(files: Sequence[_File], place: int, keep_damage: bool) -> memoryview:
     if not (sound or keep_damage):
         raise _refusal(
             f"no file has a sound {name!r} of step {since} or later. Add another worker's file, "
-            "restore an earlier checkpoint, or accept the flipped bit with keep_damage=True"
+            "or restore an earlier checkpoint. keep_damage=True accepts the tensor as it is, with "
+            "a flipped bit or with whatever a failed repair wrote over it"
         )
     return (sound[0] if sound else latest).views[place]
 
