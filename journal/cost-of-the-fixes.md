@@ -70,3 +70,24 @@ The step's length in that test also rises at once after one long step, as a join
 
 Nothing was changed, since a state that is not sealed has less protection from a flipped bit. The next step is to run `far.json` on an idle machine with `SEAL_SHARE` at 0. If that removes the gap, the test for a seal
 should count the processor time of all the hash's threads, and use the usual step's length.
+
+**The seal is not the cause.** On an idle machine, 4f274c5 ran in turn with a copy that never seals. The median joins of `far.json` were
+798, 730, 774 and 739 ms with the seal, and 753, 811, 742 and 712 ms without. So the gap to 3bb0b7c is between 20 and 110 ms, and its cause is open.
+
+## The real job, after versions, logged roots and the native passes
+
+A Llama-shaped model of 6.7B (27 GB of state) joined one donor over loopback, under `StreamingDiLoCo` with a `Sampler` and the
+defaults. The trainer slept through steps of 0.4 s, and the clock ran from building the adapter. The machines were idle ones of 32
+AMD EPYC cores, and each pair of commits ran in turn. The first run on a fresh machine also pays for memory that the host has
+yet to map, which each time fell on the older commit.
+
+| seconds, in three runs | join | until its work counted | usual step | training lost |
+| --- | --- | --- | --- | --- |
+| 028297a | 23.0, 6.5, 6.7 | 25.0, 8.6, 8.8 | 0.76, 0.58, 0.59 | 5.6, 1.3, 0.7 |
+| a07f3c3, beside it | 7.5, 8.6, 7.9 | 11.5, 14.7, 12.3 | 0.44, 0.44, 0.43 | 0.4, 0.7, 0.5 |
+| 3bb0b7c | 36.0, 16.9, 14.4 | 49.8, 23.5, 20.5 | 0.97, 0.83, 0.84 | 10.0, 3.9, 4.1 |
+| cf18f49, beside it | 4.6, 4.8, 4.8 | 6.0, 6.1, 6.2 | 0.43, 0.43, 0.43 | 0.6, 0.5, 0.6 |
+
+The transfer took about 3 s at both a07f3c3 and cf18f49. Sampling the joiner's stack at a07f3c3 showed the rest of the join in
+writing the live weights, where each part was first cloned into new memory. One reused buffer replaced the clones, and a joiner
+[catches up with missed syncs](bugs/joiner-chases-missed-syncs.md) faster. Those two were not timed apart at this size.

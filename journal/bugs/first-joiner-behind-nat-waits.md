@@ -1,6 +1,6 @@
 # The first joiner from outside a NAT waits 4 s
 
-Subject: Views. Rank 4. Limit.
+Subject: Views. Rank 4. Open.
 
 **Found by** a model's reading of the project's own record.
 
@@ -11,7 +11,7 @@ wait is all that tells a NAT from a juror that has just been cut off from its gr
 word. In the simulator the first outsider joins in 0.64 to 0.83 s and the second in 0.65 to 1.02 s,
 depending on where in a step they come.
 
-**A limit for every other state.** The log has no roots of its parts, and a large one has a whole
+**Open for every other state.** The log has no roots of its parts, and a large one has a whole
 root only at audited steps. Its first outsider still waits 4 s, and then joins with the right state.
 
 **Tried.** Shorter waits, in the simulator. With 1.5 s the join fell from 4.94 s to 2.51 s, and with
@@ -22,3 +22,4 @@ was kept.
 **Test.** `tests/simulator/test_versions.py::test_the_first_joiner_from_outside_a_nat_waits_no_longer_than_the_second`.
 For other states, `test_the_first_outsider_joins_a_lab_that_has_one_open_port` and
 `test_a_member_that_is_cut_off_does_not_vouch_alone` in `tests/simulator/test_nat.py`.
+`tests/known/test_views.py::test_the_first_joiner_from_outside_a_nat_waits_under_2_s` is expected to fail.

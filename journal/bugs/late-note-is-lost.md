@@ -1,6 +1,6 @@
 # The note of a late gradient reaches nobody
 
-Subject: Group. Rank 4. Limit.
+Subject: Group. Rank 4. Open.
 
 **Found by** an independent record of clients under faults, by a model. The manual said that every
 worker's `apply` gets a note even if its gradient is left out. That holds only for gradients that
@@ -23,7 +23,8 @@ still lose the note of a worker that leaves or is always late.
 A new kind of contribution, which carries only the note and counts as absent, was studied and not built. It avoids the false report. But a worker that is late for
 the run's last step would then take one more step alone, and end with other weights. Each one would also reset the count of misses by which a slow worker earns a longer deadline.
 
-**Why it is a limit.** A step is decided before a late note exists, and no later step need come. So no design can promise delivery. Only the program knows whether its note
+**What no fix can do.** A step is decided before a late note exists, and no later step need come. So no design can promise delivery. Only the program knows whether its note
 still holds for another step, and it has the fact that it needs: a note reaches every `apply` or none, its own included.
 
 **Test.** `tests/worker/test_notes.py::test_a_late_note_reaches_nobody_and_its_sender_can_tell_and_give_it_again`
+shows that. `tests/known/test_group.py::test_the_note_of_a_late_gradient_reaches_the_others` is expected to fail.

@@ -2,8 +2,10 @@
 
 import pytest
 
+from swarmfill.group import events
 from tests.group.test_jury import ruled, with_length
 from tests.simulator.test_nat import one_open
+from tests.worker.test_life import member, standing, stepped
 
 
 def known(reason):
@@ -25,3 +27,13 @@ def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_
 @known("nobody has shown the right length yet")
 def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
     assert not ruled("Db", with_length, audited=True).used
+
+
+@known("nothing is sent for a step that has passed")
+def test_the_note_of_a_late_gradient_reaches_the_others():
+    world, life = member()
+    world.head += 1
+    world.news += [standing(world.head, rank=1), stepped(world.head)]
+    world.run(life.commit(events.Contribute(life.step, 1.0, b"late", note=b"important")))
+    world.run(life.commit(events.Contribute(life.step, 1.0, b"on time")))
+    assert any("important" in repr(each) for each in world.told(events.Event))

@@ -14,6 +14,7 @@ from swarmfill import transfer
 from swarmfill.lab import scenario
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
+from swarmfill.transfer.fetch.wall import Wall
 from tests.faults.playing import Played
 from tests.net.test_tuning import eventually, followers, host  # noqa: F401
 from tests.transfer import test_stays as stays
@@ -101,3 +102,11 @@ def test_a_joiners_first_gradient_counts(group):  # noqa: F811
     joiner = Trainer()
     with swarmfill.join(joiner.state, joiner.apply, group.config("new")) as worker:
         assert worker.commit(np.ones(4)).used
+
+
+@known("only a wait of 4 s tells a NAT from a partition")
+def test_the_first_joiner_from_outside_a_nat_waits_under_2_s():
+    wall = Wall()
+    wall.begin(0.0)
+    wall.watch("a", 2.0)
+    assert wall.stands
