@@ -130,5 +130,6 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [A learner whose news is queued behind its updates](lab-slow-learner.md)
 - [Giving the peers their best case](benchmark-fairness.md)
 - [Tests that failed by chance](flaky-tests.md)
+- [Shortening CI](ci-time.md)
 - [Whether memory stays flat](flat-memory.md)
 - [What the fixes cost a join](cost-of-the-fixes.md)
