@@ -147,6 +147,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
 | 2 | [Another program's gradients count while the two longest-serving jurors are silent](juniors-step-without-two-seniors.md) | Open |
+| 2 | [Four stories in which a wrong state spreads or stalls the run](four-untraced-seeds.md) | Open |
 | 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Limit |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |

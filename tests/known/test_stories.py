@@ -51,3 +51,9 @@ def test_two_juniors_of_another_program_do_not_outvote_the_senior_beside_a_laggi
 @known("A step goes on when all who have answered, and have a say, agree.")
 def test_juniors_give_no_gradient_against_a_repaired_proposer_that_is_cut_off_from_the_seniors():
     play(1100049327)
+
+
+@known("Not traced: see journal/bugs/four-untraced-seeds.md.")
+@pytest.mark.parametrize("seed", [1100060305, 1100062862, 1100064032, 1100064843])
+def test_a_wrong_state_neither_spreads_nor_stalls_the_run(seed):
+    play(seed)
