@@ -425,6 +425,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
 | 2 | [The sampler took a quarter of a second of each sync among 160 workers](sampler-slows-large-groups.md) | Fixed |
 | 2 | [The trials of an inner optimizer call the program's functions](trial-calls-the-programs-functions.md) | Fixed |
+| 2 | [The weights can move a little too far beside a worker that is held back](weights-move-too-far-beside-a-held-worker.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Fixed |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under DiLoCo, workers with equal weights ended with different models](buffers-differ-under-diloco.md) | Fixed |
