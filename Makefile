@@ -4,7 +4,7 @@ NATIVE := $(wildcard native/*/*.c native/*/*.h)
 # A test uses under one core on average, but many start several processes at once.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? n / 2 : 4)))
 SLOW_TESTS := tests/faults tests/known tests/torch/test_stand_in.py \
-	$(wildcard tests/torch/test_integrations*.py tests/torch/test_ranks*.py)
+	tests/torch/integrations tests/torch/ranks
 
 .PHONY: demo demo-torch demo-sharded test test-fast gpu lint sanitize bench bench-torch wheel clean
 
@@ -30,10 +30,10 @@ test-fast: .venv/.torch
 gpu:
 	$(PYTHON) -c 'import torch; assert torch.cuda.is_available(), "PyTorch sees no GPU"'
 	$(PYTHON) -m pytest -q -n 6 tests/device tests/torch/test_group.py tests/torch/test_portable.py
-	$(PYTHON) benchmarks/torch_gpu.py limits
-	$(PYTHON) benchmarks/torch_gpu.py join
-	$(PYTHON) benchmarks/torch_gpu.py join --model transformer
-	$(PYTHON) benchmarks/torch_gpu.py step
+	$(PYTHON) benchmarks/adapter/torch_gpu.py limits
+	$(PYTHON) benchmarks/adapter/torch_gpu.py join
+	$(PYTHON) benchmarks/adapter/torch_gpu.py join --model transformer
+	$(PYTHON) benchmarks/adapter/torch_gpu.py step
 
 lint: .venv/.torch
 	$(BIN)/ruff check .
@@ -45,15 +45,15 @@ sanitize: .venv/.torch
 	PYTHON=$(BIN)/python native/sanitize
 
 bench: .venv/.installed
-	$(BIN)/python -m benchmarks.compare --install $(BENCH)
+	$(BIN)/python -m benchmarks.comparison.compare --install $(BENCH)
 	$(MAKE) bench-torch
 
 # It downloads a pretrained model, and needs 32 GB of memory.
 bench-torch: .venv/.torch
-	$(BIN)/python benchmarks/torch_start.py
-	$(BIN)/python benchmarks/torch_alone.py
-	$(BIN)/python benchmarks/torch_ddp.py
-	$(BIN)/python benchmarks/sums.py --mb 400 --gloo 16
+	$(BIN)/python benchmarks/adapter/torch_start.py
+	$(BIN)/python benchmarks/adapter/torch_alone.py
+	$(BIN)/python benchmarks/adapter/torch_ddp.py
+	$(BIN)/python benchmarks/group/sums.py --mb 400 --gloo 16
 
 # It carries a current OpenSSL, and installs without a compiler.
 wheel:

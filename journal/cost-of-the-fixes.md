@@ -1,7 +1,7 @@
 # What the fixes cost a join and a step
 
 Each entry in [bugs/](bugs/README.md) says what its fix cost in availability, format or protocol. This one has their sum in time, for a
-join of 300 MB. The command was `python benchmarks/joins.py scenarios/mixed.json scenarios/far.json`, with the lab's own trainer on
+join of 300 MB. The command was `python benchmarks/join/joins.py scenarios/mixed.json scenarios/far.json`, with the lab's own trainer on
 stock hosts, on an otherwise idle virtual machine with 32 cores of an AMD EPYC. The two commits ran in turn, three times each.
 
 | ms, in each of three runs | 028297a | 7fe8f49 |
@@ -22,7 +22,7 @@ The same command ran again after the later fixes. Its host was busy during the f
 
 No cost to a join shows above that noise.
 
-A third comparison added a step with nobody joining: `python -m benchmarks.audits --gb 0.3 --steps 150 --step-ms 100`, whose three
+A third comparison added a step with nobody joining: `python -m benchmarks.group.audits --gb 0.3 --steps 150 --step-ms 100`, whose three
 trainers wait for 100 ms in each step. The processors waited 54 s in all during the second run of 591126c, and up to 17 s in the others.
 
 | ms, in each of three runs | 028297a | 591126c |
@@ -47,7 +47,7 @@ The p95 join is 15 ms higher at the median, which is within the earlier release'
 
 ## A join from far donors is about 95 ms slower than at 3bb0b7c
 
-This is open, and its cause is not proven. The figures are from `python benchmarks/joins.py --brief scenarios/far.json` on the idle machine, after the seals and the versions were added.
+This is open, and its cause is not proven. The figures are from `python benchmarks/join/joins.py --brief scenarios/far.json` on the idle machine, after the seals and the versions were added.
 
 | ms, in each of three runs | 3bb0b7c | with seals and versions |
 | --- | --- | --- |

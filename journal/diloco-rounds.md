@@ -26,7 +26,7 @@ step that it was not restored at as rounds. A round also costs one more step of 
 
 ## Measured
 
-Three workers on loopback with one core, steps of 0.4 s and rounds of 10 s (`python benchmarks/torch_pace.py --plain --inner-steps 25`),
+Three workers on loopback with one core, steps of 0.4 s and rounds of 10 s (`python benchmarks/adapter/torch_pace.py --plain --inner-steps 25`),
 beside the same for streaming at its defaults. Figures are a healthy trainer's time in `commit`.
 
 | | before | plain | streaming |

@@ -10,7 +10,7 @@ Each neighbor is sampled alone, then all together. The gap between the sum and t
 shared link. The cost is two joins' work for each neighbor, and that a group with a small state
 cannot fill a long link, which the output marks.
 
-`python benchmarks/doctor.py` compares it with a real join from three members. Two runs, the second
+`python benchmarks/join/doctor.py` compares it with a real join from three members. Two runs, the second
 on a machine at a load of 35 to 50 on 32 cores. Steps take 400 ms.
 
 | case | limit named | predicted, s | joined, s | longest step meanwhile, ms |

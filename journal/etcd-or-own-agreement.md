@@ -7,7 +7,7 @@
 Every step is one agreed record, so the agreement's latency is paid 2.5 times a second, across
 regions. A home-made consensus protocol is also where a wrong answer is most likely, and it stops
 when half of its voters die at once, which preemption can cause. A proven store answers both. So
-both were built behind `group/consensus/agreement.py` and played the same scenarios.
+both were built behind `group/paxos/agreement.py` and played the same scenarios.
 
 ## What was built
 

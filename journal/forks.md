@@ -39,7 +39,7 @@ updates. Waiting for the streams to end before `join` returns would slow every j
 for a `Server`. So each call into OpenSSL holds a read lock, which it drops around socket calls, and a
 fork takes the write lock. Then 0 of 1,000 children hung. The longest fork took 18 ms, with and without.
 
-The lock's cost is within the noise of that machine. `benchmarks/loopback.py --gb 3 --repeats 7`, run
+The lock's cost is within the noise of that machine. `benchmarks/join/loopback.py --gb 3 --repeats 7`, run
 three times each in turn, used 73, 63 and 58 CPU-seconds without it, and 68, 56 and 57 with it.
 
 ## libuv

@@ -1,6 +1,6 @@
 # Step traffic on real links
 
-Unless it says otherwise, each figure is one lab run of `benchmarks/fleet.py` or its forerunner: four
+Unless it says otherwise, each figure is one lab run of `benchmarks/group/fleet.py` or its forerunner: four
 regions, 5 Gbit/s and 40 to 80 ms between them, a 400 ms cadence with 200 ms of compute. The machine was
 shared, so trust the ratios.
 

@@ -82,4 +82,4 @@ Over 2,000 joins and leaves on real sockets, the objects and the heap in use lev
 reached its 60 s, yet resident memory crept from 135 to 194 MB. I suspected TLS sessions, but 4,000 bare
 connections left nothing behind. It was free heap that glibc kept between the log's long-lived entries. The
 service now calls `malloc_trim` every 10 s. It then stays between 113 and 133 MB, with 177 to 179
-descriptors throughout (`python -m benchmarks.churn`: fifteen workers in one process).
+descriptors throughout (`python -m benchmarks.group.churn`: fifteen workers in one process).

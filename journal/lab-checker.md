@@ -55,7 +55,7 @@ orders, so it works while the training thread is blocked inside `commit`.
 
 Promises 3 and 5 assume healthy links, and a checker that ignores that is soon ignored itself. Both are
 judged only where the scenario plainly met the assumption (`checker/conditions.py`). The cost is that a
-slow join during a fault is no violation; `benchmarks/faults.py` holds those to their own targets.
+slow join during a fault is no violation; `benchmarks/group/faults.py` holds those to their own targets.
 
 One figure is still the library's: how long a freeze blocked the trainer. From outside, that wait cannot
 be told from waiting for the group. `max_step_ms` is the trainer's own, and bounds it.

@@ -60,7 +60,7 @@ dials the other members.
 
 ## A repair's copy
 
-Measured with `benchmarks/backup.py` on 4 GB, on a shared virtual machine with an AMD EPYC, so the figures are noisy.
+Measured with `benchmarks/group/backup.py` on 4 GB, on a shared virtual machine with an AMD EPYC, so the figures are noisy.
 The chosen rows are of five runs, and the others of three.
 
 | where | to keep: median, worst | to put back: median |

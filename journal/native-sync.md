@@ -8,7 +8,7 @@ at 30 GB/s, so that is about 67 ms.
 
 ## Result
 
-`python benchmarks/sync.py`, on one core of a shared Zen 5 virtual machine. These are milliseconds, as medians of five runs in turn.
+`python benchmarks/group/sync.py`, on one core of a shared Zen 5 virtual machine. These are milliseconds, as medians of five runs in turn.
 
 | | copy | offer | step and shift | add | all (range) |
 | --- | --- | --- | --- | --- | --- |

@@ -15,7 +15,7 @@ Each bug's entry shows two programs that make the same calls on the same bytes, 
 | --- | --- |
 | Always the checkpoint's | A new rotary base is undone in silence. |
 | Always the program's | An unchanged program with random features loses its training. |
-| An argument that decides every difference, with no record of how the run began | It would delete most of `torch/settings.py`. But a lower rate or a longer schedule, which is the commonest reason for a restore, would need the argument, and a program that keeps passing "checkpoint" would ignore a later change. The record is a fact, so it stays. |
+| An argument that decides every difference, with no record of how the run began | It would delete most of `torch/state/settings.py`. But a lower rate or a longer schedule, which is the commonest reason for a restore, would need the argument, and a program that keeps passing "checkpoint" would ignore a later change. The record is a fact, so it stays. |
 | **Raise, and take `prefer={name: side}` for just these** | The guesses go. |
 
 **Choice.** The first two and the last are refused before anything is loaded. The third shows only after the load. `prefer` has no effect on a recorded change, so a pattern that stays in a program

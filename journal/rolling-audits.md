@@ -54,7 +54,7 @@ workers' hashing. The first gradient counted 1.6 to 1.9 s after `join` had retur
 
 ## Figures
 
-`python -m benchmarks.audits` alternates stretches with the hashing on and off. Its first version ran one after the other, and the machine's drift was larger
+`python -m benchmarks.group.audits` alternates stretches with the hashing on and off. Its first version ran one after the other, and the machine's drift was larger
 than the effect. The figure is the slowest step in 100 with the hashing on, over the median with it off.
 
 | workers | whole audits, d3d3e5d | spots | the slowest with hashing off |

@@ -34,7 +34,7 @@ being mapped began after 90 to 135 ms. Reading each page does the same work with
 
 ## Whole copies, against stripes
 
-`benchmarks/loopback.py --gb 1.2 --donors 5`, with `--pause` (every donor steps as the pull begins;
+`benchmarks/join/loopback.py --gb 1.2 --donors 5`, with `--pause` (every donor steps as the pull begins;
 all five share one machine) and `--kill` (one dies at 30%; one run each):
 
 | budget | longest pause | transfer | with a donor killed |
@@ -73,7 +73,7 @@ More threads for the copy cannot help, since faults stop scaling at four. So a s
 it is mapped, a waiting joiner gets four ordinary threads for that, and a burst shares the first slot
 while the second is cold.
 
-The figures below are from `benchmarks/one_step.py`, on 8 cores of a machine that was busy with other work.
+The figures below are from `benchmarks/join/one_step.py`, on 8 cores of a machine that was busy with other work.
 A lone founder that computes on both of its 2 cores, and eleven joiners from its first step on
 (`--joiners 11 --member-cores 2 --busy --step-ms 50 --gap-ms 150`):
 

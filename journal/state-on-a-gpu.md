@@ -62,7 +62,7 @@ A scan looks whether it was cancelled after each 256 stretches, so that a step d
 
 ## The host's share, at full size
 
-`benchmarks/torch_gpu_host.py` joins 24 GB of zeros through a device whose copies and kernel do nothing. Both workers were on one virtual machine of 8 cores.
+`benchmarks/adapter/torch_gpu_host.py` joins 24 GB of zeros through a device whose copies and kernel do nothing. Both workers were on one virtual machine of 8 cores.
 
 | | six joins, in two runs | six earlier ones, at 7703d65 |
 | --- | --- | --- |

@@ -17,7 +17,7 @@ within the machine's noise: +5.0, +4.3 and -0.2% on the small model, and +30 and
 
 ## What it adds to a join
 
-`python benchmarks/torch_join.py`: one resting donor on loopback, medians of five or nine, on a machine
+`python benchmarks/adapter/torch_join.py`: one resting donor on loopback, medians of five or nine, on a machine
 that was not idle. The plain arrays are already in memory, and the optimizer is empty.
 
 | ms | transfer, plain | adapter | join, plain | adapter | |
@@ -65,7 +65,7 @@ on the training thread, and the export goes on from it. That needed one optional
 
 It has run once, at commit 6e09642, on an H200 in a virtual machine with 16 cores (PyTorch 2.11, CUDA
 13.0). `tests/torch` passed unchanged: 116 tests, with torchft's skipped. **The 50 ms aim was missed.**
-`python benchmarks/torch_gpu.py`, one run of each, with both workers on the one GPU:
+`python benchmarks/adapter/torch_gpu.py`, one run of each, with both workers on the one GPU:
 
 | state | join, s | pinned, pulled, verified at, s | donor's pause, ms | its median and longest commit, ms |
 | --- | --- | --- | --- | --- |
@@ -92,7 +92,7 @@ torchft names one source and gives the transport no peers, so the user lists the
 offers its state from `metadata()` until `disallow_checkpoint()`. A vote would be wrong here: at step 0
 the replicas differ by design, and BatchNorm buffers always do. So torchft's source is the authority.
 
-`python -m benchmarks.torch_transport`: 300 MB, median of three, torchft at its best setting and from the
+`python -m benchmarks.comparison.torch_transport`: 300 MB, median of three, torchft at its best setting and from the
 best donor. Only Swarmfill encrypts and verifies.
 
 | ms | mixed | far | long |

@@ -40,7 +40,7 @@ program would have saved it, with new objects put in and dropped ones taken out,
 average is then never read.
 
 Earlier checkpoints have no record, but hold more than expected: the probe's copy of the founder's settings, `initial_lr`, and
-each scheduler's arguments. Only a rate under `after_step` or a plateau cannot be told, and it stays. `tests/torch/data/` has
+each scheduler's arguments. Only a rate under `after_step` or a plateau cannot be told, and it stays. `tests/stored/torch/` has
 files from both earlier releases, written by their own code.
 
 ## What a checkpoint cannot hold

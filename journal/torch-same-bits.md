@@ -48,7 +48,7 @@ Clipping is never PyTorch's. Its norm is a threaded sum, so it would have made e
 
 ## What the portable step costs
 
-`python benchmarks/torch_step.py`: 42 million parameters, 8 threads, median of five.
+`python benchmarks/adapter/torch_step.py`: 42 million parameters, 8 threads, median of five.
 
 | ms | stock | portable |
 | --- | --- | --- |

@@ -15,7 +15,7 @@ compiles or faults in, nobody waits for it.
 | **`worker.ready()`** | One line, in the manual's main example. A program without it behaves as before. |
 
 Its first form sat a step out with a gradient of zeros, and asked for the rank only after it had faulted in 3 GB for that. It now asks first.
-`python benchmarks/torch_start.py --threads 10`, with SmolLM2-360M in float32 and AdamW, two workers on 24 cores:
+`python benchmarks/adapter/torch_start.py --threads 10`, with SmolLM2-360M in float32 and AdamW, two workers on 24 cores:
 
 | | counted after, s | bound | join | steps after the join | a step, s |
 | --- | --- | --- | --- | --- | --- |
@@ -40,7 +40,7 @@ an update of 538 MB, `commit` then took 190 ms more than PyTorch's optimizer ste
 | the sidecar's sum and digest | 80 |
 | dividing by the weight, on one thread | 40 |
 
-The division now uses all threads, but the gain is below the spread between runs. `python benchmarks/torch_alone.py` then gave **1.30** at 128 tokens a step,
+The division now uses all threads, but the gain is below the spread between runs. `python benchmarks/adapter/torch_alone.py` then gave **1.30** at 128 tokens a step,
 **1.25** at 512 and 1.03 at 2,048, with 10.2 GB of memory against 8.2. So the aim is met only by steps of a few seconds. Sending nothing
 would remove the rest, but a joiner can arrive during any step and needs its update, and the trainer cannot know that ahead.
 

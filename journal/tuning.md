@@ -34,7 +34,7 @@ Three guesses were wrong:
 ## The links that are not a join's
 
 The rule cannot tell services apart, so the group's accepted links get the window too, and no option takes it back. Later payloads on such a
-link with BBR, from `benchmarks/accepted_links.py` on a busy machine:
+link with BBR, from `benchmarks/join/accepted_links.py` on a busy machine:
 
 | limit | 64 MiB at 10 Gbps and 2 ms | 2 MiB at 100 Mbps: worst ms, drops | drops at 20 Mbps |
 | --- | --- | --- | --- |

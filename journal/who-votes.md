@@ -26,7 +26,7 @@ without answering, since one may be merely paused and the run would otherwise en
 
 The first version began a new call whenever the chosen set differed. A draft with a step removes a
 leaver and a draft without one does not, so the call began again at every step. Leavers then went
-between steps, and their children sent sums over cold links, which `tests/simulator/test_churn.py`
+between steps, and their children sent sums over cold links, which `tests/lab/simulator/test_churn.py`
 caught. A call now begins again only when another voter goes.
 
 ## A voter keeps its incarnation

@@ -43,7 +43,7 @@ for the opposite is gone.
 
 | choice | why |
 | --- | --- |
-| Eight times the median | On a small transformer under AdamW, a prototype's sound offers reached 3.5 times, fresh joiners included, and a rate 100 times too high gave at least 19. The six sound runs of `benchmarks/torch_wild.py` held nobody. |
+| Eight times the median | On a small transformer under AdamW, a prototype's sound offers reached 3.5 times, fresh joiners included, and a rate 100 times too high gave at least 19. The six sound runs of `benchmarks/adapter/torch_wild.py` held nobody. |
 | Streaming's size is the norm of the blocks' scales | It reads one value in 64. It weighs a single large value about three times as much as the true norm does. |
 | A voter enters with its largest offer of the last round, scaled up if it had fewer steps | Otherwise a part that one worker alone moves, or a slow majority, holds a sound worker back. |
 | The last round's median stands in for a worker with no offer | Otherwise a wild worker is its own median while the others pause. It follows only offers that are strictly in line or trusted, or a joiner could raise it a step at a time. |
@@ -61,7 +61,7 @@ optimizer's first step is as large as the others' round, so a sound joiner would
 ### Without a sampler
 
 No other worker has the batches, and a rare sample gives the very gradient that a fault in the backward pass might. So the fact cannot be had, and either error must be
-harmless. The losses are `benchmarks/torch_wild.py`'s under streaming at step 900, one run each unless two are given. Four sound workers reach 1.73, and a sound pair 1.76.
+harmless. The losses are `benchmarks/adapter/torch_wild.py`'s under streaming at step 900, one run each unless two are given. Four sound workers reach 1.73, and a sound pair 1.76.
 
 | option | result |
 | --- | --- |

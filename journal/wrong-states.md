@@ -14,7 +14,7 @@
 The simulator had none of these faults. It also excused a wrong state beside a live right copy in 150 of the first 2,000
 seeds, because it counted the same few copies as the jury did. Five seeds failed outright:
 
-| seed | cause | forced in `tests/simulator/test_wrong_states.py` as |
+| seed | cause | forced in `tests/lab/simulator/test_wrong_states.py` as |
 | --- | --- | --- |
 | 7001853 | The only member was outvoted, and the only right copy was an evicted worker's, which needed a member as its witness. | "the dropped are asked in" |
 | 48210273 | No juror had a rank, so three misfits were the jury, and changed the length. | "no jury, no change" |

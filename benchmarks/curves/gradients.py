@@ -11,7 +11,7 @@ import torch
 
 from benchmarks.curves import text
 from benchmarks.curves.model import Transformer
-from swarmfill.torch.quantizer import Quantizer
+from swarmfill.torch.schemes.quantizer import Quantizer
 
 STEPS, BATCH, CONTEXT, REGIONS = 1000, 128, 32, 4
 

@@ -11,8 +11,8 @@ import torch
 from benchmarks.curves.replicas import Replicas
 from benchmarks.curves.run import Run
 from swarmfill.outer.passes import BLOCK_VALUES
-from swarmfill.torch.quantizer import Quantizer
-from swarmfill.torch.streaming.rule import Rule, shift
+from swarmfill.torch.schemes.quantizer import Quantizer
+from swarmfill.torch.schemes.streaming.rule import Rule, shift
 
 _REGIONS = 4
 _CHUNK_VALUES = 4096

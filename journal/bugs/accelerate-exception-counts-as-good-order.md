@@ -7,4 +7,4 @@ generator, which sees only `GeneratorExit`. The cause and the fix are [those of 
 exit](exit-on-a-batch-counts-as-good-order.md).
 
 **Test.**
-`tests/torch/test_bad_data.py::test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order[False-in_a_generator]`
+`tests/torch/data/test_bad_data.py::test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order[False-in_a_generator]`

@@ -9,4 +9,4 @@ During the hook each shard now stands for its whole, as a replicated `DTensor`. 
 added to gets the whole. Refusing a changed shard would miss writes through `.data`, and would end every worker at one step. Cost: it rests
 on two private attributes of `DTensor`.
 
-Test: `tests/torch/test_ranks_changes.py::test_ranks_follow_what_after_step_changes`.
+Test: `tests/torch/ranks/test_changes.py::test_ranks_follow_what_after_step_changes`.

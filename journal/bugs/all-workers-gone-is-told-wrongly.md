@@ -16,4 +16,4 @@ passed.
 **Cost.** Views have one more field.
 
 **Test.**
-`tests/simulator/test_vacancies.py::test_when_every_worker_has_gone_the_next_update_and_commit_say_so`
+`tests/lab/simulator/test_vacancies.py::test_when_every_worker_has_gone_the_next_update_and_commit_say_so`

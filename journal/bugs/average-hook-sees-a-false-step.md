@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** In a larger run, a hook that makes the updates itself is still refused.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_hook_sees_that_the_group_has_updated_its_average`
+**Test.** `tests/torch/integrations/test_together.py::test_a_hook_sees_that_the_group_has_updated_its_average`

@@ -12,4 +12,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Cost.** Twelve more steps of the trial.
 
-**Test.** `tests/torch/test_inner.py::test_an_optimizer_may_keep_any_average_of_the_model_in_an_attribute`
+**Test.** `tests/torch/schemes/test_inner.py::test_an_optimizer_may_keep_any_average_of_the_model_in_an_attribute`

@@ -13,4 +13,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_an_optimizer_that_keeps_an_average_may_read_the_models_settings`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_an_optimizer_that_keeps_an_average_may_read_the_models_settings`.

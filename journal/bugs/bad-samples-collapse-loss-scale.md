@@ -12,4 +12,4 @@ the giving back now starts from 1.
 
 Cost: after a conviction the scale may be too high for a few steps.
 
-Test: `tests/torch/test_inner.py::test_bad_samples_do_not_lower_the_loss_scale_for_good`.
+Test: `tests/torch/schemes/test_inner.py::test_bad_samples_do_not_lower_the_loss_scale_for_good`.

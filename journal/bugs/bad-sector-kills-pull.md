@@ -14,4 +14,4 @@ lost, since on a network it passes.
 **Cost.** While `FILE` cannot be read, each pull saves beside it and exits 1.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_file_that_cannot_be_read_just_now_keeps_its_name`
+`tests/checkpoint/test_writers.py::test_a_file_that_cannot_be_read_just_now_keeps_its_name`

@@ -23,4 +23,4 @@ away, and shows only as "Members shut out: none".
 
 **Cost.** A script that revokes such a namesake gets status 1, though the revocation holds.
 
-**Test.** `tests/worker/test_trust.py::test_a_bare_name_does_not_pass_for_a_labs_or_its_workers`
+**Test.** `tests/ops/test_trust.py::test_a_bare_name_does_not_pass_for_a_labs_or_its_workers`

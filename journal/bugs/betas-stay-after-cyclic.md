@@ -6,4 +6,4 @@ Found by an independent test of the adapter, by a model. A restore with a new sc
 
 It now puts back the momentum too, if either schedule cycles it. It costs nothing.
 
-Test: `tests/torch/test_restore.py::test_a_cycle_that_is_dropped_leaves_the_momentum_as_the_program_has_it`.
+Test: `tests/torch/state/test_restore.py::test_a_cycle_that_is_dropped_leaves_the_momentum_as_the_program_has_it`.

@@ -15,4 +15,4 @@ the number lost: a file of the same name can come from another folder.
 **Cost.** A `--keep` below six holds only for the pull that is given it, as in 028297a.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_file_that_was_pulled_elsewhere_does_not_thin_the_history`
+`tests/checkpoint/test_writers.py::test_a_file_that_was_pulled_elsewhere_does_not_thin_the_history`

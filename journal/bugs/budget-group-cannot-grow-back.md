@@ -13,5 +13,5 @@ The cost is that training waits for that one pull, and both ends log it. A state
 budget, never comes to this.
 
 Test:
-`tests/simulator/test_crowds.py::test_a_join_that_fits_no_pools_holds_up_one_step_for_no_longer_than_its_pull`,
+`tests/lab/simulator/test_crowds.py::test_a_join_that_fits_no_pools_holds_up_one_step_for_no_longer_than_its_pull`,
 which replaces the test of the refusal.

@@ -11,4 +11,4 @@ BatchNorm's statistics differed likewise.
 
 **Fix.** [Floating-point buffers are averaged](../buffers-under-diloco.md).
 
-**Test.** `tests/torch/test_synced_buffers.py::test_a_run_ends_with_one_model`.
+**Test.** `tests/torch/schemes/test_synced_buffers.py::test_a_run_ends_with_one_model`.

@@ -18,4 +18,4 @@ waited 30 s for a juror's word.
 while its trainer hangs. The fix caused two bugs, of [its vote](hung-open-member-keeps-the-only-vote.md) and of
 [witnesses](kept-open-member-locks-out-the-paused.md). [One cause is left](dropped-open-member-cannot-return.md).
 
-**Tests.** `tests/simulator/test_nat.py::test_the_last_member_that_can_be_dialled_stays_while_its_trainer_is_busy` and the one after it.
+**Tests.** `tests/lab/simulator/test_nat.py::test_the_last_member_that_can_be_dialled_stays_while_its_trainer_is_busy` and the one after it.

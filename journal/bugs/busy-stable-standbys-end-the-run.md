@@ -14,4 +14,4 @@ so, and pins another.
 **Cost.** Such a repair begins again, where it could once have replayed from another member's longer
 log.
 
-**Test.** `tests/simulator/test_seats.py::test_voters_whose_pins_come_too_late_keep_their_votes`
+**Test.** `tests/lab/simulator/test_seats.py::test_voters_whose_pins_come_too_late_keep_their_votes`

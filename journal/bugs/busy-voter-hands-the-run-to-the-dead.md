@@ -12,4 +12,4 @@ but a voter that resigns can stay.
 
 **Cost.** A round trip before it is dropped, or the time of a gradient that is ahead of the answer.
 
-**Test.** `tests/simulator/test_last_step.py::test_a_busy_voter_does_not_resign_in_favor_of_a_member_that_has_just_died`
+**Test.** `tests/lab/simulator/test_last_step.py::test_a_busy_voter_does_not_resign_in_favor_of_a_member_that_has_just_died`

@@ -19,4 +19,4 @@ again lost too, since a page cache holds exactly those.
 **Cost.** Each unreadable batch costs up to 64 more reads. A data set with a large ruined stretch stops each worker once for
 five minutes.
 
-**Test.** `tests/torch/test_bad_data.py::test_an_outage_that_a_cache_hides_in_part_blames_no_sample`
+**Test.** `tests/torch/data/test_bad_data.py::test_an_outage_that_a_cache_hides_in_part_blames_no_sample`

@@ -34,4 +34,4 @@ that sees only the states can serve both. Neither rule mended a run's last step 
 A warning now names the object, but that worker's checkpoints hold the short state. The design lists [the options that were weighed](../callbacks-states.md#the-states-that-cannot-be-fast-forwarded).
 A third finding, [a forgotten best metric](late-worker-forgets-its-best.md), is fixed.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it` and `test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted` pass. `test_a_late_worker_has_counted_every_step_in_any_state` is an expected failure.
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it` and `test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted` pass. `test_a_late_worker_has_counted_every_step_in_any_state` is an expected failure.

@@ -13,4 +13,4 @@ With a kill, a run whose code writes `head.pt` after each save dies just before 
 
 **Cost.** It compares the file system's clock with the founder's. If that of the file system is ahead by more than the time between two runs, such a file is still kept. If it is behind by more than the run's age, a new file is lost.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_checkpoint_takes_over_no_weights_of_the_one_that_it_replaces`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_checkpoint_takes_over_no_weights_of_the_one_that_it_replaces`

@@ -8,9 +8,9 @@ it, and an export loaded with random layers.
 Names came from `named_modules`, which has the step `_checkpoint_wrapped_module`, while a state dict leaves it out. Only `_orig_mod` was
 removed. The running statistics of a wrapped module in `extra` were missed for the same reason.
 
-`torch/names.py` now makes every name, and patterns such as `constant_buffers` are read with or without the step. `torch/upgrading.py`
+`torch/state/names.py` now makes every name, and patterns such as `constant_buffers` are read with or without the step. `torch/state/upgrading.py`
 renames an older checkpoint's tensors as it is restored. It leaves the keys of the program's own objects alone.
 
 Cost: the names in new checkpoints differ from those of 028297a, for wrapped layers.
 
-Test: `tests/torch/test_names.py`, with checkpoints that 028297a wrote under all three schemes.
+Test: `tests/torch/state/test_names.py`, with checkpoints that 028297a wrote under all three schemes.

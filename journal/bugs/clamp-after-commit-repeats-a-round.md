@@ -24,4 +24,4 @@ So it mends only a clamp of few tensors, and turns a repeat into a loss for a pr
 **Fix.** The same bytes now have one meaning. The checksum is taken once, when the worker leaves, so any write inside the `with` block counts as
 training. With a sampler, a second `found` refuses weights that are neither those nor the group's while steps are unsent. No `commit` reads the whole model any more.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_a_clamp_after_the_last_commit_repeats_no_sample_after_a_second_found`.
+**Test.** `tests/torch/schemes/test_streaming_sampler.py::test_a_clamp_after_the_last_commit_repeats_no_sample_after_a_second_found`.

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** One tick of that clock, and only if a file there was written in the present one.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_first_save_that_begins_again_within_one_tick_of_file_times_finishes` and `test_a_save_within_one_tick_of_a_failed_one_has_all_of_its_files_kept`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_first_save_that_begins_again_within_one_tick_of_file_times_finishes` and `test_a_save_within_one_tick_of_a_failed_one_has_all_of_its_files_kept`

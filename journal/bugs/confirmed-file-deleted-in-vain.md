@@ -15,4 +15,4 @@ snapshots nor other machines.
 
 **Cost.** [The older bug](one-save-stops-all-checkpoints.md) is back. It refuses, and loses no file.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_the_last_confirmed_file_stays_if_deleting_it_would_free_nothing`
+**Test.** `tests/checkpoint/test_writers.py::test_the_last_confirmed_file_stays_if_deleting_it_would_free_nothing`

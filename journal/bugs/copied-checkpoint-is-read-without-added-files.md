@@ -13,4 +13,4 @@ A resume from there reads the hidden copy, with a warning, and fails for lack of
 
 **Fix.** The manifest's hashes now say whether the folder is whole. See [the design](../tools-checkpoints.md#whose-files-they-are).
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_checkpoint_that_is_copied_without_its_times_keeps_an_added_file`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_checkpoint_that_is_copied_without_its_times_keeps_an_added_file`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Fix.** Swarmfill now adds its files as soon as `save_model` has made the folder.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_copy_that_a_lower_class_makes_of_its_checkpoint_can_be_resumed`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_copy_that_a_lower_class_makes_of_its_checkpoint_can_be_resumed`

@@ -17,4 +17,4 @@ copies were taken, and they are the right ones.
 The cost: until the next audit or turn, a checkpoint of one juror and a new standby says one witness.
 
 Tests: `tests/transfer/test_roster.py::test_a_copy_is_no_witness_for_its_donor_but_is_one_against_it`, and
-`tests/worker/test_checkpoint_salvage.py::test_one_word_that_another_contradicts_is_in_doubt`.
+`tests/checkpoint/test_salvage.py::test_one_word_that_another_contradicts_is_in_doubt`.

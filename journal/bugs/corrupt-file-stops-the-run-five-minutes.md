@@ -31,4 +31,4 @@ worker, steps of 0.06 s, batches of 8, and a tenth of the samples ruined. Each g
 A worker waits only if several of 64 random samples fail, so the stretch is some hundredths of the data. If it fits under a cap, the run is short, and waits at its end. With no cap, an outage
 puts the whole epoch in the replicated state. It also needs a new kind of note, and a clock that all workers agree on. It was not kept.
 
-**Test.** `tests/torch/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`
+**Test.** `tests/torch/data/test_bad_data.py::test_a_ruined_file_that_is_read_in_order_costs_one_wait_and_no_sound_sample`

@@ -14,4 +14,4 @@ takes two renames, and both files are whole in between.
 **Cost.** A crash just before the exchange leaves the new step under the old one's label, where no writer deletes it.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_the_name_is_never_missing_though_the_old_file_cannot_be_linked_or_copied`
+`tests/checkpoint/test_writers.py::test_the_name_is_never_missing_though_the_old_file_cannot_be_linked_or_copied`

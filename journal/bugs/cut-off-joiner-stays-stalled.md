@@ -11,4 +11,4 @@ left](standby-never-asks-its-neighbors.md).
 **Fix.** The same. The seed itself now plays another story.
 
 **Test.**
-`tests/simulator/test_strangers.py::test_a_standby_whose_members_have_all_left_asks_its_neighbors`
+`tests/lab/simulator/test_strangers.py::test_a_standby_whose_members_have_all_left_asks_its_neighbors`

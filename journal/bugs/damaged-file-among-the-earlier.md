@@ -15,4 +15,4 @@ does not wait for it.
 **Cost.** Each pull or save reads the old file once more.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_damaged_file_does_not_become_an_earlier_one`
+`tests/checkpoint/test_writers.py::test_a_damaged_file_does_not_become_an_earlier_one`

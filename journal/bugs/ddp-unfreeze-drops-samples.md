@@ -8,4 +8,4 @@ adapter took only rank 0's gradient.
 `commit` now averages those gradients over the ranks itself. A refusal would have come in the middle of the run, on every worker at once.
 Cost: a collective for each such parameter, which does not overlap the backward pass.
 
-Test: `tests/torch/test_ranks_changes.py::test_ranks_follow_what_after_step_changes`.
+Test: `tests/torch/ranks/test_changes.py::test_ranks_follow_what_after_step_changes`.

@@ -13,4 +13,4 @@ next voters, and by then no trainer was left to be missed. So they got the usual
 
 **Cost.** None.
 
-**Tests.** The last two in `tests/simulator/test_stable.py`.
+**Tests.** The last two in `tests/lab/simulator/test_stable.py`.

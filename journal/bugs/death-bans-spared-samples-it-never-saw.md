@@ -11,4 +11,4 @@ sound samples of four were then out for the rest of the run.
 
 **Fix.** The trials of spared samples are gone. Such samples are [owed](../owed-batches.md) in batches of their own, so a death speaks only against samples that its worker really held.
 
-**Test.** `tests/worker/test_quarantine.py::test_the_last_worker_trains_on_all_but_the_owed_samples_and_a_restore_makes_up_for_those`
+**Test.** `tests/data/test_quarantine.py::test_the_last_worker_trains_on_all_but_the_owed_samples_and_a_restore_makes_up_for_those`

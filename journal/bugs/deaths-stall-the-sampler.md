@@ -10,4 +10,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** Only a batch with real evidence against it bars others, and those are found by [inverting the shuffle](../sampler-at-scale.md).
 
-**Test.** `tests/worker/test_carrying.py::test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end`
+**Test.** `tests/data/test_carrying.py::test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end`

@@ -30,4 +30,4 @@ changes the curves at 160 and those would have to be run again.
 Costs: new runs of under twenty workers train differently from 028297a. A joiner must name the same outer settings as the group, or leave
 out the same ones.
 
-Test: `tests/torch/test_outer.py`.
+Test: `tests/torch/schemes/test_outer.py`.

@@ -10,4 +10,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** A run that began from no checkpoint deletes another run's spare when it saves to a folder that is missing or empty. A run that was resumed keeps it, since it may have come from that spare.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_deleted_folders_spare_is_read_only_by_a_run_that_came_from_it`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_deleted_folders_spare_is_read_only_by_a_run_that_came_from_it`

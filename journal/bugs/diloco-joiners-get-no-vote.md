@@ -12,4 +12,4 @@ calls are steps with no gradient, and a round takes minutes or an hour.
 voted with no gradient. One whose last root or length was not the run's still gets no new seat.
 Making such members jurors lost, since that changes whose state counts.
 
-**Test.** `tests/simulator/test_seats.py::test_members_that_give_no_gradient_yet_have_their_votes`
+**Test.** `tests/lab/simulator/test_seats.py::test_members_that_give_no_gradient_yet_have_their_votes`

@@ -17,4 +17,4 @@ Judging by the 12 steps of the existing trial was not built: MADGRAD with a high
 [with its first state](reference-made-at-once-moves-with-the-model.md). One
 that was made from an empty model is not filled.
 
-**Test.** `tests/torch/test_inner.py::test_no_sync_moves_the_weights_that_an_optimizer_decays_towards` and `test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one`
+**Test.** `tests/torch/schemes/test_inner.py::test_no_sync_moves_the_weights_that_an_optimizer_decays_towards` and `test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one`

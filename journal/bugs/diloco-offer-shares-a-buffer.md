@@ -8,4 +8,4 @@ offer, and a hit would send raw weights.
 The trainer now withdraws its last offer, under the lock, before it writes the next. Cost: in that window the worker has no offer, and its
 batches are dealt again.
 
-Test: `tests/torch/test_diloco.py::test_no_offer_is_on_hand_while_the_next_is_written_over_it`.
+Test: `tests/torch/schemes/test_diloco.py::test_no_offer_is_on_hand_while_the_next_is_written_over_it`.

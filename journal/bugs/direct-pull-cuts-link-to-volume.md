@@ -17,5 +17,5 @@ never replaced.
 until the names agree. Those files are not thinned meanwhile.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_link_outlasts_saves_straight_to_its_volume`,
-`tests/worker/test_checkpoint_writers.py::test_a_link_to_a_kept_file_on_another_disk_is_neither_followed_nor_replaced`
+`tests/checkpoint/test_writers.py::test_a_link_outlasts_saves_straight_to_its_volume`,
+`tests/checkpoint/test_writers.py::test_a_link_to_a_kept_file_on_another_disk_is_neither_followed_nor_replaced`

@@ -15,4 +15,4 @@ predicts no time for the join.
 gave "never" and steps of 3.51 s, for a join of 63 s and steps of 0.77 s.
 
 **Test.**
-`tests/worker/test_diagnosis.py::test_small_buffers_that_let_the_state_through_and_not_the_updates_are_named`
+`tests/ops/test_diagnosis.py::test_small_buffers_that_let_the_state_through_and_not_the_updates_are_named`

@@ -15,4 +15,4 @@ says nothing of other members or of `--state-size`.
 
 **Test.**
 `tests/cli/test_views.py::test_doctor_counts_the_budgets_of_every_member_that_a_join_would_find` and
-`tests/worker/test_diagnosis.py::test_budgets_that_cannot_hold_a_step_are_the_limit`
+`tests/ops/test_diagnosis.py::test_budgets_that_cannot_hold_a_step_are_the_limit`

@@ -11,4 +11,4 @@ towards calling a sample steady.
 no verdict that rests on the rate, and says so.
 
 **Test.**
-`tests/worker/test_diagnosis.py::test_the_time_to_connect_is_not_taken_for_links_that_cannot_carry_the_updates`
+`tests/ops/test_diagnosis.py::test_the_time_to_connect_is_not_taken_for_links_that_cannot_carry_the_updates`

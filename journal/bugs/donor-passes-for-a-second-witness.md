@@ -18,4 +18,4 @@ In all that were traced, it had been compared by the time of the check, and mark
 
 **Cost.** Such a joiner now asks a second juror through the first, as any other copy on one word does.
 
-**Test.** `tests/simulator/test_one_word.py::test_a_donor_that_was_asked_about_its_own_parts_is_no_second_witness`
+**Test.** `tests/lab/simulator/test_one_word.py::test_a_donor_that_was_asked_about_its_own_parts_is_no_second_witness`

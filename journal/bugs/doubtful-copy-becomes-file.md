@@ -14,4 +14,4 @@ flipped one.
 **Cost.** After such a pull there may be no `FILE`, until the operator renames one.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_copy_in_doubt_takes_no_name_that_is_free_or_a_damaged_files`
+`tests/checkpoint/test_writers.py::test_a_copy_in_doubt_takes_no_name_that_is_free_or_a_damaged_files`

@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** For such a program, up to one more read of each of that batch's samples after a failure.
 
-**Test.** `tests/torch/test_bad_data.py::test_a_collate_fn_that_drops_unreadable_samples_hides_no_outage`
+**Test.** `tests/torch/data/test_bad_data.py::test_a_collate_fn_that_drops_unreadable_samples_hides_no_outage`

@@ -13,4 +13,4 @@ Three workers gave up 72 and 96 sound samples in 2 runs of 2, counted and logged
 
 **Fix.** A probe reads one sample, and fails if the data set raises or gives `None`. It runs `collate_fn` only if that takes a single sound sample, since some programs open their files there. No probe is filled with other samples.
 
-**Test.** `tests/torch/test_bad_data.py::test_a_collate_fn_that_drops_samples_and_needs_two_hides_no_outage`
+**Test.** `tests/torch/data/test_bad_data.py::test_a_collate_fn_that_drops_samples_and_needs_two_hides_no_outage`

@@ -15,4 +15,4 @@ for evaluations lost, since BatchNorm's statistics differ too. See [tools-decisi
 **Cost.** One more round of the group at an early stop.
 
 **Test.**
-`tests/torch/test_integrations_together.py::test_all_stop_early_with_one_model_though_their_evaluations_differ`
+`tests/torch/integrations/test_together.py::test_all_stop_early_with_one_model_though_their_evaluations_differ`

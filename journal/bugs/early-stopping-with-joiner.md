@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** A small note after each evaluation.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others`
+**Test.** `tests/torch/integrations/test_together.py::test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others`

@@ -13,4 +13,4 @@ pytorch-optimizer's optimizers on an empty model, alone and under `Lookahead`, t
 
 **Cost.** One more comparison of the weights in each step that is in doubt, of which there are at most 100.
 
-**Test.** `tests/torch/test_inner.py::test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads`
+**Test.** `tests/torch/schemes/test_inner.py::test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads`

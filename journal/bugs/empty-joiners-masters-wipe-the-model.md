@@ -13,4 +13,4 @@ the step is taken again. Filling it at the join lost, since a moment that starts
 
 **Cost.** For such an optimizer, one copy of the weights on the host during its first step. The test's case of finite garbage passed before too.
 
-**Test.** `tests/torch/test_inner.py::test_copies_of_an_empty_model_do_not_wipe_what_it_loads`.
+**Test.** `tests/torch/schemes/test_inner.py::test_copies_of_an_empty_model_do_not_wipe_what_it_loads`.

@@ -15,4 +15,4 @@ optimizer. A moment changes with the first gradient, and is then no longer watch
 **Cost.** For such an optimizer, a copy of the weights on the host in each step until then. State that is never written would cost that for ever, so the doubt
 ends after 100 steps. Slow weights that wait for longer are not caught. The test's cases of NaN passed before too.
 
-**Test.** `tests/torch/test_inner.py::test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads`.
+**Test.** `tests/torch/schemes/test_inner.py::test_slow_weights_of_an_empty_model_do_not_shrink_what_it_loads`.

@@ -13,5 +13,5 @@ this test too, and lost samples if its last line loaded the synced weights.
 
 **Cost.** That of the checksum. Weights that the program has really changed may or may not hold the last steps, so `found` [refuses them](../second-found.md) while batches are unsent.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_an_evaluation_before_a_second_found_repeats_no_sample` and
+**Test.** `tests/torch/schemes/test_streaming_sampler.py::test_an_evaluation_before_a_second_found_repeats_no_sample` and
 `test_ranks_that_evaluate_before_a_second_found_repeat_no_sample`.

@@ -17,6 +17,6 @@ first waits for the others, and then removes dead writers' drafts.
 or until its room is needed.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_many_save_at_once_and_beside_a_pull`,
-`tests/worker/test_checkpoint_writers.py::test_a_save_waits_for_the_room_that_another_draft_gives_back`,
-`tests/worker/test_checkpoint_writers.py::test_a_dead_writers_draft_goes_first_unless_it_is_whole`
+`tests/checkpoint/test_writers.py::test_many_save_at_once_and_beside_a_pull`,
+`tests/checkpoint/test_writers.py::test_a_save_waits_for_the_room_that_another_draft_gives_back`,
+`tests/checkpoint/test_writers.py::test_a_dead_writers_draft_goes_first_unless_it_is_whole`

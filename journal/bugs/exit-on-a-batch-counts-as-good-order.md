@@ -17,4 +17,4 @@ going is silent, and is weighed by the odds. Looking at the exit status lost, si
 wait eight steps, as after a death.
 
 **Test.**
-`tests/torch/test_bad_data.py::test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order`
+`tests/torch/data/test_bad_data.py::test_only_a_worker_with_no_batch_in_hand_leaves_in_good_order`

@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_trust.py::test_an_expired_standby_is_not_cut_off_while_it_follows`
+`tests/ops/test_trust.py::test_an_expired_standby_is_not_cut_off_while_it_follows`

@@ -15,4 +15,4 @@ themselves do not, so a run whose certificates all lapsed keeps its state for a 
 recovered.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_valid_worker_hangs_up_on_one_that_expired_a_week_ago`
+`tests/ops/test_trust.py::test_a_valid_worker_hangs_up_on_one_that_expired_a_week_ago`

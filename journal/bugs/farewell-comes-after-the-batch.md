@@ -10,4 +10,4 @@ of 40 runs on two busy cores.
 
 Cost: at the end of the data, one of a pair waits for the other's batch until that worker is back or dropped.
 
-Test: `tests/worker/test_quarantine.py::test_the_last_worker_present_gets_no_batch_of_one_that_may_be_leaving`.
+Test: `tests/data/test_quarantine.py::test_the_last_worker_present_gets_no_batch_of_one_that_may_be_leaving`.

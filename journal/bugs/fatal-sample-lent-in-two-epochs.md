@@ -14,4 +14,4 @@ are left as they were: they are a whole lease, and would bar most of a small dat
 
 **Cost.** When such a batch is due near an epoch's end, the indices of the other epoch's lent batches are worked out. [A batch that was lent before](last-worker-keeps-a-lent-fatal-sample.md) is not taken back.
 
-**Test.** `tests/worker/test_quarantine.py::test_a_sample_that_raises_is_not_lent_in_two_epochs_batches_at_once`
+**Test.** `tests/data/test_quarantine.py::test_a_sample_that_raises_is_not_lent_in_two_epochs_batches_at_once`

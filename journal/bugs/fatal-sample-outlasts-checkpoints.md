@@ -15,5 +15,5 @@ preemption. An exception in `worker.batches` logs the batch's indices.
 **Cost.** If one of a pair raises for a reason of its own and nobody replaces it within the epoch, one sound batch is
 kept back, counted and logged, [until it has company](spared-batch-stays-out-for-good.md).
 
-**Test.** `tests/worker/test_quarantine.py::test_the_last_worker_is_spared_a_batch_that_has_cost_the_other` and
-`tests/torch/test_bad_data.py::test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker`
+**Test.** `tests/data/test_quarantine.py::test_the_last_worker_is_spared_a_batch_that_has_cost_the_other` and
+`tests/torch/data/test_bad_data.py::test_an_exception_on_a_batch_is_logged_and_spares_the_last_worker`

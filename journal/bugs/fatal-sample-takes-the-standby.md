@@ -13,4 +13,4 @@ Suspecting whatever a recovered standby is dealt first would only put the batch 
 Cost: such an exception leaves the block one step of the group later, and at most 10 s. A lone worker that is killed outright, or has
 several ranks, still says nothing.
 
-Test: `tests/torch/test_inner.py::test_a_standby_learns_which_batch_ended_the_last_member`.
+Test: `tests/torch/schemes/test_inner.py::test_a_standby_learns_which_batch_ended_the_last_member`.

@@ -14,4 +14,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** One copy of each such file. The rule rests on file times.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_file_written_just_before_a_save_over_an_earlier_checkpoint_stays`, `tests/torch/test_integrations_writers.py::test_a_writer_may_be_paused_at_any_point_while_another_saves`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_file_written_just_before_a_save_over_an_earlier_checkpoint_stays`, `tests/torch/integrations/test_writers.py::test_a_writer_may_be_paused_at_any_point_while_another_saves`

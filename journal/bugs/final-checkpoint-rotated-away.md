@@ -14,4 +14,4 @@ being written.
 
 **Cost.** Each checkpoint is synced to the disk before the older ones go.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint`
+**Test.** `tests/torch/integrations/test_together.py::test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint`

@@ -19,7 +19,7 @@ root only at audited steps. Its first outsider still waits 4 s, and then joins w
 staged partitions, against 0 of 15 with 4 s, and with 1 s the test of that rule failed too. Neither
 was kept.
 
-**Test.** `tests/simulator/test_versions.py::test_the_first_joiner_from_outside_a_nat_waits_no_longer_than_the_second`.
+**Test.** `tests/lab/simulator/test_versions.py::test_the_first_joiner_from_outside_a_nat_waits_no_longer_than_the_second`.
 For other states, `test_the_first_outsider_joins_a_lab_that_has_one_open_port` and
-`test_a_member_that_is_cut_off_does_not_vouch_alone` in `tests/simulator/test_nat.py`.
+`test_a_member_that_is_cut_off_does_not_vouch_alone` in `tests/lab/simulator/test_nat.py`.
 `tests/known/test_views.py::test_the_first_joiner_from_outside_a_nat_waits_under_2_s` is expected to fail.

@@ -8,4 +8,4 @@ guard. With more parts a joiner's first offer counted in full, and a pair was ne
 An offer for the whole model looks the same whether a wrong rate or a rare sample made it large. [Training on its batches again](../wrong-rates.md)
 tells the two apart, for any number of parts.
 
-Test: `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`.
+Test: `tests/torch/schemes/test_rates.py::test_one_workers_wild_offers_are_held_back`.

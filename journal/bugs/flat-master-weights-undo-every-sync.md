@@ -8,4 +8,4 @@ Subject: Training. Rank 1. Fixed.
 
 **Fix.** The start of a longer vector is compared with each group's first and last parameters, and the optimizer is refused by name.
 
-**Test.** `tests/torch/test_weight_copies.py::test_master_weights_in_one_flat_vector_are_refused`
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_master_weights_in_one_flat_vector_are_refused`

@@ -16,5 +16,5 @@ before. The root is not known if the origin's trainer is behind its sidecar, and
 run that is founded from a checkpoint does not remember its root, since the program may change the state
 between `restore` and `found`.
 
-Tests: `tests/simulator/test_one_word.py::test_a_recovered_run_remembers_the_root_that_it_began_from`, and the
+Tests: `tests/lab/simulator/test_one_word.py::test_a_recovered_run_remembers_the_root_that_it_began_from`, and the
 one after it.

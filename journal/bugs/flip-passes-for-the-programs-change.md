@@ -16,4 +16,4 @@ A bit that flips there gives the same bytes as such a change.
 **Why no rule serves both.** The worker sees the same memory whether a fault or its program wrote it. To stop would end programs that lower a rate or load new frozen weights, which is ordinary use.
 
 **Tests.** `tests/worker/test_self_check.py::test_a_lone_worker_may_change_its_state_and_is_told_once`, `tests/outer/test_frozen_flips.py::test_it_is_voted_on_and_no_right_copy_is_lost`,
-and the story "a copy has no vote against a seal" in `tests/simulator/test_self_check.py`.
+and the story "a copy has no vote against a seal" in `tests/lab/simulator/test_self_check.py`.

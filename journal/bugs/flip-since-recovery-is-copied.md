@@ -13,4 +13,4 @@ Refusing at the donor was not tried, since a join in parts never asks for a whol
 
 **Cost.** One hash for a worker that joins at that step. The simulator's judge no longer excuses such a copy.
 
-Tests: `tests/simulator/test_one_word.py::test_a_join_does_not_return_a_state_that_has_flipped_since_a_recovery`, and the next.
+Tests: `tests/lab/simulator/test_one_word.py::test_a_join_does_not_return_a_state_that_has_flipped_since_a_recovery`, and the next.

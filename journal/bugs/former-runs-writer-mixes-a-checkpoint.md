@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** After a kill, a folder that is saved to again keeps a copy in later runs too.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_woken_writer_spoils_nothing_whatever_the_step_or_run`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_woken_writer_spoils_nothing_whatever_the_step_or_run`

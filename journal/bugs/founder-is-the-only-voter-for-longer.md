@@ -14,4 +14,4 @@ still stops the run. With fewer than three open founders, the first still votes 
 **Tried.** Seating the untried last passed that case too. But where all are open and arrive together, the first seats then went to the
 nearest region, and two tests of a lost region or majority failed.
 
-**Test.** `tests/simulator/test_founding.py::test_the_founder_may_die_while_the_last_founders_are_being_tried`
+**Test.** `tests/lab/simulator/test_founding.py::test_the_founder_may_die_while_the_last_founders_are_being_tried`

@@ -11,4 +11,4 @@ In a pair it was never refused.
 
 **Fix.** [Offers are compared within their own sync](../wrong-rates.md), and the first sync waits until most trainers have one. In a pair the lower is the usual one.
 
-**Test.** `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`.
+**Test.** `tests/torch/schemes/test_rates.py::test_one_workers_wild_offers_are_held_back`.

@@ -25,5 +25,5 @@ EPYC, that is 17 ms beside a step of 1.8 s on 256 tokens (medians of five). Rank
 
 **Since then,** the checksum is [taken once, as the worker stops](../second-found.md), and no longer at each commit.
 
-**Test.** In `tests/torch/test_streaming_sampler.py`: `test_a_sync_that_lands_while_a_worker_leaves_is_in_the_run_that_it_founds_again`,
+**Test.** In `tests/torch/schemes/test_streaming_sampler.py`: `test_a_sync_that_lands_while_a_worker_leaves_is_in_the_run_that_it_founds_again`,
 `test_weights_that_a_program_loads_before_it_leaves_are_not_taken_for_its_own_work` and `test_a_trainer_that_paused_founds_again_from_the_groups_weights`.

@@ -16,4 +16,4 @@ Going back to the synced weights lost: it would undo what the program wrote to t
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_a_process_that_founds_the_run_again_repeats_no_sample`
+**Test.** `tests/torch/schemes/test_streaming_sampler.py::test_a_process_that_founds_the_run_again_repeats_no_sample`

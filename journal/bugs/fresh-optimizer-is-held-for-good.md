@@ -10,4 +10,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Fix.** The optimizer is reset at the first, second, fourth and so on of a spell of such offers.
 
-**Test.** `tests/torch/test_rates.py::test_an_optimizer_whose_first_steps_are_its_largest_comes_into_line`.
+**Test.** `tests/torch/schemes/test_rates.py::test_an_optimizer_whose_first_steps_are_its_largest_comes_into_line`.

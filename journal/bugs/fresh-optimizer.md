@@ -6,7 +6,7 @@ Found by a review of the rules, by a model. A reset zeroed every tensor of the s
 Rprop's step sizes, and it set Lookahead's slow weights to 0. The optimizer within a wrapper, and counters in the groups, were not reset at
 all.
 
-`torch/local/optimizer.py` records what each layer's state was when the adapter was built, which is mostly nothing or one value for each
+`torch/schemes/local/optimizer.py` records what each layer's state was when the adapter was built, which is mostly nothing or one value for each
 tensor, and puts that back. A deep copy would have doubled Adagrad's memory. A third party's optimizer that had already stepped by then is
 still zeroed, since its first state is not known.
 
@@ -14,4 +14,4 @@ The first version reset only those numbers in the groups that a trial's first st
 
 Of 117 optimizers and wrappers of `pytorch_optimizer`, none was refused, and 113 took the same seven steps after a reset as when new. Why the other four differ was not traced.
 
-Test: `tests/torch/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`, for five optimizers.
+Test: `tests/torch/schemes/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`, for five optimizers.

@@ -16,5 +16,5 @@ thaws may only then apply an update that had reached it.
 **Cost.** Stopped runs are ordered by their workers' wall clocks.
 
 **Test.**
-`tests/worker/test_checkpoint_runs.py::test_which_runs_are_saved`,
-`tests/worker/test_checkpoint_writers.py::test_a_former_runs_later_step_does_not_take_the_name`
+`tests/checkpoint/test_runs.py::test_which_runs_are_saved`,
+`tests/checkpoint/test_writers.py::test_a_former_runs_later_step_does_not_take_the_name`

@@ -15,5 +15,5 @@ every hash reads with `preadv`. Populating the pages first lost: it does not hol
 **Cost.** The stage's memory. Three pulls of 1 GB over loopback, on three busy cores, took 3.7, 3.0 and 2.7 s before, and
 1.8, 2.1 and 2.0 s after. One thread now writes, which may bound a pull on a much faster machine.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_disk_that_does_not_honor_a_reservation_does_not_kill_a_pull`,
+**Test.** `tests/checkpoint/test_writers.py::test_a_disk_that_does_not_honor_a_reservation_does_not_kill_a_pull`,
 and the one before it.

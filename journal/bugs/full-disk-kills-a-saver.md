@@ -16,4 +16,4 @@ file. For 1 GB on four busy cores of a virtual machine, four saves took 2.5, 2.6
 **Cost.** The copy to the file has one thread.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_disk_that_fills_during_a_save_is_an_error_and_no_signal`
+`tests/checkpoint/test_writers.py::test_a_disk_that_fills_during_a_save_is_an_error_and_no_signal`

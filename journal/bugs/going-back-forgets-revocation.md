@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** It reads those files' headers.
 
 **Test.**
-`tests/worker/test_trust.py::test_going_back_to_an_earlier_file_keeps_a_later_revocation`
+`tests/ops/test_trust.py::test_going_back_to_an_earlier_file_keeps_a_later_revocation`

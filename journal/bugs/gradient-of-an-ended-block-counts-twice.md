@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_a_gradient_that_was_never_committed_is_not_taken_into_the_next_run`
+**Test.** `tests/torch/schemes/test_streaming_sampler.py::test_a_gradient_that_was_never_committed_is_not_taken_into_the_next_run`

@@ -14,4 +14,4 @@ which is how a service is given a secret that it does not own.
 **Cost.** A key of mode 660 needs a `chmod`.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_key_that_others_can_use_is_refused`
+`tests/ops/test_trust.py::test_a_key_that_others_can_use_is_refused`

@@ -14,4 +14,4 @@ out of memory. Taking the exception from `__exit__` would miss a call of `close`
 
 **Cost.** That exception has one more attribute. If the program raises the same object again inside the worker, no batch is named.
 
-**Test.** `tests/torch/test_bad_data.py::test_an_exception_that_was_handled_before_the_worker_began_is_not_why_it_leaves`
+**Test.** `tests/torch/data/test_bad_data.py::test_an_exception_that_was_handled_before_the_worker_began_is_not_why_it_leaves`

@@ -17,4 +17,4 @@ Counting a hang as a loss at once lost, since a long evaluation looks the same a
 
 **Cost.** With two trainers hung on the last batch, the rest wait until those give up their places.
 
-**Test.** `tests/worker/test_quarantine.py::test_a_sample_that_hangs_its_trainers_is_held_back_for_as_long_as_they_hang`
+**Test.** `tests/data/test_quarantine.py::test_a_sample_that_hangs_its_trainers_is_held_back_for_as_long_as_they_hang`

@@ -11,4 +11,4 @@ A recovery also begins with one worker alone.
 
 **Fix.** [The last round's sizes stand in](../wrong-rates.md#what-an-independent-test-changed) for those that have left. If only held workers train, the run counts as stalled. A lone held worker that was never trusted does not vouch for its own batches.
 
-**Test.** `tests/torch/test_rates.py::test_a_held_worker_stays_held_when_it_is_left_alone`.
+**Test.** `tests/torch/schemes/test_rates.py::test_a_held_worker_stays_held_when_it_is_left_alone`.

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** One link for each entry. A file that is added after the last save has none if a woken writer then spoils the folder.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_the_copy_leads_to_the_programs_other_files`, `tests/torch/test_integrations_writers.py::test_a_bind_mount_is_claimed_from_inside`
+**Test.** `tests/torch/integrations/test_writers.py::test_the_copy_leads_to_the_programs_other_files`, `tests/torch/integrations/test_writers.py::test_a_bind_mount_is_claimed_from_inside`

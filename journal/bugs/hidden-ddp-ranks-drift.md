@@ -8,4 +8,4 @@ In a process that has a process group, it now looks for a wrapper of several ran
 every bare model there would forbid a launcher that starts a worker for each process. Cost: one pass over the process's objects. A wrapper
 that is made after the adapter is not seen.
 
-Test: `tests/torch/test_ranks_changes.py::test_a_divided_optimizer_and_a_wrapper_that_was_not_handed_over_are_refused`.
+Test: `tests/torch/ranks/test_changes.py::test_a_divided_optimizer_and_a_wrapper_that_was_not_handed_over_are_refused`.

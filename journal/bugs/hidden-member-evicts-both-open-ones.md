@@ -16,4 +16,4 @@ stays, and the others come back through it once its trainer wakes.
 
 **Cost.** A hung open member is dropped later while every other open one is a suspect.
 
-**Test.** `tests/simulator/test_nat.py::test_two_open_members_come_back_after_a_hang_and_a_short_cut`
+**Test.** `tests/lab/simulator/test_nat.py::test_two_open_members_come_back_after_a_hang_and_a_short_cut`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** The marks and the spare copy now lie beside the folder. See [the design](../tools-checkpoints.md#whose-files-they-are). A mount point still has them inside.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_hook_that_deletes_its_own_folder_leaves_the_checkpoint_before`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_hook_that_deletes_its_own_folder_leaves_the_checkpoint_before`

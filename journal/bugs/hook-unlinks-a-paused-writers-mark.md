@@ -13,4 +13,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Fix.** The marks and the spare copy now lie beside the folder. See [the design](../tools-checkpoints.md#whose-files-they-are).
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_woken_writer_spoils_nothing_although_the_hook_unlinks_files`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_woken_writer_spoils_nothing_although_the_hook_unlinks_files`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** One more listing of each folder that is read.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_hook_that_unlinks_its_folders_files_leaves_the_checkpoint_before`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_hook_that_unlinks_its_folders_files_leaves_the_checkpoint_before`

@@ -11,4 +11,4 @@ Subject: Training. Rank 3. Fixed.
 **Fix.** Every member's note already says whether its trainer hangs. If all have said so for 10 s and five usual steps, each worker and standby
 reports a stall with the cause `waiting`. `trainer_step` is the last step that applied an offer. Stopping those steps instead would have kept joiners from their ranks.
 
-**Test.** `tests/torch/test_streaming.py::test_status_says_that_training_has_stopped_while_every_trainer_hangs`.
+**Test.** `tests/torch/schemes/test_streaming.py::test_status_says_that_training_has_stopped_while_every_trainer_hangs`.

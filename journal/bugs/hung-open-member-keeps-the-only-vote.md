@@ -26,4 +26,4 @@ voters' deaths have nothing to do with it. It also has the later half of [anothe
 **Cost.** During the hang, the run stops if both hidden voters die, or the hidden member of a pair. If the open member's host is paused
 too, a lab [can evict it](dropped-open-member-cannot-return.md). Hidden members with no link between them still need it alive.
 
-**Test.** `tests/simulator/test_nat.py::test_a_lab_goes_on_if_the_only_open_member_hangs_and_is_then_killed`
+**Test.** `tests/lab/simulator/test_nat.py::test_a_lab_goes_on_if_the_only_open_member_hangs_and_is_then_killed`

@@ -14,4 +14,4 @@ left out.
 **Cost.** A survivor that hashes over 20 times as slowly as the fastest, and for over 15 s, has no say.
 
 **Test.**
-`tests/worker/test_checkpoint_salvage.py::test_a_survivor_whose_trainer_hangs_is_named_and_left_out`
+`tests/checkpoint/test_salvage.py::test_a_survivor_whose_trainer_hangs_is_named_and_left_out`

@@ -13,4 +13,4 @@ Subject: Operators. Rank 1. Fixed.
 **Cost.** A correction by as many witnesses needs a rename.
 
 **Test.**
-`tests/worker/test_checkpoint_retention.py::test_a_copy_that_has_changed_at_one_step_takes_the_name_only_with_more_witnesses`
+`tests/checkpoint/test_retention.py::test_a_copy_that_has_changed_at_one_step_takes_the_name_only_with_more_witnesses`

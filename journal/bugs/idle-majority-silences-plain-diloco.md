@@ -7,4 +7,4 @@ it over, on the guess that an idle worker's offer is zero here. It is the roundi
 
 That guard was [replaced](../wrong-rates.md). In the present one, a worker with no gradient has no say.
 
-Test: `tests/torch/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.
+Test: `tests/torch/schemes/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.

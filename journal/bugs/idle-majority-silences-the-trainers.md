@@ -10,4 +10,4 @@ do the same.
 
 That guard was later [replaced](../wrong-rates.md). In the present one, idle workers and offers of zero have no say.
 
-Test: `tests/torch/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.
+Test: `tests/torch/schemes/test_inner.py::test_the_only_worker_with_gradients_counts_beside_idle_ones`.

@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_idle_slow_weights_that_the_first_step_makes_follow_each_sync`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_idle_slow_weights_that_the_first_step_makes_follow_each_sync`.

@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** Two more short trials. Such a reference [moves](reference-of-an-optimizer-that-no-trial-can-step.md) if the step skips it for as long as its strength is 0. Slow weights that the first step makes [are still left behind](idle-slow-weights-of-the-first-step-stay-behind.md).
 
-**Test.** `tests/torch/test_inner.py::test_slow_weights_that_only_the_program_pulls_back_to_follow_each_sync`
+**Test.** `tests/torch/schemes/test_inner.py::test_slow_weights_that_only_the_program_pulls_back_to_follow_each_sync`

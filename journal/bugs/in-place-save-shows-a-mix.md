@@ -13,4 +13,4 @@ A resume reads the hidden copy, or refuses the folder. `from_pretrained` does ne
 
 **Fix.** A writer that wakes now puts the later checkpoint's files back from the spare copy. A mix still shows while a writer is at work or after it was killed, as with the tool alone.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_another_program_reads_one_step_after_a_writer_has_woken`
+**Test.** `tests/torch/integrations/test_in_place.py::test_another_program_reads_one_step_after_a_writer_has_woken`

@@ -13,4 +13,4 @@ Over 40 Mbit/s the same case then joined after 65 s, and the group's longest gap
 
 **Cost.** One more field in a message. Such a join still waits for the checkpoint's end, and is refused after ten minutes.
 
-**Test.** `tests/simulator/test_crowds.py::test_a_joiner_waits_for_the_room_that_a_slow_checkpoint_holds`
+**Test.** `tests/lab/simulator/test_crowds.py::test_a_joiner_waits_for_the_room_that_a_slow_checkpoint_holds`

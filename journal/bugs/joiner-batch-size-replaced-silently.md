@@ -13,4 +13,4 @@ the joiner's size would be a new feature: batches are dealt the same on every wo
 
 **Cost.** None.
 
-**Test.** `tests/worker/test_quarantine.py::test_a_joiner_is_told_once_of_each_setting_that_the_runs_replaces`
+**Test.** `tests/data/test_quarantine.py::test_a_joiner_is_told_once_of_each_setting_that_the_runs_replaces`

@@ -12,4 +12,4 @@ that difference took 0.48 s of CPU, nearly all of it to map two float32 copies i
 **Fix.** The difference is taken in pieces, in huge pages, in 0.07 s. Memory that a virtual machine has given back to its host is still slow the first time. The thread that syncs keeps its copy of a missed part in huge pages too, which takes 0.012 s in place of 0.08.
 With 12 parts of 49 million values and a write that was stretched to 6 s, the wait after `join` fell from 21 s to 5.7 s. That is one run each, on three busy cores.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_catching_up_with_a_missed_sync_widens_no_whole_part`
+**Test.** `tests/torch/schemes/test_streaming_sampler.py::test_catching_up_with_a_missed_sync_widens_no_whole_part`

@@ -24,4 +24,4 @@ So it helps only before the first sync, and spoils the program that is right. Th
 
 **Fix.** A reference is [declared](../weight-copies.md), and its digest is a setting of the run. A join or a restore with another one is refused before anything is loaded.
 
-**Test.** `tests/torch/test_weight_copies.py::test_an_optimizer_does_not_decay_towards_a_random_start`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_an_optimizer_does_not_decay_towards_a_random_start`.

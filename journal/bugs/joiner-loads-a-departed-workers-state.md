@@ -16,5 +16,5 @@ its rank with it. Where steps are long, that is when a replacement comes.
 
 **Cost.** After a teller has gone without a successor, every worker tells once.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners`, with two processes,
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners`, with two processes,
 and the two tests after it.

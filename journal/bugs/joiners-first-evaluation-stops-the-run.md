@@ -15,4 +15,4 @@ caused. That covers a callback which evaluates in `on_train_begin` too. To skip 
 **Cost.** None.
 
 **Test.**
-`tests/torch/test_integrations_together.py::test_a_joiners_opening_evaluation_does_not_count_for_early_stopping`
+`tests/torch/integrations/test_together.py::test_a_joiners_opening_evaluation_does_not_count_for_early_stopping`

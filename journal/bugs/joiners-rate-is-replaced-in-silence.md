@@ -8,4 +8,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Fix.** The state records the settings that its run began with. A joiner compares its optimizers' and schedulers' with those, and logs each difference once, with the remedy.
 
-**Test.** `tests/torch/test_restore.py::test_a_joiner_logs_once_that_its_own_rate_is_replaced`
+**Test.** `tests/torch/state/test_restore.py::test_a_joiner_logs_once_that_its_own_rate_is_replaced`

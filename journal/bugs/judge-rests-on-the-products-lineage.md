@@ -12,6 +12,6 @@ Found by an independent reading of the tests' changes since 028297a, by a model.
 
 Judging by the simulator's record alone was considered. It sees no comparison by spots or witnesses, so it would excuse runs that are failed today.
 
-Tests: `tests/simulator/test_pedigree.py`, `tests/checks/test_model.py`.
+Tests: `tests/lab/simulator/test_pedigree.py`, `tests/checks/test_model.py`.
 
 Seed 5100120 fails by [the simulated operator's choice](simulated-operator-picks-the-wrong-state.md).

@@ -13,7 +13,7 @@ Seed 1100049327 takes the same step although the proposer differs from the two j
 Its test is `tests/known/test_stories.py::test_juniors_give_no_gradient_against_a_repaired_proposer_that_is_cut_off_from_the_seniors`.
 
 **Tried.** The step waited whenever two jurors were unheard and the longest-serving was not in the winning camp. The seed and a staged story then pass. But that is also what
-the death of a founding proposer and any other member looks like. Twenty of the stories in `tests/simulator/test_two_faults.py` failed, as did `test_a_region_vanishes_in_one_gap` and
+the death of a founding proposer and any other member looks like. Twenty of the stories in `tests/lab/simulator/test_two_faults.py` failed, as did `test_a_region_vanishes_in_one_gap` and
 `test_every_founder_leaves_with_no_timeout`. It was undone.
 
 **Why no rule serves both.** In one run the three have another program, and in another everybody has the same one. The leader sees three equal roots and two silent jurors in both.
@@ -23,4 +23,4 @@ Waiting would not save the seed's run either, if the cut lasted: the two are evi
 
 **Why it stays open.** The step cannot be decided, but the end is not safe. Once two seniors dispute a logged root, every worker should stop and keep its state. Today the run trains on with the other program, and its checkpoints hold that state. The simulator's judge calls this a violation, so a rare random seed fails.
 
-**Tests.** `tests/known/test_stories.py::test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang` is expected to fail. What holds today is shown by the story "a hung trainer's seal votes" and `test_seniors_that_wake_beside_another_program_stop_with_their_own_states`, in `tests/simulator/test_self_check.py`.
+**Tests.** `tests/known/test_stories.py::test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang` is expected to fail. What holds today is shown by the story "a hung trainer's seal votes" and `test_seniors_that_wake_beside_another_program_stop_with_their_own_states`, in `tests/lab/simulator/test_self_check.py`.

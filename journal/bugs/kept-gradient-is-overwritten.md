@@ -7,4 +7,4 @@ Found by an independent test of the adapter, by a model. The mean is handed out 
 After a third party's step, any tensor of its state that lies in that vector is now copied. Handing out copies would cost every such
 optimizer a gradient's memory. Cost: a walk over its state at each step.
 
-Test: `tests/torch/test_inner.py::test_an_optimizer_may_keep_a_gradient`.
+Test: `tests/torch/schemes/test_inner.py::test_an_optimizer_may_keep_a_gradient`.

@@ -13,4 +13,4 @@ The next resume has the weights of step 8 and the optimizer of step 6, with noth
 
 **Outcome.** Accelerate alone leaves the same files, which the test shows. To delete such a file would risk one of the user's. The manual tells a hook to clear its own.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_file_of_a_killed_save_stays_as_it_does_under_accelerate_alone`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_file_of_a_killed_save_stays_as_it_does_under_accelerate_alone`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_an_unfinished_folder_is_not_taken_for_the_best`, `tests/torch/test_integrations_in_place.py::test_an_empty_folder_is_not_resumed_from_beside_checkpoints_with_no_stamp`
+**Test.** `tests/torch/integrations/test_writers.py::test_an_unfinished_folder_is_not_taken_for_the_best`, `tests/torch/integrations/test_in_place.py::test_an_empty_folder_is_not_resumed_from_beside_checkpoints_with_no_stamp`

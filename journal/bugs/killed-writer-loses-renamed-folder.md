@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** That entry has it.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_a_renamed_folder_is_where_a_kill_would_leave_it`
+**Test.** `tests/torch/integrations/test_in_place.py::test_a_renamed_folder_is_where_a_kill_would_leave_it`

@@ -13,4 +13,4 @@ the only voter as soon as it was heard, with up to 96 MiB still to replay.
 
 **Cost.** It [cannot come back](dropped-open-member-cannot-return.md).
 
-**Test.** `tests/simulator/test_nat.py::test_a_lab_takes_all_seats_once_the_hung_open_member_falls_silent` checks the eviction. The gap has no test of its own.
+**Test.** `tests/lab/simulator/test_nat.py::test_a_lab_takes_all_seats_once_the_hung_open_member_falls_silent` checks the eviction. The gap has no test of its own.

@@ -14,4 +14,4 @@ Counting absent steps lost on paper: idle workers take a step every few millisec
 
 **Cost.** The others still idle for 5 s, and their empty steps move `worker.step`.
 
-**Test.** `tests/torch/test_slow_batches.py::test_a_member_that_has_long_been_absent_loses_its_batches_to_one_that_has_none`
+**Test.** `tests/torch/schemes/test_slow_batches.py::test_a_member_that_has_long_been_absent_loses_its_batches_to_one_that_has_none`

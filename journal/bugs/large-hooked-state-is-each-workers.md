@@ -26,4 +26,4 @@ outlasts the group's deadline leaves it a step short, with no warning. An indepe
 **Not built.** Such a joiner could leave the checkpoints to a worker that has the state. That covers only the saves that go by `leads`: at a stop the first worker to ask writes, and under Accelerate and Lightning the program
 chooses. Once the last holder has gone, the state is lost all the same. To close this, the states must travel as parts of the group's state do, in pieces and through any donor.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner` pass, and so does `test_a_joiner_that_lacks_a_state_does_not_pass_for_a_worker_that_has_it`. `test_a_joiner_has_a_state_that_is_too_large_for_a_description` is an expected failure.
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_joiner_has_a_large_state_of_a_registered_object` and `test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner` pass, and so does `test_a_joiner_that_lacks_a_state_does_not_pass_for_a_worker_that_has_it`. `test_a_joiner_has_a_state_that_is_too_large_for_a_description` is an expected failure.

@@ -13,7 +13,7 @@ is there a cheaper read than the hash: on two cores, 6 GB hashed in 0.19 to 0.20
 words took 0.16 to 0.31 s.
 
 **Tried.** Both ways to hash at every step were built. Each cell is the mean step with the hashing on over that
-with it off, in two runs of `benchmarks.audits --gb 6 --members 2 --steps 25`, on two cores for each worker
+with it off, in two runs of `benchmarks.group.audits --gb 6 --members 2 --steps 25`, on two cores for each worker
 of a shared machine. The load for each core is that of 24 GB on eight.
 
 | | a trainer that waits 400 ms | one that computes on its cores | wrong gradients that count |
@@ -48,4 +48,4 @@ takes as long as a hash, and it changes how every step is decided. Holding updat
 
 **Since then** streaming's state is checked in the passes that read it ([logged roots](../logged-roots.md)), so none of its flips reaches an offer. A large state that every update rewrites cannot afford two hashes in each step, and plain DDP checks nothing at all. Its flip is repaired within a turn.
 
-**Test.** `tests/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_spot_comes`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_large_states_flipped_bit_counts_only_until_its_spot_comes`

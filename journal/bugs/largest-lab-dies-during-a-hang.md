@@ -15,4 +15,4 @@ lab's death. If each went on after the other's death, both would go on after the
 stop the run. A hang is often followed by a kill, and 028297a makes the same choice: it stops in this case too, in each of the
 [simulated layouts](spare-voters-span-two-labs.md) that has a largest lab.
 
-**Test.** `tests/simulator/test_safe_stops.py::test_the_largest_labs_death_while_the_only_open_member_hangs_needs_a_recovery`
+**Test.** `tests/lab/simulator/test_safe_stops.py::test_the_largest_labs_death_while_the_only_open_member_hangs_needs_a_recovery`

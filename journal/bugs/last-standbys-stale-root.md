@@ -21,4 +21,4 @@ Neither was kept. The error that stops a worker today is the only sign of the fl
 
 **Fix.** A worker with no rank checks its seal whenever it looks at an audit ([logged roots](../logged-roots.md)). The last member that finds itself changed lets any other holder in, and otherwise stops and says that its own bytes changed.
 
-**Test.** `tests/simulator/test_self_check.py::test_a_last_standby_that_flips_stops_and_says_that_its_own_bytes_changed`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_last_standby_that_flips_stops_and_says_that_its_own_bytes_changed`

@@ -18,6 +18,6 @@ program can save, and only the program's exit waits.
 Beats have one more field.
 
 **Test.**
-`tests/simulator/test_last_step.py::test_a_leaver_stays_for_as_long_as_the_last_update_is_moving`,
+`tests/lab/simulator/test_last_step.py::test_a_leaver_stays_for_as_long_as_the_last_update_is_moving`,
 and
 `tests/worker/test_lifeline.py::test_a_sidecar_that_stays_to_hand_over_a_step_holds_up_only_the_exit`

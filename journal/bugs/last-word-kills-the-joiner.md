@@ -9,4 +9,4 @@ run ended.
 Any step may now hold such a note, and its speaker counts as absent there. It is a departure only in a step of one, and it is not sent once
 the worker has company. It costs nothing.
 
-Test: `tests/torch/test_streaming.py::test_a_last_word_in_a_step_with_a_newcomer_does_not_end_that_one`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_last_word_in_a_step_with_a_newcomer_does_not_end_that_one`.

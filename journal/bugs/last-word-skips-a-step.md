@@ -8,4 +8,4 @@ advanced only the sampler.
 It is now an ordinary skipped step, in which the schedulers and `after_step` run. Cost: it is logged as skipped, and a loss scale backs off
 once.
 
-Test: `tests/torch/test_inner.py::test_a_standby_learns_which_batch_ended_the_last_member`.
+Test: `tests/torch/schemes/test_inner.py::test_a_standby_learns_which_batch_ended_the_last_member`.

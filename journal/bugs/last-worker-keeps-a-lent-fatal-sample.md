@@ -21,6 +21,6 @@ It is also enough that the others go while a worker is on the fatal batch. An in
 Of its 18 runs, 6 ended so. In four of them the sample stalled its worker for 6 s before it killed it, and in two it raised just as the others were killed.
 `tests/worker/test_rescue.py::test_a_batch_that_was_begun_with_company_costs_only_the_steps_since_the_last_checkpoint` shows the safe end.
 
-**Tests.** `tests/worker/test_quarantine.py::test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company`,
+**Tests.** `tests/data/test_quarantine.py::test_the_last_worker_gives_back_a_suspect_that_it_was_lent_while_it_had_company`,
 `test_the_last_worker_leaves_a_sample_that_has_raised_out_of_another_epochs_batch` and
 `test_the_last_worker_leaves_out_a_batch_that_raised_and_was_lent_while_it_had_company`

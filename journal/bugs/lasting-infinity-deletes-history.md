@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** Up to twice the earlier files. They go first on a full disk.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_lasting_infinity_has_a_history_of_its_own`
+`tests/checkpoint/test_writers.py::test_a_lasting_infinity_has_a_history_of_its_own`

@@ -18,4 +18,4 @@ The finder tried 256 steps in place of 12. That mended the short warm-up, but no
 **Cost.** Another trial of up to 256 tiny steps at the start, for an optimizer that has both such a tensor and such a number. Slow weights whose period is above 256, and is a constant in the code or
 no whole number, are taken for a reference, as at 028297a.
 
-**Test.** `tests/torch/test_inner.py::test_no_sync_moves_the_weights_that_an_optimizer_decays_towards`
+**Test.** `tests/torch/schemes/test_inner.py::test_no_sync_moves_the_weights_that_an_optimizer_decays_towards`

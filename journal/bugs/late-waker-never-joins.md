@@ -12,4 +12,4 @@ survivor believed that it had a majority.
 does](restarted-workers-block-recover.md).
 
 **Test.**
-`tests/simulator/test_strangers.py::test_a_survivor_that_wakes_after_the_recovery_joins_the_new_run`
+`tests/lab/simulator/test_strangers.py::test_a_survivor_that_wakes_after_the_recovery_joins_the_new_run`

@@ -16,4 +16,4 @@ answer [was wrong](leaver-hands-the-vote-to-a-frozen-sender.md).
 **Cost.** On such a link a voter's leave takes as long as the gradients in its way.
 
 **Test.**
-`tests/simulator/test_last_step.py::test_voters_may_leave_while_gradients_take_long_to_cross`
+`tests/lab/simulator/test_last_step.py::test_voters_may_leave_while_gradients_take_long_to_cross`

@@ -15,5 +15,5 @@ votes](../who-votes.md).
 have two more fields.
 
 **Test.**
-`tests/simulator/test_seats.py::test_a_leave_just_after_the_deaths_that_are_survived_stops_nothing`,
+`tests/lab/simulator/test_seats.py::test_a_leave_just_after_the_deaths_that_are_survived_stops_nothing`,
 and the three tests after it

@@ -25,5 +25,5 @@ of them, the frozen one included.
 **Cost.** If most of the possible next voters are behind a payload, a voter's leave or eviction waited until that had
 crossed, [until they were also knocked at](leavers-outstay-their-notice.md). Sums of 5 MB and more have streams of their own, and delay no answer.
 
-**Tests.** `tests/simulator/test_last_step.py::test_a_member_whose_last_bytes_are_still_arriving_is_not_made_the_only_voter`
+**Tests.** `tests/lab/simulator/test_last_step.py::test_a_member_whose_last_bytes_are_still_arriving_is_not_made_the_only_voter`
 and the three after it.

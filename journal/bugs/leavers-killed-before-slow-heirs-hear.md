@@ -28,7 +28,7 @@ not help either: the heirs need the update itself.
 What is left is to spread an update first, accept it only once the heirs hold it, and withdraw it at a notice. That changes how every step
 is agreed, and was not built. An heir also asks a second member for an update that is slow to come, which then shares its downlink.
 
-**Test.** `tests/simulator/test_safe_stops.py::test_leavers_that_are_killed_while_the_heirs_downlinks_are_full_cost_one_step`
+**Test.** `tests/lab/simulator/test_safe_stops.py::test_leavers_that_are_killed_while_the_heirs_downlinks_are_full_cost_one_step`
 
 The simulator used to deliver all that a killed process had queued. It now loses that, as
-`tests/simulator/test_last_step.py::test_a_kill_loses_what_was_still_queued` shows. Its random stories have no links as slow as this.
+`tests/lab/simulator/test_last_step.py::test_a_kill_loses_what_was_still_queued` shows. Its random stories have no links as slow as this.

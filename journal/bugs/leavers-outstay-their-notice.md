@@ -16,4 +16,4 @@ process cannot complete one, so it counts as the answer.
 **Cost.** A connection every 1.5 s to each overdue member. An heir that cannot be dialled is still waited for until its gradient has
 crossed.
 
-**Test.** `tests/simulator/test_last_step.py::test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_full`
+**Test.** `tests/lab/simulator/test_last_step.py::test_leavers_hand_over_within_their_notice_although_the_heirs_uplinks_are_full`

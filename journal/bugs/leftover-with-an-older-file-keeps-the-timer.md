@@ -16,4 +16,4 @@ had the name. After a restore, the former run's file is always the first.
 
 `pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
 
-**Test.** `tests/worker/test_checkpoint_runs.py::test_a_pull_that_finds_only_a_stray_does_not_hand_it_the_file`
+**Test.** `tests/checkpoint/test_runs.py::test_a_pull_that_finds_only_a_stray_does_not_hand_it_the_file`

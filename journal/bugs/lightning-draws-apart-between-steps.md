@@ -13,4 +13,4 @@ Subject: Connectors. Rank 4. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/torch/test_integrations_together.py::test_lightnings_hooks_after_a_step_draw_from_the_programs_generators`
+`tests/torch/integrations/test_together.py::test_lightnings_hooks_after_a_step_draw_from_the_programs_generators`

@@ -15,4 +15,4 @@ since it works on a lone worker.
 **Cost.** A state with `after_step` is not divided into parts for a join. An average over epochs takes an epoch in
 before its validation, and Lightning's after it.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_joiner_ends_with_the_same_model_under_lightnings_callbacks`
+**Test.** `tests/torch/integrations/test_together.py::test_a_joiner_ends_with_the_same_model_under_lightnings_callbacks`

@@ -15,4 +15,4 @@ due. Always validating at an epoch's end lost, since a lone worker would then di
 **Cost.** None.
 
 **Test.**
-`tests/torch/test_integrations_together.py::test_lightning_validates_the_end_of_an_epoch_that_is_shorter_than_planned`
+`tests/torch/integrations/test_together.py::test_lightning_validates_the_end_of_an_epoch_that_is_shorter_than_planned`

@@ -17,4 +17,4 @@ before the fix, and in none of 9 after it.
 
 **Cost.** Such a joiner has no metric of its own until the next validation, like one that joins a step later.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds`
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds`

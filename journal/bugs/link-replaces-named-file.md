@@ -16,5 +16,5 @@ have worked once. A file that a link in the folder leads to is never thinned.
 [refined](direct-pull-cuts-link-to-volume.md) for volumes.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_link_never_costs_a_file_with_a_name_of_the_users_own`,
-`tests/worker/test_checkpoint_writers.py::test_a_link_to_a_volume_is_followed`
+`tests/checkpoint/test_writers.py::test_a_link_never_costs_a_file_with_a_name_of_the_users_own`,
+`tests/checkpoint/test_writers.py::test_a_link_to_a_volume_is_followed`

@@ -12,4 +12,4 @@ a program may restore and then fork. `synced()` raises in such a child. The mome
 The finder's program then failed with the C library's defaults. With a state of 800 MB the worker grew by 1,171 MB, against 1,528 before and 461 with no loader. The loaders then held 100 MB each, and the rest
 was the trainer's own heap: with `MALLOC_MMAP_THRESHOLD_=131072` it grew by 449 MB. That heap turned out not to depend on the loaders.
 
-Test: `tests/torch/test_streaming.py::test_a_loaders_process_keeps_no_copy_of_the_synced_weights`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_loaders_process_keeps_no_copy_of_the_synced_weights`.

@@ -13,4 +13,4 @@ fork, and the optimizer allocates that one.
 more between steps with no loader, and 1,287 to 1,380 with two. With `MALLOC_MMAP_THRESHOLD_=131072` it held 553 to 608. But the peak was 2,900 to 2,985 MB
 in all four settings. So that is freed memory, about the size of the gradients, which the C library keeps for the next step.
 
-**Test.** `tests/torch/test_diloco.py::test_a_loaders_process_keeps_no_copy_of_the_outer_momentum`.
+**Test.** `tests/torch/schemes/test_diloco.py::test_a_loaders_process_keeps_no_copy_of_the_outer_momentum`.

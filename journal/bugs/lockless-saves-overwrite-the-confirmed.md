@@ -17,4 +17,4 @@ other's turns, and does not close it. The program then lost nothing in 8 trials.
 
 **Cost.** After a writer was killed in its turn, the next waits 10 s and goes beside `FILE`.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_with_no_locks_writers_still_take_turns`, and the two after it.
+**Test.** `tests/checkpoint/test_writers.py::test_with_no_locks_writers_still_take_turns`, and the two after it.

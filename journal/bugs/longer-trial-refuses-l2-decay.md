@@ -12,4 +12,4 @@ Subject: Training. Rank 4. Fixed.
 
 **Cost.** A few more steps on tiny parameters at the start.
 
-**Test.** `tests/torch/test_inner.py::test_decay_in_an_optimizers_moments_is_not_taken_for_a_copy`.
+**Test.** `tests/torch/schemes/test_inner.py::test_decay_in_an_optimizers_moments_is_not_taken_for_a_copy`.

@@ -8,4 +8,4 @@ Found by an independent test of the adapter, by a model. One round after a resto
 The optimizer copies the weights when it is made, and a load left that copy alone. A load now gives the model's weights to [every such
 copy](master-weights-undo-every-sync.md). It costs one more pass over them.
 
-Test: `tests/torch/test_inner.py::test_a_copy_that_was_made_before_a_restore_does_not_undo_it`.
+Test: `tests/torch/schemes/test_inner.py::test_a_copy_that_was_made_before_a_restore_does_not_undo_it`.

@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** A harmless copy in an attribute now gets its trial under LoRA too, which takes seconds and [can refuse it](average-that-reads-the-models-settings-is-refused.md).
 
-**Test.** `tests/torch/test_inner.py::test_masters_in_an_attribute_are_refused_although_the_largest_parameter_is_zero`
+**Test.** `tests/torch/schemes/test_inner.py::test_masters_in_an_attribute_are_refused_although_the_largest_parameter_is_zero`

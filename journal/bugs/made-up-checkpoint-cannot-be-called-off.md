@@ -17,4 +17,4 @@ no hook has run anywhere. To make none up would bring back the loss of a checkpo
 
 **Outcome.** The checkpoint is still written, but its manifest now says that it was made up. It is deleted before any other, and its own save deletes no other kind. So no chosen checkpoint is lost, whatever the worker has seen before.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_made_up_checkpoint_does_not_count_for_the_limit`
+**Test.** `tests/torch/integrations/test_together.py::test_a_made_up_checkpoint_does_not_count_for_the_limit`

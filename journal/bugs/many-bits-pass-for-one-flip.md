@@ -16,4 +16,4 @@ words must give the old hash back. A sum weighted by position lost, since three 
 
 **Replaced** by [logged roots](../logged-roots.md), which do not ask how many bits have changed.
 
-**Test.** `tests/simulator/test_one_word.py::test_a_lone_workers_first_change_outside_apply_is_not_undone_by_a_standby`
+**Test.** `tests/lab/simulator/test_one_word.py::test_a_lone_workers_first_change_outside_apply_is_not_undone_by_a_standby`

@@ -10,4 +10,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** [Every synced buffer has its turn in every round](../buffers-under-diloco.md#how-they-travel). Those that do not fit stay each worker's own, unless the program names them.
 
-**Test.** `tests/torch/test_synced_buffers.py::test_a_large_constant_stays_exact_and_holds_no_other_buffer_up`.
+**Test.** `tests/torch/schemes/test_synced_buffers.py::test_a_large_constant_stays_exact_and_holds_no_other_buffer_up`.

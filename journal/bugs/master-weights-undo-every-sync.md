@@ -16,6 +16,6 @@ would leave the default wrong.
 Costs: three short trials as the adapter is built. An optimizer that cannot run on tiny parameters, or that holds the model itself, is
 [judged by its real state](untried-optimizer-undoes-syncs.md). No fused GPU optimizer has been tried.
 
-Test: `tests/torch/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync`, and the three after it.
+Test: `tests/torch/schemes/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync`, and the three after it.
 
 The trials have since been replaced by [declarations](../weight-copies.md).

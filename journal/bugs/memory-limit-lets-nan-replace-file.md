@@ -14,4 +14,4 @@ other error the new step goes beside it, with status 1.
 **Cost.** The checksum reads through one more copy.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_file_that_cannot_be_read_just_now_keeps_its_name`
+`tests/checkpoint/test_writers.py::test_a_file_that_cannot_be_read_just_now_keeps_its_name`

@@ -10,4 +10,4 @@ when it binds.
 
 **Fix.** It is built on a thread, and skips that lookup.
 
-**Test.** `tests/worker/test_metrics.py`
+**Test.** `tests/ops/test_metrics.py`

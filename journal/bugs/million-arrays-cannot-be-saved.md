@@ -14,4 +14,4 @@ promise, and lost as a new format for a rare state.
 **Cost.** The safetensors library and earlier releases cannot open such a file.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_more_tensors_than_the_library_opens_are_saved`
+`tests/checkpoint/test_writers.py::test_more_tensors_than_the_library_opens_are_saved`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** That entry has it.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_what_a_model_writes_beside_its_checkpoint_is_kept`
+**Test.** `tests/torch/integrations/test_in_place.py::test_what_a_model_writes_beside_its_checkpoint_is_kept`

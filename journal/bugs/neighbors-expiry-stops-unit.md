@@ -14,4 +14,4 @@ still fails at once.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_neighbor_that_has_expired_is_no_fault_of_the_joiners`
+`tests/ops/test_trust.py::test_a_neighbor_that_has_expired_is_no_fault_of_the_joiners`

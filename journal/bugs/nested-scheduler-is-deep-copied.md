@@ -9,4 +9,4 @@ back, the copy was stepped in the place of the real optimizer.
 A mark now copies only plain values, and those of any scheduler within. Every other object stays the same one. Cost: such a schedule's marks
 cannot be sent, so its joiner still plays the whole run.
 
-Test: `tests/torch/test_inner.py::test_a_scheduler_that_holds_another_goes_back_with_it`.
+Test: `tests/torch/schemes/test_inner.py::test_a_scheduler_that_holds_another_goes_back_with_it`.

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** It rests on file times. A file that the user adds between that kill and the resume is not seen, and the warning names the folder that was read.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_resume_does_not_see_a_new_file_of_a_killed_save`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_resume_does_not_see_a_new_file_of_a_killed_save`

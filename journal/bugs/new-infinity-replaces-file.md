@@ -15,4 +15,4 @@ healthy run from the name for good.
 **Cost.** A tensor that holds infinity is scanned twice.
 
 **Test.**
-`tests/worker/test_checkpoint_retention.py::test_an_overflow_is_no_mask`
+`tests/checkpoint/test_retention.py::test_an_overflow_is_no_mask`

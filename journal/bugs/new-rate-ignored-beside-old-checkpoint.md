@@ -15,4 +15,4 @@ ten times the old rate with a factor of 0.1, was still taken as unchanged.
 
 **Fix.** `restore` raises with the name, and the program [says whose value wins](../restore-preferences.md).
 
-Test: `tests/torch/test_restore.py::test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint`.
+Test: `tests/torch/state/test_restore.py::test_a_new_rate_applies_beside_after_step_and_an_earlier_releases_checkpoint`.

@@ -13,4 +13,4 @@ Subject: Operators. Rank 1. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_file_system_that_reports_no_size_is_not_taken_for_full`
+`tests/checkpoint/test_writers.py::test_a_file_system_that_reports_no_size_is_not_taken_for_full`

@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_limit_on_the_number_of_files_costs_history_and_not_the_save`
+`tests/checkpoint/test_writers.py::test_a_limit_on_the_number_of_files_costs_history_and_not_the_save`

@@ -15,4 +15,4 @@ writer's.
 **Cost.** There `--resume` begins from `FILE`, and never from an interrupted pull.
 At first writers took no turns there, which [lost a file](lockless-saves-overwrite-the-confirmed.md).
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_file_system_with_no_locks_takes_checkpoints`
+**Test.** `tests/checkpoint/test_writers.py::test_a_file_system_with_no_locks_takes_checkpoints`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** A kill then leaves a draft there, which plain Accelerate would take for the newest checkpoint. Swarmfill's `load_state` passes over it.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_numbered_checkpoints_may_be_on_another_disk`
+**Test.** `tests/torch/integrations/test_folders.py::test_numbered_checkpoints_may_be_on_another_disk`

@@ -6,4 +6,4 @@ Found by an independent test of the adapter, by a model. The values reached the 
 
 Both DiLoCos now make Python floats of both, and the settings that are whole numbers take numpy's too. It costs nothing.
 
-Test: `tests/torch/test_inner.py::test_numbers_from_numpy_and_tensors_are_numbers`.
+Test: `tests/torch/schemes/test_inner.py::test_numbers_from_numpy_and_tensors_are_numbers`.

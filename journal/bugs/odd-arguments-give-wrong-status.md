@@ -16,5 +16,5 @@ one that leaves no room is refused at once.
 **Cost.** `--json` of `pull` has spaces after its separators.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_odd_names_get_a_plain_answer`,
-`tests/worker/test_checkpoint_writers.py::test_another_runs_credentials_are_named_though_one_address_is_dead`
+`tests/checkpoint/test_writers.py::test_odd_names_get_a_plain_answer`,
+`tests/checkpoint/test_writers.py::test_another_runs_credentials_are_named_though_one_address_is_dead`

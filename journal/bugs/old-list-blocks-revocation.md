@@ -15,5 +15,5 @@ entries.
 **Cost.** A worker whose list is not empty imports `cryptography` as it starts, in both processes.
 
 **Test.**
-`tests/worker/test_trust.py::test_another_runs_list_revokes_nobody_and_spoils_no_other_entry`,
-`tests/worker/test_trust.py::test_a_list_of_028297a_opens_whole`
+`tests/ops/test_trust.py::test_another_runs_list_revokes_nobody_and_spoils_no_other_entry`,
+`tests/ops/test_trust.py::test_a_list_of_028297a_opens_whole`

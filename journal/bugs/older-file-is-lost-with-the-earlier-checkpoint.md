@@ -9,8 +9,8 @@ The code is gone, with nothing logged. So are a link to a folder and an empty fo
 
 **Cause.** The draft displaces the earlier folder. `_keep_additions` in `trainer_saving.py` saves only files whose time is later than the earlier `trainer_state.json`'s, and `copytree` and `copy2` keep a file's old time.
 
-**Tried.** Files are mended: the rule now goes by the time of the last change of status, which a copy does not take along (`tests/torch/test_integrations_folders.py::test_files_that_are_copied_in_before_a_save_over_an_earlier_checkpoint_stay`). Links to folders and empty folders are still lost, for lack of time.
+**Tried.** Files are mended: the rule now goes by the time of the last change of status, which a copy does not take along (`tests/torch/integrations/test_folders.py::test_files_that_are_copied_in_before_a_save_over_an_earlier_checkpoint_stay`). Links to folders and empty folders are still lost, for lack of time.
 
 **Fix.** The earlier folder now stays where it is, and the new files move into it. See [the design](../tools-checkpoints.md#whose-files-they-are).
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_link_to_a_folder_that_is_made_before_a_save_over_an_earlier_one_stays`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_link_to_a_folder_that_is_made_before_a_save_over_an_earlier_one_stays`

@@ -12,4 +12,4 @@ owed.
 **Fix.** An admission clears that index.
 
 **Test.**
-`tests/simulator/test_last_step.py::test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too`
+`tests/lab/simulator/test_last_step.py::test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too`

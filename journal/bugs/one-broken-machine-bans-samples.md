@@ -16,4 +16,4 @@ lost would not help against three broken machines.
 
 **Cost.** The sampler's state lists the proven members, and up to 16 unfit names.
 
-**Test.** `tests/worker/test_quarantine.py::test_machines_that_crash_on_any_batch_cost_no_sample`
+**Test.** `tests/data/test_quarantine.py::test_machines_that_crash_on_any_batch_cost_no_sample`

@@ -11,4 +11,4 @@ goes past the curve. A cosine is left to rise again, since PyTorch documents tha
 
 Cost: the rate after the last planned step is that of the one before.
 
-Test: `tests/torch/test_inner.py::test_a_schedule_that_runs_out_holds_its_last_rate`.
+Test: `tests/torch/schemes/test_inner.py::test_a_schedule_that_runs_out_holds_its_last_rate`.

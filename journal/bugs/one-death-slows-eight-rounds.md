@@ -14,4 +14,4 @@ s in each round, before and after the death.
 
 **Cost.** None. Rounds across an epoch's end still do that work.
 
-**Test.** `tests/worker/test_quarantine.py::test_one_death_makes_no_batchs_samples_be_worked_out`
+**Test.** `tests/data/test_quarantine.py::test_one_death_makes_no_batchs_samples_be_worked_out`

@@ -12,4 +12,4 @@ could be no step without that worker.
 run on a busy machine.
 
 **Test.**
-`tests/simulator/test_seats.py::test_a_lone_worker_steps_although_its_link_to_the_proposer_has_failed`
+`tests/lab/simulator/test_seats.py::test_a_lone_worker_steps_although_its_link_to_the_proposer_has_failed`

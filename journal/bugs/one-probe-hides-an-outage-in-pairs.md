@@ -11,4 +11,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** That fix was undone, and its stall is the cost. With seven new samples for six the test passes, and none was given up in one run, but two batches were still blamed.
 
-**Test.** `tests/torch/test_bad_data.py::test_a_collate_fn_that_drops_samples_and_needs_pairs_hides_no_outage`
+**Test.** `tests/torch/data/test_bad_data.py::test_a_collate_fn_that_drops_samples_and_needs_pairs_hides_no_outage`

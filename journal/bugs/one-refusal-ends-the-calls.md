@@ -13,4 +13,4 @@ knew went. Its port was then opened, within the ten minutes for which the propos
 
 **Cost.** Up to 30 refused connections for each worker that has died.
 
-**Test.** `tests/simulator/test_nat.py::test_an_evicted_worker_is_called_again_after_its_firewall_has_refused`
+**Test.** `tests/lab/simulator/test_nat.py::test_an_evicted_worker_is_called_again_after_its_firewall_has_refused`

@@ -21,4 +21,4 @@ confirmed one until another is, and the new one. Weights hardly compress, so wha
 is no longer whole before the new one's last byte is written, and a power cut at that moment loses it. The writer refuses by name and
 deletes nothing.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing`
+**Test.** `tests/checkpoint/test_writers.py::test_a_pull_after_a_save_on_a_disk_with_room_for_two_deletes_nothing`

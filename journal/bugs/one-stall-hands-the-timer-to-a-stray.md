@@ -29,4 +29,4 @@ A stray of several workers [can keep the timer from a lone run](stray-that-never
 
 `pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
 
-**Test.** `tests/worker/test_checkpoint_runs.py::test_a_stall_does_not_hand_the_file_to_a_run_that_was_restored_from_it`
+**Test.** `tests/checkpoint/test_runs.py::test_a_stall_does_not_hand_the_file_to_a_run_that_was_restored_from_it`

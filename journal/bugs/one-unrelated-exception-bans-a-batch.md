@@ -16,5 +16,5 @@ loss, so that fix stays.
 
 **Fix.** No evidence can tell the two cases apart, so the batch is [owed and not skipped](../owed-batches.md). It is dealt when company comes, also after a restore.
 
-**Tests.** `tests/worker/test_quarantine.py::test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample` and
+**Tests.** `tests/data/test_quarantine.py::test_an_exception_of_one_of_a_pair_that_no_sample_caused_costs_no_sample` and
 `test_exceptions_that_no_sample_caused_cost_the_last_of_four_workers_no_sample`

@@ -19,5 +19,5 @@ nothing excuses that state's beating a right juror, being confirmed in a checkpo
 unasked. Its five doubts otherwise stand, and still rest on the workers' own lineage. What remains is [the
 only juror's flip](only-jurors-flip-wins.md).
 
-Tests: `tests/simulator/test_one_word.py`, and
+Tests: `tests/lab/simulator/test_one_word.py`, and
 `tests/group/test_jury.py::test_a_copy_seconds_its_donor_against_one_that_has_matched_that_donor_since`.

@@ -12,4 +12,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Cost.** [A wrong rate](one-wrong-rate-ruins-streaming.md) counts in full, as at 028297a.
 
-**Test.** `tests/torch/test_rates.py::test_optimizers_of_one_name_may_need_very_different_rates`.
+**Test.** `tests/torch/schemes/test_rates.py::test_optimizers_of_one_name_may_need_very_different_rates`.

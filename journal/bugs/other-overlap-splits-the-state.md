@@ -9,4 +9,4 @@ a setting that must match would have forbidden a rolling change of it.
 
 Cost: one more field in the header.
 
-Test: `tests/torch/test_streaming.py::test_a_joiner_with_another_overlap_computes_the_groups_leases`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_joiner_with_another_overlap_computes_the_groups_leases`.

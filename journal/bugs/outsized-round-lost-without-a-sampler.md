@@ -10,4 +10,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** [The offer is clipped, and counts](../wrong-rates.md#without-a-sampler). It cannot count in full, since a fault gives the same gradient.
 
-**Test.** `tests/torch/test_rates.py::test_without_a_sampler_a_rare_sample_and_its_round_count_clipped`.
+**Test.** `tests/torch/schemes/test_rates.py::test_without_a_sampler_a_rare_sample_and_its_round_count_clipped`.

@@ -8,4 +8,4 @@ verdict. A joiner copied the outvoted step three times and was refused.
 The sidecar now refuses pulls for as long as the published step is the one at which its worker was outvoted.
 One that a verdict only stops may hold the right state, so it still serves.
 
-Test: `tests/simulator/test_one_word.py::test_an_outvoted_donor_whose_trainer_hangs_serves_no_more`.
+Test: `tests/lab/simulator/test_one_word.py::test_an_outvoted_donor_whose_trainer_hangs_serves_no_more`.

@@ -6,4 +6,4 @@ Subject: Group. Rank 4. Fixed.
 
 **Cause.** Every trainer had given its gradient, and the sum in stripes was held up by blocked streams. The message had no words for that. It now has.
 
-**Test.** `tests/simulator/test_stalls.py::test_a_step_that_waits_for_its_sum_blames_no_trainer`
+**Test.** `tests/lab/simulator/test_stalls.py::test_a_step_that_waits_for_its_sum_blames_no_trainer`

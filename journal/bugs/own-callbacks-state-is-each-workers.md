@@ -22,4 +22,4 @@ with the group.
 **Cost.** A program with such objects has them read twice in each step, and each record grows by up to 6 KiB. An object that
 is meant to differ by worker must be given as `seeded`. [Large states are not covered](large-hooked-state-is-each-workers.md).
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_has_the_state_of_a_programs_own_callback`
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_joiner_has_the_state_of_a_programs_own_callback`

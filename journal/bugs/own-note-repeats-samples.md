@@ -13,4 +13,4 @@ on again and again.
 
 **Cost.** Five bytes more for each batch that is put back.
 
-**Test.** `tests/worker/test_quarantine.py::test_no_number_in_the_programs_own_note_puts_a_batch_back`
+**Test.** `tests/data/test_quarantine.py::test_no_number_in_the_programs_own_note_puts_a_batch_back`

@@ -14,4 +14,4 @@ cannot be written.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_workers_own_save_carries_the_revocations`
+`tests/ops/test_trust.py::test_a_workers_own_save_carries_the_revocations`

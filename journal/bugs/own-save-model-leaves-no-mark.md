@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** The mark may be written twice.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_killed_save_is_passed_over_although_save_model_is_replaced`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_killed_save_is_passed_over_although_save_model_is_replaced`

@@ -7,4 +7,4 @@ Found by an independent test of the adapter, by a model. Only `Replica` refused 
 The inner optimizers now have the same hook for the worker's life, on every rank. Cost: a program that stepped twice now gets
 `NotReproducible`, as the manual said it would.
 
-Test: `tests/torch/test_inner.py::test_a_step_in_the_loop_is_refused`.
+Test: `tests/torch/schemes/test_inner.py::test_a_step_in_the_loop_is_refused`.

@@ -13,4 +13,4 @@ would miss a data set that gives `None` for a file that it cannot read.
 
 **Cost.** One more sample is read after a failure. Such a program's probes are whole batches, within the same limit of time. It gives up the whole batch, since every sample fails alone.
 
-**Test.** `tests/torch/test_bad_data.py::test_a_collate_fn_that_needs_pairs_does_not_make_one_bad_sample_an_outage` and `test_an_outage_that_a_cache_hides_in_part_blames_no_sample`
+**Test.** `tests/torch/data/test_bad_data.py::test_a_collate_fn_that_needs_pairs_does_not_make_one_bad_sample_an_outage` and `test_an_outage_that_a_cache_hides_in_part_blames_no_sample`

@@ -11,4 +11,4 @@ Subject: Training. Rank 2. Fixed.
 **Fix.** At first a reference also had to change the next 12 steps, at a rate of 1. That [moved a reference whose pull had a warm-up](late-reference-moves-with-the-model.md). Now the optimizer is tried once more with
 its long periods shortened, as that entry describes.
 
-**Test.** `tests/torch/test_inner.py::test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one`
+**Test.** `tests/torch/schemes/test_inner.py::test_a_copy_that_is_slow_to_pull_the_weights_back_is_still_one`

@@ -9,4 +9,4 @@ Nobody is left to take them from, so `synced()` now raises, and `synced(stale=Tr
 orderly exit on a notice of preemption into a crash. A program that has already been told of a failure by `commit` can rescue the weights as
 before.
 
-Test: `tests/torch/test_streaming.py::test_a_worker_that_left_without_the_syncs_that_were_due_says_so`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_worker_that_left_without_the_syncs_that_were_due_says_so`.

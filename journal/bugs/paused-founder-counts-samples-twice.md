@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_streaming_sampler.py::test_a_trainer_whose_lease_was_taken_back_founds_again_without_its_unsent_steps`
+**Test.** `tests/torch/schemes/test_streaming_sampler.py::test_a_trainer_whose_lease_was_taken_back_founds_again_without_its_unsent_steps`

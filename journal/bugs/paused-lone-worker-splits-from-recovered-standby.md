@@ -13,4 +13,4 @@ other members, and `recover` can also start from a standby.
 **Cost.** A lone worker with a standby waits for a beat after a pause, or for up to a second.
 
 **Test.**
-`tests/simulator/test_strangers.py::test_a_paused_lone_worker_takes_no_step_beside_the_run_that_its_standby_began`
+`tests/lab/simulator/test_strangers.py::test_a_paused_lone_worker_takes_no_step_beside_the_run_that_its_standby_began`

@@ -17,5 +17,5 @@ came before `FILE`'s goes beside it. The file's own modification time lost, sinc
 than a restart takes can send a new run's save beside `FILE` for that long.
 
 **Test.**
-`tests/worker/test_checkpoint_runs.py::test_which_runs_are_saved`,
-`tests/worker/test_checkpoint_writers.py::test_a_former_runs_later_step_does_not_take_the_name`
+`tests/checkpoint/test_runs.py::test_which_runs_are_saved`,
+`tests/checkpoint/test_writers.py::test_a_former_runs_later_step_does_not_take_the_name`

@@ -14,4 +14,4 @@ draft of an earlier step, so the sleeper finds nothing to move.
 **Cost.** None.
 
 **Test.**
-`tests/torch/test_integrations_writers.py::test_a_writer_may_be_paused_at_any_point_while_another_saves`
+`tests/torch/integrations/test_writers.py::test_a_writer_may_be_paused_at_any_point_while_another_saves`

@@ -16,5 +16,5 @@ members, still goes on, since moving it would lose confirmed steps. It logs an e
 **Cost.** A sole voter whose partners died during its pause takes up to a second longer to go on.
 
 **Test.**
-`tests/simulator/test_strangers.py::test_a_sole_voter_that_was_paused_during_the_recovery_joins_the_new_run`,
+`tests/lab/simulator/test_strangers.py::test_a_sole_voter_that_was_paused_during_the_recovery_joins_the_new_run`,
 and the next

@@ -6,4 +6,4 @@ Found by an independent test of the adapter, by a model. The gradient was droppe
 
 Dropping a gradient now clears that too. It costs nothing.
 
-Test: `tests/torch/test_inner.py::test_a_gradient_that_was_unscaled_and_then_dropped_leaves_no_trace`.
+Test: `tests/torch/schemes/test_inner.py::test_a_gradient_that_was_unscaled_and_then_dropped_leaves_no_trace`.

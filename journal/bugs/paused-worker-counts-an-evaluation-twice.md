@@ -16,4 +16,4 @@ returned from `train()` at step 44 of 120.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds`
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds`

@@ -14,4 +14,4 @@ old folder would delete its own checkpoints for the former run's higher steps. S
 
 **Cost.** One small file in each checkpoint.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint`
+**Test.** `tests/torch/integrations/test_together.py::test_a_writer_that_is_held_up_does_not_cost_the_last_checkpoint`

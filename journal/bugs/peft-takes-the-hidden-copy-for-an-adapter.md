@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** None. 028297a made no such copies.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_an_adapter_is_resumed_from_a_folder_that_has_a_hidden_copy`
+**Test.** `tests/torch/integrations/test_folders.py::test_an_adapter_is_resumed_from_a_folder_that_has_a_hidden_copy`

@@ -11,4 +11,4 @@ went, this one kept a checkpoint's room, even on a full disk.
 
 **Fix.** It has the name for the writer's own user.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_draft_that_avoided_another_users_is_tidied_too`
+**Test.** `tests/checkpoint/test_writers.py::test_a_draft_that_avoided_another_users_is_tidied_too`

@@ -12,4 +12,4 @@ lost, since a cache would then hide an outage too often.
 **Cost.** Where loads are slow and a cache holds most of the data, an outage is more easily missed.
 
 **Test.**
-`tests/torch/test_bad_data.py::test_a_slow_data_set_is_not_probed_for_so_long_that_the_worker_is_dropped`
+`tests/torch/data/test_bad_data.py::test_a_slow_data_set_is_not_probed_for_so_long_that_the_worker_is_dropped`

@@ -12,4 +12,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Cost.** The newcomer's copy waits for the next pull.
 
-**Test.** `tests/worker/test_checkpoint_salvage.py::test_a_worker_that_is_replaced_during_the_survey_is_not_weighed`
+**Test.** `tests/checkpoint/test_salvage.py::test_a_worker_that_is_replaced_during_the_survey_is_not_weighed`

@@ -10,4 +10,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Fix.** Both of its pushes also leave out `.swarmfill-*`. A name with an underscore would need no code, but a program that takes the newest of `out/*` would then find it.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_push_to_the_hub_uploads_no_draft_mark_or_spare`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_push_to_the_hub_uploads_no_draft_mark_or_spare`

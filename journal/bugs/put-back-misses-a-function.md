@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_no_trial_changes_the_model_through_a_partial_function`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_no_trial_changes_the_model_through_a_partial_function`.

@@ -16,4 +16,4 @@ and risks the one file. Writing over an earlier file in place lost: it would cor
 nothing, as under snapshots, each pull still costs one file.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_quota_that_is_far_exceeded_costs_a_pull_nothing_and_a_save_one_file`
+`tests/checkpoint/test_writers.py::test_a_quota_that_is_far_exceeded_costs_a_pull_nothing_and_a_save_one_file`

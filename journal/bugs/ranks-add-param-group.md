@@ -8,4 +8,4 @@ its groups.
 Rank 0 now sends each group's parameters by name after a hook or a load, and a `LambdaLR`'s added functions by their place. Cost: those
 names, at each step of a program that has `after_step`.
 
-Test: `tests/torch/test_ranks_changes.py::test_ranks_follow_what_after_step_changes`.
+Test: `tests/torch/ranks/test_changes.py::test_ranks_follow_what_after_step_changes`.

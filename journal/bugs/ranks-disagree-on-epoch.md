@@ -7,4 +7,4 @@ others held mirrors from the last call.
 
 Between two calls, rank 0's training thread is now told the mirror's `epoch`, `done` and `skipped` too. It costs nothing.
 
-Test: `tests/torch/test_ranks_changes.py::test_the_sampler_tells_every_rank_the_same_between_two_calls`.
+Test: `tests/torch/ranks/test_changes.py::test_the_sampler_tells_every_rank_the_same_between_two_calls`.

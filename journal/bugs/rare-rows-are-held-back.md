@@ -12,4 +12,4 @@ An offer for the whole model was first judged alone, and then by two of three in
 
 That [let first offers pass](first-wild-offers-pass.md), and was later [replaced](../wrong-rates.md).
 
-Test: `tests/torch/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`.

@@ -14,4 +14,4 @@ model one sample enters every part's next offer. It must move a round's distance
 
 **Cost.** One worker's round for each such sample. Without a sampler, the sample counts clipped.
 
-**Test.** `tests/torch/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`, with all rows
+**Test.** `tests/torch/schemes/test_streaming.py::test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full`, with all rows

@@ -9,6 +9,6 @@ A first join now asks every neighbor without naming a run. If all that it reache
 for good, and a neighbor is in one that has not, it starts again and chooses anew. That counts as one of a
 join's four pulls. A member's repair still names its run, and follows only an operator's recovery.
 
-Tests: `tests/simulator/test_one_word.py::test_a_joiner_that_waits_in_a_stopped_run_joins_the_recovered_one`,
+Tests: `tests/lab/simulator/test_one_word.py::test_a_joiner_that_waits_in_a_stopped_run_joins_the_recovered_one`,
 and
 `tests/transfer/test_roster.py::test_a_stopped_run_is_taken_if_no_other_answers_and_given_up_once_one_does`.

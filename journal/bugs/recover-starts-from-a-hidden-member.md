@@ -9,4 +9,4 @@ run started from the hidden one, and neither the other nor any replacement got i
 
 **Fix.** Among those with the chosen state, one that is not hidden comes first, if it is a juror or its own `apply` has matched.
 
-**Test.** `tests/simulator/test_nat.py::test_a_run_is_recovered_from_a_survivor_that_can_be_dialled`
+**Test.** `tests/lab/simulator/test_nat.py::test_a_run_is_recovered_from_a_survivor_that_can_be_dialled`

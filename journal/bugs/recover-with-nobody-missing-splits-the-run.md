@@ -16,5 +16,5 @@ then refused would stop a live run for 30 s.
 
 **Cost.** Survivors that were told wait for the origin, even if they reach each other first.
 
-**Test.** `tests/simulator/test_operator.py::test_survivors_that_find_each_other_before_the_origin_join_the_recovered_run` and
+**Test.** `tests/lab/simulator/test_operator.py::test_survivors_that_find_each_other_before_the_origin_join_the_recovered_run` and
 `tests/cli/test_recover.py::test_the_command_tells_the_other_survivors_of_the_new_run`

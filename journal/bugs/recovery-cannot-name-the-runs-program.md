@@ -15,4 +15,4 @@ A fix needs each survivor to report its donor and the step of its copy, which ch
 
 **Since then** the question lists the longest-serving juror's state first, and marks each holder that is only a copy. Nothing is changed until the operator chooses, and `pull` saves both states.
 
-**Test.** `tests/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior`

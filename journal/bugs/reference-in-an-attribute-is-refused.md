@@ -16,4 +16,4 @@ A step of a whole copy of the optimizer was not used, since it would take the mo
 **Cost.** 5 s when the DiLoCo is made, with 300 parameter tensors on a busy processor. A copy that no step touches, or one in an optimizer that cannot step on other parameters, is still refused by name. An average that the program itself writes to the
 model now and then is accepted, as at 028297a, and no sync moves it.
 
-**Test.** `tests/torch/test_inner.py::test_an_optimizer_may_keep_its_reference_in_an_attribute` and `test_an_attribute_that_is_written_to_the_model_is_refused`
+**Test.** `tests/torch/schemes/test_inner.py::test_an_optimizer_may_keep_its_reference_in_an_attribute` and `test_an_attribute_that_is_written_to_the_model_is_refused`

@@ -14,4 +14,4 @@ No verdict on pytorch-optimizer's own changes. Filling the state in every trial 
 
 **Cost.** Up to a second at the start, for such an optimizer. It also [left idle slow weights behind](idle-slow-weights-pull-to-a-joiners-start.md) and [let a reset zero the reference](reset-zeroes-a-used-optimizers-reference.md), which are both fixed.
 
-**Test.** `tests/torch/test_inner.py::test_of_the_state_that_an_optimizer_is_made_with_only_the_master_follows`
+**Test.** `tests/torch/schemes/test_inner.py::test_of_the_state_that_an_optimizer_is_made_with_only_the_master_follows`

@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_no_sync_moves_the_reference_of_an_optimizer_whose_rate_is_an_attribute`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_no_sync_moves_the_reference_of_an_optimizer_whose_rate_is_an_attribute`.

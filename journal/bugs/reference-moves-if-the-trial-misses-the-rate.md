@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** None was seen. [A rate in an attribute](reference-moves-if-the-rate-is-an-attribute.md) is still missed.
 
-**Test.** `tests/torch/test_inner.py::test_no_sync_moves_the_reference_of_a_wrapper_with_its_own_rate`
+**Test.** `tests/torch/schemes/test_inner.py::test_no_sync_moves_the_reference_of_a_wrapper_with_its_own_rate`

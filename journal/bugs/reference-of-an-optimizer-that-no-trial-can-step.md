@@ -14,4 +14,4 @@ The same happens if the optimizer holds the model or makes its state in `__init_
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_no_sync_moves_the_reference_of_an_optimizer_that_no_trial_can_step`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_no_sync_moves_the_reference_of_an_optimizer_that_no_trial_can_step`.

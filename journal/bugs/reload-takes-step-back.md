@@ -5,4 +5,4 @@ Subject: Training. Rank 4. Fixed.
 Found by reading, by a model. It was set to the step of the last sync, which may be `overlap` behind. It now goes back only if the group
 itself has. It costs nothing.
 
-Test: `tests/torch/test_streaming.py::test_a_reload_does_not_take_the_step_back`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_reload_does_not_take_the_step_back`.

@@ -13,5 +13,5 @@ rename raised `OSError`.
 
 **Cost.** One hidden folder, for such a program only.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_last_checkpoint_that_a_subclass_renames_is_written_once` and
+**Test.** `tests/torch/integrations/test_together.py::test_a_last_checkpoint_that_a_subclass_renames_is_written_once` and
 `test_a_checkpoint_that_a_subclass_renames_is_announced`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** That entry has it.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_each_version_of_a_renamed_folder_is_kept`
+**Test.** `tests/torch/integrations/test_in_place.py::test_each_version_of_a_renamed_folder_is_kept`

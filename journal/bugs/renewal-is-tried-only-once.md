@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_renewal_whose_key_comes_later_is_taken_up`
+`tests/ops/test_trust.py::test_a_renewal_whose_key_comes_later_is_taken_up`

@@ -9,4 +9,4 @@ Subject: Training. Rank 3. Fixed.
 **Fix.** A new lease begins with one fresh batch. That is in every part's next offer, so the worker counts in each sync of its first round, and the returned batches follow at once.
 At the very end of the data there is no fresh batch, and it counts only in the parts that lack what is left.
 
-**Test.** `tests/worker/test_carrying.py::test_a_replacement_offers_to_every_part_although_it_is_dealt_what_others_have_half_sent`
+**Test.** `tests/data/test_carrying.py::test_a_replacement_offers_to_every_part_although_it_is_dealt_what_others_have_half_sent`

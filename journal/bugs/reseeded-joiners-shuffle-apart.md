@@ -17,4 +17,4 @@ a larger group does the same, so that its dropout does not move the program's st
 **Cost.** The generators are saved, seeded and put back at each step.
 
 **Test.**
-`tests/torch/test_integrations_together.py::test_workers_with_one_seed_draw_their_own_noise_and_agree_between_epochs`
+`tests/torch/integrations/test_together.py::test_workers_with_one_seed_draw_their_own_noise_and_agree_between_epochs`

@@ -8,4 +8,4 @@ it was when the adapter was built. A loop that read its own `initial_lr` then ra
 Only numbers that have changed within the optimizer's `step` are now put back. It costs a look at the groups around each step of such an
 optimizer.
 
-Test: `tests/torch/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`.
+Test: `tests/torch/schemes/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`.

@@ -10,4 +10,4 @@ there was none. After a restore or a repair, such an optimizer went on from its 
 **Fix.** With no scheduler they are taken back like the rest. With one they are still its affair, since it works out each rate from the last. It
 costs nothing.
 
-**Test.** `tests/torch/test_inner.py::test_a_reset_takes_back_a_rate_that_the_optimizer_has_adapted`.
+**Test.** `tests/torch/schemes/test_inner.py::test_a_reset_takes_back_a_rate_that_the_optimizer_has_adapted`.

@@ -13,4 +13,4 @@ they have left, and other constants such as EWC's Fisher information. A tensor's
 
 **Cost.** One read of such an optimizer's state at the start and at each reset. The moments of a parameter that has had no gradient since then are kept too.
 
-**Test.** `tests/torch/test_inner.py::test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference`
+**Test.** `tests/torch/schemes/test_inner.py::test_a_reset_of_an_optimizer_that_was_used_before_keeps_its_reference`

@@ -17,4 +17,4 @@ whole folder with that stamp. That has not been through the suite, and was not k
 
 **Fix.** The earlier folder now stays where it is, and the new files move into it. See [the design](../tools-checkpoints.md#whose-files-they-are).
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_finished_run_that_saves_by_epochs_keeps_its_files_when_started_again`

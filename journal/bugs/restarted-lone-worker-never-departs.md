@@ -20,4 +20,4 @@ costs a plain loop one step of training.
 
 **Cost.** Under DiLoCo, a lone worker that the standbys have dropped begins its round again, as any other does.
 
-**Test.** `tests/simulator/test_vacancies.py::test_a_lone_worker_that_is_restarted_under_its_name_has_departed`
+**Test.** `tests/lab/simulator/test_vacancies.py::test_a_lone_worker_that_is_restarted_under_its_name_has_departed`

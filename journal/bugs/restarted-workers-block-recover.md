@@ -16,5 +16,5 @@ longer than any timeout.
 **Cost.** The greeting has two more fields.
 
 **Test.**
-`tests/simulator/test_strangers.py::test_workers_that_were_restarted_at_dead_voters_addresses_are_no_sign_of_life`.
+`tests/lab/simulator/test_strangers.py::test_workers_that_were_restarted_at_dead_voters_addresses_are_no_sign_of_life`.
 The simulator now plays greetings, and counts every message's bytes as the real driver does.

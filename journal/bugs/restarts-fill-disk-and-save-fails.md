@@ -15,6 +15,6 @@ since it is the only one of a run that has yet to catch up, and so is the last t
 **Cost.** On a full disk, the last file of a former run can now be deleted. The log names it.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_restarts_do_not_fill_the_disk`,
-`tests/worker/test_checkpoint_writers.py::test_a_run_that_has_yet_to_catch_up_keeps_its_only_file`,
-`tests/worker/test_checkpoint_writers.py::test_the_last_file_that_several_vouched_for_is_not_given_up`
+`tests/checkpoint/test_writers.py::test_restarts_do_not_fill_the_disk`,
+`tests/checkpoint/test_writers.py::test_a_run_that_has_yet_to_catch_up_keeps_its_only_file`,
+`tests/checkpoint/test_writers.py::test_the_last_file_that_several_vouched_for_is_not_given_up`

@@ -8,4 +8,4 @@ rates had been put back. A new `weight_decay` did not reach such a group either.
 Groups that `after_step` added are now left out of the replay, and take a new default if they held the old one. The checkpoint does not say
 when they were added or at what rate, so their rate goes on as saved, under a new schedule too.
 
-Test: `tests/torch/test_restore.py::test_a_group_that_was_added_keeps_its_rate_and_takes_a_new_default`.
+Test: `tests/torch/state/test_restore.py::test_a_group_that_was_added_keeps_its_rate_and_takes_a_new_default`.

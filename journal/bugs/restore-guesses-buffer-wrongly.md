@@ -5,7 +5,7 @@ Subject: Training. Rank 2. Fixed.
 Found by an independent test of the adapter, by a model. The manual says that values which the program computed apply, and the restore
 guesses whether it did.
 
-One of the finder's three cases is fixed: a new table whose values are all equal is kept (`tests/torch/test_meta.py`). For the other two,
+One of the finder's three cases is fixed: a new table whose values are all equal is kept (`tests/torch/state/test_meta.py`). For the other two,
 nothing that the restore looks at tells a new draw from a new rotary base, and garbage after `to_empty` has the version of a computed table. Always
 giving the saved values would silently undo a new rotary base, which is documented and works. A warning names the buffer. A way out is to
 have the program name such buffers, with an upgrade step.
@@ -17,4 +17,4 @@ adapter is given a model and no way to build one.
 
 **Fix.** `to_empty` is now recorded, so its buffers get the saved values. For a random draw or a new setting, `restore` raises with the name, and the program [says whose value wins](../restore-preferences.md).
 
-Test: `tests/torch/test_restore.py::test_an_unchanged_program_gets_its_random_buffer_back`.
+Test: `tests/torch/state/test_restore.py::test_an_unchanged_program_gets_its_random_buffer_back`.

@@ -22,4 +22,4 @@ a later version of an object may convert its state. So an object that has other 
 
 **Fix.** `restore` raises with the name, and the program [says whose value wins](../restore-preferences.md).
 
-**Test.** `tests/torch/test_restore.py::test_a_restore_that_does_not_reach_the_programs_state_raises`.
+**Test.** `tests/torch/state/test_restore.py::test_a_restore_that_does_not_reach_the_programs_state_raises`.

@@ -14,4 +14,4 @@ its cost.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_file_that_is_overwritten_during_a_restore_is_refused`
+`tests/checkpoint/test_writers.py::test_a_file_that_is_overwritten_during_a_restore_is_refused`

@@ -14,4 +14,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Since then,** such an object is refused unless the program [says that it is meant](../restore-preferences.md).
 
-**Test.** `tests/torch/test_restore.py::test_an_object_may_keep_a_setting_of_its_own_if_the_program_says_so`.
+**Test.** `tests/torch/state/test_restore.py::test_an_object_may_keep_a_setting_of_its_own_if_the_program_says_so`.

@@ -8,4 +8,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Fix.** `to_empty` is recorded, and a table that is near the saved one keeps the program's values. See [the options](../restore-preferences.md).
 
-**Test.** In `tests/torch/test_meta.py`: `test_a_restore_brings_the_buffers`, `test_a_sharded_model_restores_after_to_empty` and `test_a_table_of_cosines_from_another_processor_needs_no_preference`.
+**Test.** In `tests/torch/state/test_meta.py`: `test_a_restore_brings_the_buffers`, `test_a_sharded_model_restores_after_to_empty` and `test_a_table_of_cosines_from_another_processor_needs_no_preference`.

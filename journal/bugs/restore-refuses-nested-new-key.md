@@ -12,4 +12,4 @@ Subject: Training. Rank 3. Fixed.
 
 **Cost.** An object that loads only some keys of a nested dict passes, as at 028297a.
 
-**Test.** `tests/torch/test_restore.py::test_a_later_version_of_an_object_may_have_other_keys_at_any_depth`.
+**Test.** `tests/torch/state/test_restore.py::test_a_later_version_of_an_object_may_have_other_keys_at_any_depth`.

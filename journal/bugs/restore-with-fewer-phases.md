@@ -7,4 +7,4 @@ Found by an independent test of the adapter, by a model. The saved state was loa
 
 A scheduler that is nested otherwise now counts as a new one, and is played to the saved step. It costs nothing.
 
-Test: `tests/torch/test_restore.py::test_a_schedule_may_have_another_number_of_phases`.
+Test: `tests/torch/state/test_restore.py::test_a_schedule_may_have_another_number_of_phases`.

@@ -12,4 +12,4 @@ Subject: Training. Rank 4. Fixed.
 
 **Cost.** Stored states may have runs among their returned batches. Each step still walks the list, and took 0.15 s. The restore itself still takes 15 s, which is speed work: it expands the runs, and then decodes that list once in each of its passes.
 
-**Test.** `tests/worker/test_quarantine.py::test_the_leases_that_a_restore_takes_back_take_little_room`
+**Test.** `tests/data/test_quarantine.py::test_the_leases_that_a_restore_takes_back_take_little_room`

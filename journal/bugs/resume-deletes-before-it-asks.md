@@ -14,4 +14,4 @@ described the state lost, since they would hold their step meanwhile.
 **Cost.** On a disk with no spare room, `--resume` fetches everything.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_pull_that_reaches_nobody_deletes_nothing`
+`tests/checkpoint/test_writers.py::test_a_pull_that_reaches_nobody_deletes_nothing`

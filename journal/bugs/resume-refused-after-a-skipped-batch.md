@@ -13,4 +13,4 @@ skipped first batch.
 
 **Cost.** After a resume, an argument that counts no steps is refused one step later, and a constant offset is not seen.
 
-**Test.** `tests/torch/test_integrations_alone.py::test_a_schedulers_count_may_lack_a_skipped_batch_also_after_a_resume`
+**Test.** `tests/torch/integrations/test_alone.py::test_a_schedulers_count_may_lack_a_skipped_batch_also_after_a_resume`

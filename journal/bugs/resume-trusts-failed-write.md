@@ -15,4 +15,4 @@ hashed.
 **Cost.** A resumed draft is read from the disk again.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_draft_that_could_not_be_written_is_never_resumed`
+`tests/checkpoint/test_writers.py::test_a_draft_that_could_not_be_written_is_never_resumed`

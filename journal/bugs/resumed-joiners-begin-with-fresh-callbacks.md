@@ -13,4 +13,4 @@ them before any hook runs. A later one does not, since a state may wrap the mode
 
 **Cost.** Up to 2 KiB more in the state. One that joins just after the first step still has fresh callbacks until its first commit.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_all_workers_begin_with_the_state_that_the_founder_restored`
+**Test.** `tests/torch/integrations/test_hooked.py::test_all_workers_begin_with_the_state_that_the_founder_restored`

@@ -16,4 +16,4 @@ lost, since memory would have no bound. [Who votes](../who-votes.md) says why th
 **Cost.** Such a voter pulls the state as a member, so its pull is not held back for the updates as
 a learner's is.
 
-**Test.** `tests/simulator/test_seats.py::test_a_voter_whose_records_are_no_longer_kept_still_votes`
+**Test.** `tests/lab/simulator/test_seats.py::test_a_voter_whose_records_are_no_longer_kept_still_votes`

@@ -16,4 +16,4 @@ joiners are now told too.
 asked.
 
 **Test.**
-`tests/worker/test_trust.py::test_revoke_waits_for_a_member_that_cannot_be_dialled`
+`tests/ops/test_trust.py::test_revoke_waits_for_a_member_that_cannot_be_dialled`

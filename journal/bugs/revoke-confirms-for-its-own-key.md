@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** A command is always sent the whole list, and `pull` and `recover` ask each worker once more.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_command_with_a_copy_of_a_members_key_does_not_confirm_for_it`
+`tests/ops/test_trust.py::test_a_command_with_a_copy_of_a_members_key_does_not_confirm_for_it`

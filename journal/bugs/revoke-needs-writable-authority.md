@@ -10,4 +10,4 @@ and the worker trained on.
 **Fix.** The members are told all the same. The exit status is still 1, since `cert issue` there would not hand the entry on,
 and the message says so.
 
-**Test.** `tests/worker/test_trust.py::test_a_list_that_the_authority_cannot_save_is_enforced_all_the_same`
+**Test.** `tests/ops/test_trust.py::test_a_list_that_the_authority_cannot_save_is_enforced_all_the_same`

@@ -15,4 +15,4 @@ confirm. A worker whose acquaintances are gone also compares with its neighbors.
 among those listed costs up to 10 s.
 
 **Test.**
-`tests/worker/test_trust.py::test_revoke_succeeds_only_with_the_live_run_and_not_with_a_leftover`
+`tests/ops/test_trust.py::test_revoke_succeeds_only_with_the_live_run_and_not_with_a_leftover`

@@ -14,5 +14,5 @@ revocation wait for the hidden members, and was not built.
 
 **Fix.** Each member records the standbys and joiners that it was feeding when it heard of their revocation, and reports them however late it is asked.
 
-**Tests.** In `tests/worker/test_trust.py`, `test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves` has the first part, and
+**Tests.** In `tests/ops/test_trust.py`, `test_a_member_names_a_revoked_standby_that_it_forgets_while_it_saves` has the first part, and
 `test_a_standby_that_is_shut_out_before_its_feeder_is_asked_is_not_called_absent` the rest.

@@ -15,4 +15,4 @@ status was 1, and the message advised revoking `oslo/s1`.
 
 **Cost.** None.
 
-**Test.** `tests/worker/test_trust.py::test_a_revoked_standby_that_another_member_feeds_is_not_called_absent`
+**Test.** `tests/ops/test_trust.py::test_a_revoked_standby_that_another_member_feeds_is_not_called_absent`

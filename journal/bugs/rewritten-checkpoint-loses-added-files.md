@@ -14,4 +14,4 @@ before each save only if it is not there yet.
 
 **Fix.** The earlier folder now stays where it is, and the new files move into it. See [the design](../tools-checkpoints.md#whose-files-they-are).
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_resume_from_an_older_checkpoint_keeps_the_files_in_a_later_one`

@@ -7,4 +7,4 @@ parts that a paused trainer had missed outlived its worker, and the next life's 
 
 A reset of a part now drops its copy whether or not a worker lives. It costs nothing.
 
-Test: `tests/torch/test_streaming_sampler.py::test_syncs_that_were_missed_before_a_roll_back_are_forgotten`.
+Test: `tests/torch/schemes/test_streaming_sampler.py::test_syncs_that_were_missed_before_a_roll_back_are_forgotten`.

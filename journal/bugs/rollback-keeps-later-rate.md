@@ -9,4 +9,4 @@ Schedulers were wound only forward, and only a repair reset the optimizer. Every
 either way. An optimizer that has not yet stepped under the adapter keeps what the program loaded into it, since that works today. It costs
 nothing.
 
-Test: `tests/torch/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`.
+Test: `tests/torch/schemes/test_inner.py::test_a_roll_back_goes_on_as_a_new_process_would`.

@@ -14,4 +14,4 @@ nothing.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_trust.py::test_public_files_can_be_read_by_the_service_under_a_strict_umask`
+`tests/ops/test_trust.py::test_public_files_can_be_read_by_the_service_under_a_strict_umask`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** That entry has it.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_exports_are_rotated_by_their_real_times`
+**Test.** `tests/torch/integrations/test_in_place.py::test_exports_are_rotated_by_their_real_times`

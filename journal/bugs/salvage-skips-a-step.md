@@ -14,4 +14,4 @@ Of two states with two holders each at step 6, one was chosen with no doubt.
 **Cost.** An older state is no longer saved for having more holders.
 
 **Test.**
-`tests/worker/test_checkpoint_salvage.py::test_what_a_person_might_choose_is_saved`
+`tests/checkpoint/test_salvage.py::test_what_a_person_might_choose_is_saved`

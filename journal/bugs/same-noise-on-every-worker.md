@@ -13,4 +13,4 @@ equals the tool.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_integrations_together.py::test_workers_with_one_seed_draw_their_own_noise_and_agree_between_epochs`
+**Test.** `tests/torch/integrations/test_together.py::test_workers_with_one_seed_draw_their_own_noise_and_agree_between_epochs`

@@ -12,4 +12,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** [A wrong rate](one-wrong-rate-ruins-streaming.md) counts in full, as at 028297a.
 
-**Test.** `tests/torch/test_rates.py::test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts`.
+**Test.** `tests/torch/schemes/test_rates.py::test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts`.

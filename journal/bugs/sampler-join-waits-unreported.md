@@ -7,4 +7,4 @@ Found by an independent test of the adapter, by a model. Under streaming with a 
 The core's clock stopped before the adapter wrote the weights and waited for a lease. Both DiLoCos now add that time to the report, and so
 to the metric, and log the total. `join` [no longer waits for the lease](join-waits-for-a-lease.md).
 
-Test: `tests/torch/test_streaming.py::test_a_joins_report_covers_the_adapters_own_work`.
+Test: `tests/torch/schemes/test_streaming.py::test_a_joins_report_covers_the_adapters_own_work`.

@@ -10,4 +10,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** Batches stay together in [spans](../sampler-at-scale.md).
 
-**Test.** `tests/worker/test_carrying.py::test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end`. `benchmarks/sampler.py` times it.
+**Test.** `tests/data/test_carrying.py::test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end`. `benchmarks/group/sampler.py` times it.

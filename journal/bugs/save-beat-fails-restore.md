@@ -15,4 +15,4 @@ read.
 **Cost.** None.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_save_does_not_touch_its_file_once_that_has_the_name`
+`tests/checkpoint/test_writers.py::test_a_save_does_not_touch_its_file_once_that_has_the_name`

@@ -13,4 +13,4 @@ The next `load_state("latest")` gives the killed run's state from the hidden cop
 
 **Fix.** A save to a named folder now takes the same path before the run as during it, with an empty stamp.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_save_before_the_run_counts_in_a_folder_where_a_writer_was_killed`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_save_before_the_run_counts_in_a_folder_where_a_writer_was_killed`

@@ -17,4 +17,4 @@ would itself, since otherwise no notice could be met there.
 A smaller number [is not remembered](borrowed-keep-deletes-history.md).
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told`
+`tests/checkpoint/test_writers.py::test_a_writer_that_is_not_told_keeps_what_the_last_one_was_told`

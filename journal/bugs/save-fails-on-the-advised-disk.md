@@ -20,4 +20,4 @@ can be missing for only a moment. Another writer may have the file open to read 
 
 **Cost.** A save that fails after deleting in vain says so a second later.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_save_outlasts_a_writer_that_briefly_takes_the_room_it_has_freed`
+**Test.** `tests/checkpoint/test_writers.py::test_a_save_outlasts_a_writer_that_briefly_takes_the_room_it_has_freed`

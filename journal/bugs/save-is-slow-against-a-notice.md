@@ -22,4 +22,4 @@ its disk.
 **Cost.** An old file whose data cannot be read is kept as `unknown`, where it used to keep the name.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_save_takes_the_name_before_it_reads_the_old_file_through`
+`tests/checkpoint/test_writers.py::test_a_save_takes_the_name_before_it_reads_the_old_file_through`

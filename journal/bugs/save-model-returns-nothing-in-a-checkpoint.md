@@ -10,4 +10,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Fix.** The wrapper returns it.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_saving_code_may_use_what_its_save_model_returns`
+**Test.** `tests/torch/integrations/test_folders.py::test_saving_code_may_use_what_its_save_model_returns`

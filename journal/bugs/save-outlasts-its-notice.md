@@ -16,4 +16,4 @@ Having each worker write a share would need a new format, and would fail if any 
 **Why no fix is possible.** Take a lone worker whose step has changed every weight, and a disk that takes fewer bytes during the notice than
 the state holds. No program puts that step on that disk in time. To write each step before it is confirmed would hold training to the disk's pace.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole` ends a save after its first write.
+**Test.** `tests/checkpoint/test_writers.py::test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole` ends a save after its first write.

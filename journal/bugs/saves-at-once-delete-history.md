@@ -16,5 +16,5 @@ it does. One that then finds its step in a whole file returns that file.
 **Cost.** On a full disk, saves of different steps take turns.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_slow_saves_at_once_cost_no_more_history_than_in_turn`,
-`tests/worker/test_checkpoint_writers.py::test_a_save_is_waited_for_as_long_as_it_lives_and_no_longer`
+`tests/checkpoint/test_writers.py::test_slow_saves_at_once_cost_no_more_history_than_in_turn`,
+`tests/checkpoint/test_writers.py::test_a_save_is_waited_for_as_long_as_it_lives_and_no_longer`

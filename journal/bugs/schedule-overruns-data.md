@@ -7,4 +7,4 @@ Found by an independent test of the adapter, by a model. With no fault, `batches
 A schedule now [holds its last rate](one-death-overruns-schedule.md). Not winding it in empty steps would not have been enough, since
 batches that are dealt again come after them.
 
-Test: `tests/torch/test_inner.py::test_a_schedule_that_runs_out_holds_its_last_rate`.
+Test: `tests/torch/schemes/test_inner.py::test_a_schedule_that_runs_out_holds_its_last_rate`.

@@ -15,4 +15,4 @@ It was right in one and wrong in the other.
 
 **Fix.** The founder's seal is older than either copy ([logged roots](../logged-roots.md)), so the copy that differs from it has no vote. A large state has a seal only on an audited step, and otherwise the two stories still look alike.
 
-**Test.** `tests/simulator/test_self_check.py::test_a_founder_that_flips_twice_keeps_a_right_copy`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_founder_that_flips_twice_keeps_a_right_copy`

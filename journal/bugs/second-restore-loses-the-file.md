@@ -7,4 +7,4 @@ unrelated, so every save went beside the file, and each restart went back to the
 
 **Cause.** The process remembered only the last state that it had held. It now remembers one for each step, until it founds a run.
 
-**Test.** `tests/worker/test_checkpoint_runs.py::test_a_restart_loop_keeps_its_file_current`
+**Test.** `tests/checkpoint/test_runs.py::test_a_restart_loop_keeps_its_file_current`

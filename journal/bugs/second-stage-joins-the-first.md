@@ -14,4 +14,4 @@ since a restarted program may skip a stage.
 
 **Cost.** A join in a later stage first asks each neighbor for its status.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_second_stage_does_not_join_the_end_of_the_first`
+**Test.** `tests/torch/integrations/test_together.py::test_a_second_stage_does_not_join_the_end_of_the_first`

@@ -14,5 +14,5 @@ again.
 **Cost.** Such a pull goes beside `FILE`, with status 4.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_seeded_state_that_has_gone_bad_does_not_take_the_name`,
-`tests/worker/test_checkpoint_retention.py::test_the_pytorch_adapters_seeded_state_is_scanned`
+`tests/checkpoint/test_writers.py::test_seeded_state_that_has_gone_bad_does_not_take_the_name`,
+`tests/checkpoint/test_retention.py::test_the_pytorch_adapters_seeded_state_is_scanned`

@@ -11,4 +11,4 @@ At the next audit their camp had the longest-serving juror, and so beat the two 
 
 **Cost.** That one audit may wait for other jurors, as one does that lacks the senior.
 
-Test: that seed, in `tests/simulator/test_one_word.py::test_the_seeds_that_once_failed`.
+Test: that seed, in `tests/lab/simulator/test_one_word.py::test_the_seeds_that_once_failed`.

@@ -13,4 +13,4 @@ Subject: Operators. Rank 2. Fixed.
 **Cost.** One more thread.
 
 **Test.**
-`tests/worker/test_trust.py::test_a_server_takes_up_a_renewal`
+`tests/ops/test_trust.py::test_a_server_takes_up_a_renewal`

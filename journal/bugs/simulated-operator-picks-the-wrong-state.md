@@ -16,4 +16,4 @@ independent test by a model found. The right state is listed first, but one of i
 appear if that juror had flipped a bit and been copied. Seed 772001896 fails in the same way if it is played without claims and without flips inside `apply`, as it was when it was found.
 
 **Tests.** `tests/known/test_stories.py::test_an_operator_who_is_asked_to_choose_takes_the_right_state` is expected to fail.
-`tests/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior` shows the case in which two seniors have trained to the right state.
+`tests/lab/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior` shows the case in which two seniors have trained to the right state.

@@ -11,4 +11,4 @@ Subject: Training. Rank 4. Fixed.
 **Fix.** A batch's samples are fixed, and those left out are counted, when it is lent. That was once turned down, because a worker would train on a sample that had since proved
 fatal. A lease that holds such a sample now ends, so the batch is dealt again without it. The reports need no new field.
 
-**Test.** `tests/worker/test_quarantine.py::test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipped`
+**Test.** `tests/data/test_quarantine.py::test_a_sample_that_is_banned_after_it_was_trained_on_is_not_counted_as_skipped`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** Two listings of the folder for each save.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_skipped_save_does_not_make_an_earlier_runs_checkpoint_this_runs`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_skipped_save_does_not_make_an_earlier_runs_checkpoint_this_runs`

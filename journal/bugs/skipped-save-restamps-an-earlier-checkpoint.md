@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_save_that_a_subclass_skips_leaves_an_earlier_runs_checkpoint_alone`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_save_that_a_subclass_skips_leaves_an_earlier_runs_checkpoint_alone`

@@ -10,4 +10,4 @@ It is now remembered for 16 sums as well. The first fix counted steps, and the f
 DiLoCo takes over a hundred steps with no gradient in such a round.
 
 Test:
-`tests/simulator/test_striped_sums.py::test_a_slow_member_is_named_and_remembered_however_long_a_step_takes`.
+`tests/lab/simulator/test_striped_sums.py::test_a_slow_member_is_named_and_remembered_however_long_a_step_takes`.

@@ -15,4 +15,4 @@ The failure then cost 5.4 loads, and no worker was dropped in 5 runs with loads 
 
 **Fix.** A probe reads one sample, and fails if the data set raises or gives `None`. It runs `collate_fn` only if that takes a single sound sample, since some programs open their files there. No probe is filled with other samples.
 
-**Test.** `tests/torch/test_bad_data.py::test_slow_data_in_pairs_is_probed_within_six_loads`
+**Test.** `tests/torch/data/test_bad_data.py::test_slow_data_in_pairs_is_probed_within_six_loads`

@@ -12,4 +12,4 @@ Subject: Training. Rank 4. Fixed.
 
 **Fix.** A probe reads one sample, and fails if the data set raises or gives `None`. It runs `collate_fn` only if that takes a single sound sample, since some programs open their files there. No probe is filled with other samples.
 
-**Test.** `tests/torch/test_bad_data.py::test_one_bad_sample_in_slow_pairs_does_not_make_a_worker_miss_its_deadline`
+**Test.** `tests/torch/data/test_bad_data.py::test_one_bad_sample_in_slow_pairs_does_not_make_a_worker_miss_its_deadline`

@@ -16,4 +16,4 @@ Waiting after one overrun lost, since that is most often a validation or a check
 
 **Cost.** A round of plain `DiLoCo` stays open for such a batch. Each epoch finds it anew, at two rounds of one worker.
 
-**Test.** `tests/torch/test_slow_batches.py::test_a_batch_that_has_overrun_on_two_workers_is_waited_for`
+**Test.** `tests/torch/schemes/test_slow_batches.py::test_a_batch_that_has_overrun_on_two_workers_is_waited_for`

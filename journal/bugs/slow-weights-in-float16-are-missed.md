@@ -14,4 +14,4 @@ Larger gradients in the trial were tried first. They made it refuse `Lookahead` 
 
 **Cost.** None. An optimizer whose trial is not finite for another reason still shows no copies.
 
-**Test.** `tests/torch/test_inner.py::test_slow_weights_in_float16_do_not_undo_a_restore`
+**Test.** `tests/torch/schemes/test_inner.py::test_slow_weights_in_float16_do_not_undo_a_restore`

@@ -13,4 +13,4 @@ in one step, from a norm of 8.5 to 4.6, and nothing was logged.
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_slow_weights_in_an_attribute_are_refused_if_another_optimizer_pulls_to_them`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_slow_weights_in_an_attribute_are_refused_if_another_optimizer_pulls_to_them`.

@@ -15,4 +15,4 @@ back, a ruined draft would take the name again.
 
 **Cost.** On a full disk, the later file is read through first.
 
-**Test.** `tests/worker/test_checkpoint_writers.py::test_saves_that_lie_beside_the_file_make_way_before_its_history`
+**Test.** `tests/checkpoint/test_writers.py::test_saves_that_lie_beside_the_file_make_way_before_its_history`

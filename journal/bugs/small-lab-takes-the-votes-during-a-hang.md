@@ -12,4 +12,4 @@ Subject: Group. Rank 1. Fixed.
 
 **Cost.** An outage of that largest lab during the hang still stops the run, or lets it go on without the rest.
 
-**Test.** `tests/simulator/test_nat.py::test_the_largest_lab_votes_while_the_only_open_member_hangs`
+**Test.** `tests/lab/simulator/test_nat.py::test_the_largest_lab_votes_while_the_only_open_member_hangs`

@@ -13,4 +13,4 @@ At first any verdict against a witness did that, and for members too. Misbuilt m
 
 **Cost.** A misbuilt joiner costs a group of several jurors one audit, and stops a step later.
 
-Test: `tests/simulator/test_one_word.py::test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program`, and that seed.
+Test: `tests/lab/simulator/test_one_word.py::test_a_sound_joiner_is_not_stopped_for_witnesses_that_run_another_program`, and that seed.

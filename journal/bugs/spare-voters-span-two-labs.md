@@ -28,4 +28,4 @@ false stall. That was not built. The first version changed nothing, since a memb
 **Cost.** A knock for each such pair, repeated every 10 s if it fails. A kill in the first second or two after the seats are shared still
 stops the run, and so does [the largest lab's death](largest-lab-dies-during-a-hang.md), as at 028297a.
 
-**Test.** `tests/simulator/test_nat.py::test_the_largest_lab_votes_although_it_shares_its_region_with_others`
+**Test.** `tests/lab/simulator/test_nat.py::test_the_largest_lab_votes_although_it_shares_its_region_with_others`

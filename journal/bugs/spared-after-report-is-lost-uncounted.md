@@ -13,4 +13,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Cost.** None that shows. A checkpoint that was saved between 028297a and this fix, with such a batch, may count a banned sample twice.
 
-**Test.** `tests/worker/test_carrying.py::test_a_sample_that_is_banned_while_a_part_lacks_it_is_counted_once`
+**Test.** `tests/data/test_carrying.py::test_a_sample_that_is_banned_while_a_part_lacks_it_is_counted_once`

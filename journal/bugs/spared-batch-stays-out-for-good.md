@@ -14,5 +14,5 @@ Keeping the batch open lost then, because `epoch` and `done` would have waited f
 
 **Fix.** The samples are [owed](../owed-batches.md) for every epoch, and `epoch` and `done` do not wait for them.
 
-**Test.** `tests/worker/test_quarantine.py::test_a_batch_that_was_only_kept_from_the_last_worker_returns_with_company` and
+**Test.** `tests/data/test_quarantine.py::test_a_batch_that_was_only_kept_from_the_last_worker_returns_with_company` and
 `test_such_a_batch_never_costs_the_last_worker_and_three_in_all`

@@ -14,4 +14,4 @@ record if they should change.
 
 **Cost.** A change of voters is usually a record of its own, which takes one vote.
 
-**Test.** `tests/simulator/test_seats.py::test_stable_members_get_their_votes_without_a_step`
+**Test.** `tests/lab/simulator/test_seats.py::test_stable_members_get_their_votes_without_a_step`

@@ -13,4 +13,4 @@ Subject: Operators. Rank 3. Fixed.
 **Cost.** An entry that another process has saved counts within half a second, and not at once.
 
 **Test.**
-`tests/worker/test_trust.py::test_the_event_loop_never_reads_the_credentials_folder`
+`tests/ops/test_trust.py::test_the_event_loop_never_reads_the_credentials_folder`

@@ -13,5 +13,5 @@ lease by then, and only returned batches were blamed.
 
 **Cost.** None.
 
-**Test.** `tests/worker/test_quarantine.py::test_a_death_counts_although_its_batch_is_in_another_lease_by_then` and
-`tests/torch/test_slow_batches.py::test_diloco_counts_the_death_of_a_worker_whose_lease_had_ended`
+**Test.** `tests/data/test_quarantine.py::test_a_death_counts_although_its_batch_is_in_another_lease_by_then` and
+`tests/torch/schemes/test_slow_batches.py::test_diloco_counts_the_death_of_a_worker_whose_lease_had_ended`

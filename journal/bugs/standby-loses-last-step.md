@@ -19,4 +19,4 @@ said only once delivery is current.
 up, and up to 5 s for one that is heard and takes nothing.
 
 **Test.**
-`tests/simulator/test_last_step.py::test_a_standby_gets_the_last_step_of_workers_that_leave`
+`tests/lab/simulator/test_last_step.py::test_a_standby_gets_the_last_step_of_workers_that_leave`

@@ -15,4 +15,4 @@ known before the vacancy is, so two would both believe that they were first.
 have one more field.
 
 **Test.**
-`tests/simulator/test_vacancies.py::test_a_standby_does_not_wait_behind_one_that_would_not_fill_the_vacancy`
+`tests/lab/simulator/test_vacancies.py::test_a_standby_does_not_wait_behind_one_that_would_not_fill_the_vacancy`

@@ -12,4 +12,4 @@ real death in such a round now costs the time to evict, and not that to skip.
 It was shown in the simulator, with members that pause in turn. The 72 real members were not run again, and
 those that starve for long enough are still evicted.
 
-Test: `tests/simulator/test_striped_sums.py::test_a_sum_ends_among_members_that_take_turns_to_starve`.
+Test: `tests/lab/simulator/test_striped_sums.py::test_a_sum_ends_among_members_that_take_turns_to_starve`.

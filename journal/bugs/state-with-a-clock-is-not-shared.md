@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None.
 
-**Test.** `tests/torch/test_integrations_hooked.py::test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared`
+**Test.** `tests/torch/integrations/test_hooked.py::test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared`

@@ -8,4 +8,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** [A look counts](../weight-copies.md) only while it can tell something, and the table has three more entries.
 
-**Test.** In `tests/torch/test_weight_copies.py`: `test_the_first_update_of_weights_that_began_at_zero_is_no_copy`, `test_an_average_that_nears_the_weights_late_does_not_end_the_run` and `test_a_known_optimizers_statistics_are_no_copies_whatever_the_weights_began_as`.
+**Test.** In `tests/torch/schemes/test_weight_copies.py`: `test_the_first_update_of_weights_that_began_at_zero_is_no_copy`, `test_an_average_that_nears_the_weights_late_does_not_end_the_run` and `test_a_known_optimizers_statistics_are_no_copies_whatever_the_weights_began_as`.

@@ -15,4 +15,4 @@ the log's records lost, since that changes the protocol for a view.
 **Cost.** One small message to the sidecar in each step. A standby's own metric still does not count
 such members.
 
-**Test.** `tests/torch/test_streaming.py::test_status_calls_a_hung_trainer_lagging_until_it_is_back`
+**Test.** `tests/torch/schemes/test_streaming.py::test_status_calls_a_hung_trainer_lagging_until_it_is_back`

@@ -8,4 +8,4 @@ Subject: Operators. Rank 3. Fixed.
 
 **Fix.** It names the voters whose name or address another process has taken. If too few others are left, it says that only `recover` helps.
 
-**Test.** `tests/simulator/test_safe_stops.py::test_a_stall_says_when_restarted_voters_leave_only_a_recovery`
+**Test.** `tests/lab/simulator/test_safe_stops.py::test_a_stall_says_when_restarted_voters_leave_only_a_recovery`

@@ -18,4 +18,4 @@ the making of room and the thinning, and was not built.
 
 `pull` has since stopped ranking runs, and [saves each](../every-run-is-saved.md).
 
-**Test.** `tests/worker/test_checkpoint_runs.py::test_of_two_runs_that_train_both_are_saved_and_the_file_stays_with_its_own`
+**Test.** `tests/checkpoint/test_runs.py::test_of_two_runs_that_train_both_are_saved_and_the_file_stays_with_its_own`

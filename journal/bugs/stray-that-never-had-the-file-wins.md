@@ -38,4 +38,4 @@ would choose the lone one in both, and so trade this bug for one with status 0. 
 
 **Fix.** [`pull` saves every run that trains](../every-run-is-saved.md), and the file stays with its own.
 
-**Test.** `tests/worker/test_checkpoint_runs.py::test_a_pull_that_finds_only_a_stray_does_not_hand_it_the_file`
+**Test.** `tests/checkpoint/test_runs.py::test_a_pull_that_finds_only_a_stray_does_not_hand_it_the_file`

@@ -11,4 +11,4 @@ rate. Replicating the schedulers would forbid workers whose schedules differ.
 Cost: a few hundred bytes of seeded state. A worker with another schedule, a scheduler whose state dict is not plain values, and the first
 restore of an older checkpoint still play the whole run.
 
-Test: `tests/torch/test_inner.py::test_a_joiner_has_the_rate_of_its_schedules_without_playing_the_whole_run`, which counts the steps.
+Test: `tests/torch/schemes/test_inner.py::test_a_joiner_has_the_rate_of_its_schedules_without_playing_the_whole_run`, which counts the steps.

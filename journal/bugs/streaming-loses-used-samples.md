@@ -8,7 +8,7 @@ a restore each left up to a round of a worker's samples in only some parts. Very
 A batch was settled when its worker reported it, although it reaches the group over a whole round. A worker that missed a sync also reset
 that part, and so dropped its steps.
 
-`worker/leases.py` now keeps an account in the sampler's state. Each offer says how many batches of the lease it holds, and a batch is used
+`data/leases.py` now keeps an account in the sampler's state. Each offer says how many batches of the lease it holds, and a batch is used
 once every part has carried it. When a lease ends, the rest is dealt again with a mask of the parts that have it. The trainer takes the
 gradient away from those parts, after clipping. A restore does the same for every lease. A worker that misses a sync keeps its steps and
 adds the group's change. One that must drop work, after a reload or weights that are not finite, gives up its lease, so there is one way for
@@ -27,4 +27,4 @@ of the synced weights. A slow worker now makes the group's step shorter, in prop
 up to a round later. The header of a sync and the sampler's state have new fields, and older states open. The rounding error of a worker's
 last offers is still lost when it goes.
 
-Tests: `tests/worker/test_carrying.py`, and `tests/torch/test_streaming_sampler.py`, which reads each sample back from the synced weights.
+Tests: `tests/data/test_carrying.py`, and `tests/torch/schemes/test_streaming_sampler.py`, which reads each sample back from the synced weights.

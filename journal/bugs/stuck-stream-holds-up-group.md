@@ -14,5 +14,5 @@ for a stuck stream would hold up the side stream too.
 Two more faults were read and not run. With FSDP2's offloading, `clip_norm` needs a CPU backend, which `"nccl"` alone lacks. Waiting for an
 event may open a context on GPU 0.
 
-**Tests.** `tests/torch/test_streaming.py::test_the_thread_that_syncs_does_not_queue_behind_the_training` and
-`tests/torch/test_diloco.py::test_the_thread_that_syncs_reads_no_buffer_from_a_gpu`.
+**Tests.** `tests/torch/schemes/test_streaming.py::test_the_thread_that_syncs_does_not_queue_behind_the_training` and
+`tests/torch/schemes/test_diloco.py::test_the_thread_that_syncs_reads_no_buffer_from_a_gpu`.

@@ -13,4 +13,4 @@ One that writes it first, over an earlier checkpoint, and is killed before `supe
 
 **Fix.** Older checkpoints are now deleted only after the outermost `_save_checkpoint` has returned, so a whole one is left. The newest may still lack the subclass's file or have a later one, as under `Trainer` alone, and the manual says so.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint`
+**Test.** `tests/torch/integrations/test_folders.py::test_a_kill_in_a_subclasss_part_of_the_save_leaves_a_whole_checkpoint`

@@ -14,4 +14,4 @@ keeps the hook.
 
 Cost: a wrapped model that is pickled whole names a function of Swarmfill's. A second model that was wrapped separately has no hook.
 
-Test: `tests/torch/test_names.py`, under each nesting of `torch.compile`, DDP, FSDP2 and `checkpoint_wrapper` that it lists.
+Test: `tests/torch/state/test_names.py`, under each nesting of `torch.compile`, DDP, FSDP2 and `checkpoint_wrapper` that it lists.

@@ -10,4 +10,4 @@ Subject: Training. Rank 4. Fixed.
 
 **Fix.** As the finder proposed, only those two are made. It costs nothing.
 
-**Test.** `tests/torch/test_inner.py::test_a_joiner_that_plays_a_long_run_copies_its_table_only_twice`
+**Test.** `tests/torch/schemes/test_inner.py::test_a_joiner_that_plays_a_long_run_copies_its_table_only_twice`

@@ -14,4 +14,4 @@ The finder proposed to wind such a scheduler forward only, as at 028297a. It wou
 
 **Cost.** The joiner of such a schedule plays the whole run, as every joiner did at 028297a. With `lambda step: table[step]` it does not. A table that is split into many lists of up to 4,096 is still walked.
 
-**Test.** `tests/torch/test_inner.py::test_a_schedule_that_is_a_table_goes_back_and_is_joined` and `test_a_long_table_of_rates_is_neither_walked_nor_sent`
+**Test.** `tests/torch/schemes/test_inner.py::test_a_schedule_that_is_a_table_goes_back_and_is_joined` and `test_a_long_table_of_rates_is_neither_walked_nor_sent`

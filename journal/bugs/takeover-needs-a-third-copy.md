@@ -12,4 +12,4 @@ Subject: Connectors. Rank 3. Fixed.
 
 **Cost.** On such a disk the checkpoint has no copy for a moment. If a writer wakes just then, the save runs again.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_saves_after_a_kill_need_no_room_for_a_third_copy`, `tests/torch/test_integrations_writers.py::test_only_one_save_waits_for_a_dead_writer`
+**Test.** `tests/torch/integrations/test_writers.py::test_saves_after_a_kill_need_no_room_for_a_third_copy`, `tests/torch/integrations/test_writers.py::test_only_one_save_waits_for_a_dead_writer`

@@ -19,5 +19,5 @@ held.
 sample that kills silently under either DiLoCo now takes a fourth worker in a small or young group. A program that
 swallows an exception and then leaves looks innocent.
 
-**Test.** `tests/worker/test_quarantine.py::test_workers_that_go_by_chance_cost_no_sample_of_their_leases` and
+**Test.** `tests/data/test_quarantine.py::test_workers_that_go_by_chance_cost_no_sample_of_their_leases` and
 `test_every_apply_learns_whether_a_worker_left_in_good_order`

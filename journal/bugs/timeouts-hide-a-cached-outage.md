@@ -14,4 +14,4 @@ data set would bring back all 64.
 
 **Cost.** More probes where unusually many fail. If cached samples are slow too, six in a row still end the probes.
 
-**Test.** `tests/torch/test_bad_data.py::test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples`
+**Test.** `tests/torch/data/test_bad_data.py::test_an_outage_whose_reads_time_out_is_not_hidden_by_a_few_cached_samples`

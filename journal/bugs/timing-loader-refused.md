@@ -12,4 +12,4 @@ Subject: Connectors. Rank 4. Limit.
 
 **Outcome.** The refusal names the loader and comes before the run, so nothing is lost. The same loader trains once its clock is in another object, and the manual says so.
 
-**Test.** `tests/torch/test_integrations_alone.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run`
+**Test.** `tests/torch/integrations/test_alone.py::test_a_loader_that_keeps_a_clock_in_the_object_that_collates_is_refused_before_the_run`

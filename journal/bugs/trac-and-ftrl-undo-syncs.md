@@ -14,7 +14,7 @@ those of a second run. FTRL is then refused at the start. Of the optimizers of `
 
 **Cost.** The trial takes twice as many steps, on tiny parameters.
 
-**Test.** `tests/torch/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync` with `Tabled`, and
+**Test.** `tests/torch/schemes/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync` with `Tabled`, and
 `test_an_optimizer_whose_copies_no_sync_can_reach_is_refused` with FTRL.
 
 The trials have since been replaced by [declarations](../weight-copies.md).

@@ -15,4 +15,4 @@ in two further hooks lost: `Trainer` reorders its callbacks on a resume, and a d
 **Cost.** None.
 
 **Test.**
-`tests/torch/test_integrations_together.py::test_one_worker_writes_a_checkpoint_that_is_asked_for_after_an_evaluation`
+`tests/torch/integrations/test_together.py::test_one_worker_writes_a_checkpoint_that_is_asked_for_after_an_evaluation`

@@ -13,5 +13,5 @@ not made up when its writer leaves.
 
 **Cost.** None. A checkpoint that is made up at a step with no log and no evaluation meets neither hook, and [is written](made-up-checkpoint-cannot-be-called-off.md).
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_callback_sees_that_a_checkpoint_is_due_and_may_call_it_off` and
+**Test.** `tests/torch/integrations/test_together.py::test_a_callback_sees_that_a_checkpoint_is_due_and_may_call_it_off` and
 `test_a_checkpoint_that_was_called_off_is_not_made_up_when_its_writer_goes`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** None. A subclass that writes under another name may still write the last step's on each worker, one after the other.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_checkpoint_that_a_subclass_writes_by_itself_is_announced_once`
+**Test.** `tests/torch/integrations/test_together.py::test_a_checkpoint_that_a_subclass_writes_by_itself_is_announced_once`

@@ -15,4 +15,4 @@ of 1, is left out: each worker that ends would run it with its own view. See
 
 **Cost.** With a limit of 1 and a best metric, two checkpoints stay where `Trainer` leaves one.
 
-**Test.** `tests/torch/test_integrations_together.py::test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others`
+**Test.** `tests/torch/integrations/test_together.py::test_a_joiner_knows_the_best_checkpoint_and_stops_with_the_others`

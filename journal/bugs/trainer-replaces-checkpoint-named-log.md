@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** That entry has it.
 
-**Test.** `tests/torch/test_integrations_in_place.py::test_a_log_that_is_named_like_a_checkpoint_is_appended_to`
+**Test.** `tests/torch/integrations/test_in_place.py::test_a_log_that_is_named_like_a_checkpoint_is_appended_to`

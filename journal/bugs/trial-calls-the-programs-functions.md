@@ -13,4 +13,4 @@ parameters that are not the optimizer's, or a model that the step names as a glo
 
 **Fix.** The trials are gone. Each copy of the weights is [declared or refused](../weight-copies.md).
 
-**Test.** `tests/torch/test_weight_copies.py::test_no_trial_of_an_inner_optimizer_calls_the_program`.
+**Test.** `tests/torch/schemes/test_weight_copies.py::test_no_trial_of_an_inner_optimizer_calls_the_program`.

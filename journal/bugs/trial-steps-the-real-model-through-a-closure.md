@@ -13,4 +13,4 @@ Not trying such an optimizer would move its reference.
 
 **Cost.** Host memory for the weights while the DiLoCo is made, for such an optimizer only. [Other effects of the function](trial-calls-the-programs-functions.md) remain.
 
-**Test.** `tests/torch/test_inner.py::test_no_trial_of_an_inner_optimizer_changes_the_model`
+**Test.** `tests/torch/schemes/test_inner.py::test_no_trial_of_an_inner_optimizer_changes_the_model`

@@ -16,4 +16,4 @@ given up. The second time the pull is refused, with its rate. A run that has sto
 
 **Cost.** Training waits for up to two minutes of such a trickle, and as before for as long as blocks keep landing.
 
-Test: `tests/simulator/test_crowds.py::test_a_worker_joins_while_training_waits_for_a_checkpoint`, and the last in that file.
+Test: `tests/lab/simulator/test_crowds.py::test_a_worker_joins_while_training_waits_for_a_checkpoint`, and the last in that file.

@@ -14,4 +14,4 @@ still counts steps, since the verdict needs that much history. Leaves in good or
 
 **Cost.** None.
 
-**Test.** `tests/worker/test_quarantine.py::test_batches_that_wait_leave_no_lease_short`
+**Test.** `tests/data/test_quarantine.py::test_batches_that_wait_leave_no_lease_short`

@@ -13,5 +13,5 @@ thought the first dead, the second is real. If somebody founded the second by mi
 
 **Fix.** [`pull` saves every run that trains](../every-run-is-saved.md), and the file stays with its own.
 
-**Tests.** `tests/worker/test_checkpoint_runs.py::test_of_two_runs_that_train_both_are_saved_and_the_file_stays_with_its_own`, and
+**Tests.** `tests/checkpoint/test_runs.py::test_of_two_runs_that_train_both_are_saved_and_the_file_stays_with_its_own`, and
 `test_a_run_that_cannot_be_pulled_does_not_cost_the_other_its_file` beside it.

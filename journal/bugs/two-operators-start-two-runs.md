@@ -14,4 +14,4 @@ partition, joining one run to the other would discard steps that were confirmed.
 
 **The safe end.** Both runs go on, and [`pull` saves both](../every-run-is-saved.md) wherever it can reach them, with status 5.
 
-**Test.** `tests/simulator/test_operator.py::test_two_runs_that_two_operators_have_recovered_are_both_saved`
+**Test.** `tests/lab/simulator/test_operator.py::test_two_runs_that_two_operators_have_recovered_are_both_saved`

@@ -7,4 +7,4 @@ spared by giving the batch up. Under DiLoCo it could be a lease's worth: three s
 
 Such a batch is now [owed](../owed-batches.md), and is dealt when company comes, also after a restore.
 
-Test: `tests/worker/test_quarantine.py::test_two_preemptions_in_a_group_of_three_cost_no_sample`
+Test: `tests/data/test_quarantine.py::test_two_preemptions_in_a_group_of_three_cost_no_sample`

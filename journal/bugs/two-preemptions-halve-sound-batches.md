@@ -24,4 +24,4 @@ time. A worker that has just departed no longer counts as company when batches a
 
 **Cost.** Under either DiLoCo, a batch that ends its workers silently costs one more of them. A case has two more fields, which older states get as they are read.
 
-**Test.** `tests/worker/test_quarantine.py::test_two_preemptions_cut_no_batch_in_half`, `test_a_sample_that_kills_silently_never_ends_the_last_worker` and `test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches`
+**Test.** `tests/data/test_quarantine.py::test_two_preemptions_cut_no_batch_in_half`, `test_a_sample_that_kills_silently_never_ends_the_last_worker` and `test_halves_never_end_all_workers_of_a_loop_that_needs_full_batches`

@@ -14,5 +14,5 @@ Subject: Training. Rank 1. Fixed.
 **Cost.** [A sound batch on which a worker raises for another reason](one-unrelated-exception-bans-a-batch.md) is now also kept from the last worker of a group that is not calm. It is counted and
 logged, and later epochs get it back.
 
-**Test.** `tests/worker/test_quarantine.py::test_one_exception_spares_the_last_worker_whoever_else_has_died` and
+**Test.** `tests/data/test_quarantine.py::test_one_exception_spares_the_last_worker_whoever_else_has_died` and
 `test_a_batch_on_which_two_workers_raised_spares_the_last_whoever_else_has_died`

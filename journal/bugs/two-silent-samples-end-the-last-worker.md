@@ -32,4 +32,4 @@ Neither ends the loss, and both make plain preemptions cost data, so neither was
 **Fix.** The last worker writes a [rescue file](../rescue-file.md) before its first batch alone. The samples can still end it, but the run goes on from that file, and loses only what was trained alone.
 
 **Tests.** `tests/torch/test_rescue.py::test_the_file_is_whole_before_the_last_workers_first_batch_alone` and
-`tests/worker/test_quarantine.py::test_two_samples_that_kill_silently_leave_a_state_from_which_the_run_can_be_finished`
+`tests/data/test_quarantine.py::test_two_samples_that_kill_silently_leave_a_state_from_which_the_run_can_be_finished`

@@ -14,4 +14,4 @@ donor's fault.
 
 **Cost.** `FILE` can be a step or two behind the file beside it.
 
-**Test.** `tests/worker/test_checkpoint_salvage.py::test_what_a_person_might_choose_is_saved`
+**Test.** `tests/checkpoint/test_salvage.py::test_what_a_person_might_choose_is_saved`

@@ -14,4 +14,4 @@ Passing the dispute on through a member would be a new message, and was not buil
 
 **Cost.** A joiner that disputes, and stays too far behind to answer an audit for that long, is refused too.
 
-**Test.** `tests/simulator/test_nat.py::test_a_joiner_whose_dispute_never_reaches_the_proposer_is_refused`
+**Test.** `tests/lab/simulator/test_nat.py::test_a_joiner_whose_dispute_never_reaches_the_proposer_is_refused`

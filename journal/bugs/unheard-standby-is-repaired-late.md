@@ -12,4 +12,4 @@ Subject: States. Rank 2. Fixed.
 
 **Fix.** A standby with a small or guarded state finds the flip itself, and needs no audit to hear it ([logged roots](../logged-roots.md)). With a large one it waits 10 s and ten steps, if two members have computed the root that it differs from. Its old state is kept as in any repair.
 
-**Test.** `tests/simulator/test_self_check.py::test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s`
+**Test.** `tests/lab/simulator/test_self_check.py::test_a_standby_that_cannot_reach_the_proposer_is_repaired_within_30_s`

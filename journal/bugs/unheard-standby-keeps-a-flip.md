@@ -13,4 +13,4 @@ On real processes the case is repaired after 561 steps, and the promotion return
 
 **Cost.** It is a whole pull, and it comes a minute later than an audit's repair. No audit has ruled on the old copy, so that is still offered during the minute, and again if the pull fails: if every member dies just then, it is the last copy, and has one witness.
 
-**Test.** `tests/simulator/test_nat.py::test_a_standby_whose_dispute_never_reaches_the_proposer_pulls_again`
+**Test.** `tests/lab/simulator/test_nat.py::test_a_standby_whose_dispute_never_reaches_the_proposer_pulls_again`

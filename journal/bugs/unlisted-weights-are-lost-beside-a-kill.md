@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** A killed save over a checkpoint with no manifest leaves that checkpoint's weights behind under those names.
 
-**Test.** `tests/torch/test_integrations_folders.py::test_weights_that_no_save_wrote_outlast_a_save_beside_a_kill` and `test_weights_that_are_set_aside_replace_none_that_were_so_before`
+**Test.** `tests/torch/integrations/test_folders.py::test_weights_that_no_save_wrote_outlast_a_save_beside_a_kill` and `test_weights_that_are_set_aside_replace_none_that_were_so_before`

@@ -14,4 +14,4 @@ go. The second, a92b7c5, took only a file newer than `FILE`, [which a full disk 
 
 **Cost.** None.
 
-**Test.** `tests/worker/test_checkpoint_retention.py::test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read`
+**Test.** `tests/checkpoint/test_retention.py::test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read`

@@ -14,4 +14,4 @@ by mistake, with status 0. A state with NaN would have done the same. The good f
 **Cost.** The timer saves only beside `FILE` until that is given to its user, as the error asks. An earlier test expected the
 replacement, and now expects this.
 
-**Test.** `tests/worker/test_checkpoint_history.py::test_a_file_that_this_user_may_not_read_keeps_its_name`
+**Test.** `tests/checkpoint/test_history.py::test_a_file_that_this_user_may_not_read_keeps_its_name`

@@ -17,5 +17,5 @@ message now says that `FILE` cannot be read.
 
 **Cost.** None.
 
-**Tests.** `tests/worker/test_checkpoint_retention.py::test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read` and
-`tests/worker/test_checkpoint_writers.py::test_a_full_disk_names_a_file_that_this_user_may_not_read`.
+**Tests.** `tests/checkpoint/test_retention.py::test_earlier_files_make_room_beside_a_file_that_this_user_may_not_read` and
+`tests/checkpoint/test_writers.py::test_a_full_disk_names_a_file_that_this_user_may_not_read`.

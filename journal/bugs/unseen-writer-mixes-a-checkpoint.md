@@ -12,4 +12,4 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cost.** A woken writer shows itself within a second. What it writes before that, at the very end of another's save, can still go unseen.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_save_is_made_again_if_a_writer_with_no_claim_wrote_meanwhile`, `tests/torch/test_integrations_writers.py::test_a_writer_that_was_taken_for_dead_shows_that_it_still_writes`, `tests/torch/test_integrations_writers.py::test_a_woken_writer_does_not_finish_over_an_earlier_steps_files`, `tests/torch/test_integrations_writers.py::test_no_save_begins_without_a_spare_because_another_writer_looked_in`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_save_is_made_again_if_a_writer_with_no_claim_wrote_meanwhile`, `tests/torch/integrations/test_writers.py::test_a_writer_that_was_taken_for_dead_shows_that_it_still_writes`, `tests/torch/integrations/test_writers.py::test_a_woken_writer_does_not_finish_over_an_earlier_steps_files`, `tests/torch/integrations/test_writers.py::test_no_save_begins_without_a_spare_because_another_writer_looked_in`

@@ -15,4 +15,4 @@ since a bias that begins at zero is close to nothing but its own first step. Ref
 
 **Cost.** For those optimizers, the state is read on the host once.
 
-**Test.** `tests/torch/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync`.
+**Test.** `tests/torch/schemes/test_inner.py::test_an_optimizers_own_copy_of_the_weights_follows_each_sync`.

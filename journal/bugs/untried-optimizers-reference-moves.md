@@ -16,4 +16,4 @@ Leaving all such state alone would let master weights undo every sync, as they d
 
 **Cost.** Time when the DiLoCo is made, in proportion to the number of parameter tensors. With 300 of them, on a busy processor, it was 10 s for an optimizer with a reference and 0.4 s for one with master weights.
 
-**Test.** `tests/torch/test_inner.py::test_no_sync_moves_the_reference_of_an_optimizer_that_holds_the_parameters`, `test_an_optimizer_that_walks_the_model_has_its_master_told_from_its_reference` and `test_a_sharded_reference_stays_too`
+**Test.** `tests/torch/schemes/test_inner.py::test_no_sync_moves_the_reference_of_an_optimizer_that_holds_the_parameters`, `test_an_optimizer_that_walks_the_model_has_its_master_told_from_its_reference` and `test_a_sharded_reference_stays_too`

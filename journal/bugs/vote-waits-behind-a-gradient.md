@@ -23,4 +23,4 @@ two regions still took 16 s or more. Sending whole beats ahead was not built: th
 **Cost.** A handshake every 1.5 s for each such voter, while there is something to tell. A receiver that cannot be dialled gets none. A
 voter whose downlink is full still votes only once it holds [the update before](leavers-killed-before-slow-heirs-hear.md).
 
-**Tests.** `tests/simulator/test_asides.py`, and `tests/group/test_links.py::test_an_aside_overtakes_a_payload_and_leaves_the_link_alone`.
+**Tests.** `tests/lab/simulator/test_asides.py`, and `tests/group/test_links.py::test_an_aside_overtakes_a_payload_and_leaves_the_link_alone`.

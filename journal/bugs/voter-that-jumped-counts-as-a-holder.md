@@ -17,5 +17,5 @@ does not give up while a payload is arriving from a member that seems level with
 
 **Cost.** A number in each beat.
 
-**Test.** `tests/simulator/test_last_step.py::test_a_voter_that_has_skipped_the_last_update_does_not_stand_in_for_its_holders`,
+**Test.** `tests/lab/simulator/test_last_step.py::test_a_voter_that_has_skipped_the_last_update_does_not_stand_in_for_its_holders`,
 which needs both rules.

@@ -7,4 +7,4 @@ shown.
 
 The schedulers are now stepped as `Replica` steps them, which needs no filter. It costs nothing.
 
-Test: `tests/torch/test_inner.py::test_a_warning_of_the_loop_is_shown_once`.
+Test: `tests/torch/schemes/test_inner.py::test_a_warning_of_the_loop_is_shown_once`.

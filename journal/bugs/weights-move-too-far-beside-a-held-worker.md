@@ -9,5 +9,5 @@ group's weights had moved by 0.074, where the test allows 0.066.
 **Cause.** It has not been traced, so it is not known whether the guard or the test's bound is at fault. One whole step at the wrong
 rate would move a weight by 1. The bound is unchanged.
 
-**Test.** `tests/torch/test_rates.py::test_a_wrong_rate_in_one_group_of_parameters_is_held_back[4 parts]`, which usually passes, is
+**Test.** `tests/torch/schemes/test_rates.py::test_a_wrong_rate_in_one_group_of_parameters_is_held_back[4 parts]`, which usually passes, is
 marked as an expected failure that is not strict.

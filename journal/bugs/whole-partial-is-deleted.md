@@ -15,4 +15,4 @@ killed during its sync would stop all later ones.
 **Cost.** The save that finds such a draft reads it once.
 
 **Test.**
-`tests/worker/test_checkpoint_writers.py::test_a_whole_draft_of_a_pull_gets_a_name_unless_it_is_a_copy`
+`tests/checkpoint/test_writers.py::test_a_whole_draft_of_a_pull_gets_a_name_unless_it_is_a_copy`

@@ -11,4 +11,4 @@ lowest float32 was put back there by every sync, even on a lone worker.
 
 **Fix.** After one skipped sync, that worker is left out of the mean. A value that begins beyond 1e17 is left alone, like an infinity.
 
-**Test.** `tests/torch/test_synced_buffers.py::test_a_worker_whose_buffer_stays_wild_does_not_freeze_the_others` and `::test_a_running_maximum_may_begin_at_the_lowest_number`.
+**Test.** `tests/torch/schemes/test_synced_buffers.py::test_a_worker_whose_buffer_stays_wild_does_not_freeze_the_others` and `::test_a_running_maximum_may_begin_at_the_lowest_number`.

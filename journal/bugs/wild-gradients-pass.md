@@ -9,4 +9,4 @@ So did a flipped bit in its live weights.
 
 **Fix.** [An outsized offer is held back](../wrong-rates.md), whatever caused it.
 
-**Tests.** `tests/torch/test_rates.py::test_one_workers_wild_offers_are_held_back`, and `test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight` beside it.
+**Tests.** `tests/torch/schemes/test_rates.py::test_one_workers_wild_offers_are_held_back`, and `test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight` beside it.

@@ -18,4 +18,4 @@ with updates this large the member could not come back anyway.
 
 **Cost.** A pause or a cut of a few seconds during the hang locks the open member out again.
 
-**Test.** `tests/simulator/test_nat.py::test_a_lab_trains_on_when_the_only_open_member_wakes_too_far_behind_to_replay`
+**Test.** `tests/lab/simulator/test_nat.py::test_a_lab_trains_on_when_the_only_open_member_wakes_too_far_behind_to_replay`

@@ -14,4 +14,4 @@ trainer's pull alone lost, since a standby that still has a view never pulls. A 
 only after silence, because a second link would displace the first.
 
 **Test.**
-`tests/simulator/test_strangers.py::test_a_trainer_that_wakes_when_its_members_have_all_left_asks_its_neighbors`
+`tests/lab/simulator/test_strangers.py::test_a_trainer_that_wakes_when_its_members_have_all_left_asks_its_neighbors`

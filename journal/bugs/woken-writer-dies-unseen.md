@@ -11,4 +11,4 @@ Subject: Connectors. Rank 3. Open.
 **Fixed in part.** A save by a draft knows its hashes beforehand, so it checks its spare against them and begins again. The program's own saving code writes under the real name, and its files are hashed only afterwards.
 Nothing tells the other writer's file from its own.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_draft_is_moved_in_again_if_a_woken_writer_has_spoilt_it_unseen` passes. `test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code` is an expected failure.
+**Test.** `tests/torch/integrations/test_writers.py::test_a_draft_is_moved_in_again_if_a_woken_writer_has_spoilt_it_unseen` passes. `test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code` is an expected failure.

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 1. Fixed.
 
 **Cost.** The folder keeps its copy, and [other programs may read the torn file](in-place-save-shows-a-mix.md).
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_woken_writer_spoils_nothing_whatever_the_step_or_run`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_woken_writer_spoils_nothing_whatever_the_step_or_run`

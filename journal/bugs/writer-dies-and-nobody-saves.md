@@ -14,4 +14,4 @@ next leader writes once the group says that the writer has left. See [tools-chec
 **Cost.** Workers wait at the end for the last checkpoint, and 10 s more if its writer dies. Those that share no folder
 each write it.
 
-**Test.** `tests/torch/test_integrations_together.py::test_another_worker_writes_the_last_checkpoint_if_its_writer_dies`
+**Test.** `tests/torch/integrations/test_together.py::test_another_worker_writes_the_last_checkpoint_if_its_writer_dies`

@@ -12,4 +12,4 @@ Subject: Connectors. Rank 1. Fixed.
 
 **Cost.** A writer that is paused for over a minute gives up a checkpoint that may be whole, as a draft's writer does.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_woken_writer_spoils_nothing_whatever_the_step_or_run`, `tests/torch/test_integrations_writers.py::test_a_checkpoint_that_was_written_over_with_no_copy_is_refused`, `tests/torch/test_integrations_writers.py::test_no_part_of_a_folder_that_was_rotated_away_under_its_writer_is_read`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_woken_writer_spoils_nothing_whatever_the_step_or_run`, `tests/torch/integrations/test_writers.py::test_a_checkpoint_that_was_written_over_with_no_copy_is_refused`, `tests/torch/integrations/test_writers.py::test_no_part_of_a_folder_that_was_rotated_away_under_its_writer_is_read`

@@ -8,4 +8,4 @@ Subject: Connectors. Rank 4. Fixed.
 
 **Fix.** A claim that is gone by then counts as taken away, as at any later point.
 
-**Test.** `tests/torch/test_integrations_writers.py::test_a_writer_may_be_paused_at_any_point_while_another_saves`
+**Test.** `tests/torch/integrations/test_writers.py::test_a_writer_may_be_paused_at_any_point_while_another_saves`

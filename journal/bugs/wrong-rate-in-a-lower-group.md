@@ -10,4 +10,4 @@ Subject: Training. Rank 2. Fixed.
 
 **Fix.** [Offers are compared](../wrong-rates.md), and not rates. One that stays under eight times the median still counts, as the manual's limits say.
 
-**Test.** `tests/torch/test_rates.py::test_a_wrong_rate_in_one_group_of_parameters_is_held_back`.
+**Test.** `tests/torch/schemes/test_rates.py::test_a_wrong_rate_in_one_group_of_parameters_is_held_back`.

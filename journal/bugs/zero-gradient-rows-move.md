@@ -11,4 +11,4 @@ measured curves.
 
 Cost: one flag in each note. Other weights that a masked gradient holds still do get the noise.
 
-Test: `tests/torch/test_outer.py::test_the_row_for_padding_moves_only_if_it_is_trained`.
+Test: `tests/torch/schemes/test_outer.py::test_the_row_for_padding_moves_only_if_it_is_trained`.

@@ -1,6 +1,6 @@
 /* The arithmetic of a sync, on vectors of any width. Each of sync_*.c builds it for one processor.
 
-   It must give the bits of torch/streaming/rule.py, so each float operation here is one of that
+   It must give the bits of torch/schemes/streaming/rule.py, so each float operation here is one of that
    file's, in the same order, and none may be fused with another. */
 #include "sync.h"
 

@@ -1,6 +1,7 @@
 """Join a running training group from many peers at once, while it keeps training."""
 
 from swarmfill.config import Config
+from swarmfill.data.sampler import Sampler
 from swarmfill.errors import (
     AddressUnavailable,
     ConfigError,
@@ -15,10 +16,9 @@ from swarmfill.errors import (
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Parts
 from swarmfill.transfer import Progress
+from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.api import Standby, Worker, found, join, prepare, restore, standby
-from swarmfill.worker.preparation import Preparation
-from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
-from swarmfill.worker.sampler import Sampler
+from swarmfill.worker.joining.preparation import Preparation
 
 __all__ = [
     "AddressUnavailable",

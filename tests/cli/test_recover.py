@@ -11,8 +11,8 @@ import msgspec
 import pytest
 
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.consensus.recovery import Origin
-from swarmfill.group.status import GroupStatus, Traffic
+from swarmfill.group.node.status import GroupStatus, Traffic
+from swarmfill.group.paxos.recovery import Origin
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import survey, wire
 from tests.cli.site import eventually

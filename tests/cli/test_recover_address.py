@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from swarmfill.cli.recover import _address_of
-from swarmfill.group.status import GroupStatus, MemberStatus, Traffic
+from swarmfill.group.node.status import GroupStatus, MemberStatus, Traffic
 
 
 def test_the_origins_own_address_is_preferred_where_it_answered():

@@ -7,7 +7,7 @@ import types
 import pytest
 
 from swarmfill.cli import status
-from swarmfill.group.status import MemberStatus
+from swarmfill.group.node.status import MemberStatus
 from swarmfill.ops import wire
 
 

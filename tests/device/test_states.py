@@ -4,11 +4,11 @@ import pytest
 import torch
 
 from swarmfill.torch import Quantized, Replica, optim
-from swarmfill.torch.streaming.rule import Rule
-from swarmfill.worker.backup import Backup
+from swarmfill.torch.schemes.streaming.rule import Rule
+from swarmfill.worker.saving.backup import Backup
 from tests.device.support import DEVICE, cuda_only
+from tests.torch.state.test_places import Rotated
 from tests.torch.support import Net, bits, loss_of, optimizer_bits, replicated, send, train
-from tests.torch.test_places import Rotated
 
 STEPS = 100 if DEVICE == "cuda" else 10
 

@@ -11,7 +11,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.io import detours, dialing, links, step_streams
 from swarmfill.group.io.links import Links
 from swarmfill.group.log.records import Member
-from swarmfill.group.membership.neighbors import Neighbors
+from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.link import Service

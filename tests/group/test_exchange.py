@@ -13,14 +13,14 @@ import pytest
 import uvloop
 
 from swarmfill import _native
-from swarmfill.group import bits, events
+from swarmfill.group import bits, events, tree
+from swarmfill.group.allreduce import stripes
 from swarmfill.group.io import exchanger, step_streams
 from swarmfill.group.log.records import Member, digest, genesis
 from swarmfill.group.messages import StripePlan
-from swarmfill.group.reduce import stripes, tree
-from swarmfill.group.status import Traffic
+from swarmfill.group.node.status import Traffic
 from swarmfill.net.frames import allocate
-from swarmfill.worker import quantized
+from swarmfill.updates import quantized
 from tests.group.rig import Group
 
 VALUES = 300_001

@@ -7,10 +7,11 @@ from collections import Counter, deque
 import pytest
 
 from swarmfill.errors import ProtocolError
-from swarmfill.group import events, status
+from swarmfill.group import events
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Envelope, Listed, Send, Slice
-from swarmfill.group.node import Node
+from swarmfill.group.node import status
+from swarmfill.group.node.machine import Node
 
 TICK_S = 0.01
 STEP_TICKS = 40

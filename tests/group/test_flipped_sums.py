@@ -8,8 +8,8 @@ import pytest
 import uvloop
 
 from swarmfill.group import events
+from swarmfill.group.allreduce import sums
 from swarmfill.group.io import exchanger
-from swarmfill.group.reduce import sums
 from tests.group import rig
 
 TOTAL = 1 + 4 + 9

@@ -11,7 +11,7 @@ from swarmfill.group.messages import Beat, Envelope, Send
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.net import frames
-from tests.simulator.staging import group
+from tests.lab.simulator.staging import group
 
 DECODER = msgspec.msgpack.Decoder(Envelope)
 ODDITIES = {

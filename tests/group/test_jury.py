@@ -10,12 +10,13 @@ import msgspec
 import pytest
 
 from swarmfill.group import bits
+from swarmfill.group.allreduce import sums
+from swarmfill.group.allreduce.sums import Sum
 from swarmfill.group.context import Context
 from swarmfill.group.events import Contribute, Flaw, Found, Verdict
+from swarmfill.group.leader import jury
 from swarmfill.group.log.records import Member, genesis
 from swarmfill.group.messages import Remark
-from swarmfill.group.reduce import jury, sums
-from swarmfill.group.reduce.sums import Sum
 from swarmfill.roots import Claim, Lineage, Table
 
 LENGTHS = {"a": 8, "b": 12, "c": 16}

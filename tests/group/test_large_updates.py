@@ -8,11 +8,11 @@ import pytest
 import uvloop
 
 from swarmfill.group import events
+from swarmfill.group.allreduce import sums
 from swarmfill.group.clock import Clock
 from swarmfill.group.io import service
 from swarmfill.group.io.turns import Turns
-from swarmfill.group.membership.stragglers import TrainerWatch
-from swarmfill.group.reduce import sums
+from swarmfill.group.members.stragglers import TrainerWatch
 from tests.group.rig import Group
 
 

@@ -6,8 +6,8 @@ from swarmfill.group.lost_time import LostTime
 from swarmfill.lab.report import report_of
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.summary import summary
+from tests.lab.simulator.staging import gaps_s, group, take_steps
 from tests.lab.story import Story
-from tests.simulator.staging import gaps_s, group, take_steps
 
 
 def test_joins_that_overlap_share_a_delay_and_spread_is_no_loss():

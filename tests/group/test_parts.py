@@ -6,11 +6,11 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from swarmfill.group.consensus import voters
+from swarmfill.group import tree
+from swarmfill.group.allreduce.sums import Sum
 from swarmfill.group.events import Contribute
+from swarmfill.group.leader import voters
 from swarmfill.group.log.records import Member
-from swarmfill.group.reduce import tree
-from swarmfill.group.reduce.sums import Sum
 
 
 def members_of(regions):

@@ -12,7 +12,7 @@ from swarmfill.group.catchup import pace
 from swarmfill.group.log.records import Member
 from swarmfill.group.log.store import CAP_BYTES, Entry, Log
 from swarmfill.group.messages import Send
-from swarmfill.group.node import Node
+from swarmfill.group.node.machine import Node
 
 TICK_S = 0.02
 STEP_TICKS = 20

@@ -4,7 +4,7 @@ import pytest
 
 from swarmfill.group import events
 from tests.group.test_jury import ruled, with_length
-from tests.simulator.test_nat import one_open
+from tests.lab.simulator.test_nat import one_open
 from tests.worker.test_life import member, standing, stepped
 
 

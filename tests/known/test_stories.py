@@ -5,7 +5,7 @@ import pytest
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.story import play
 from swarmfill.lab.simulator.violation import Violation
-from tests.simulator.staging import group, run_briskly_until
+from tests.lab.simulator.staging import group, run_briskly_until
 
 
 def known(reason):

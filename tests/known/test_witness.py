@@ -5,13 +5,13 @@ import dataclasses
 import pytest
 
 from swarmfill.lab.simulator.model import Host, Job
-from tests.simulator.staging import (
+from tests.lab.simulator.staging import (
     gaps_s,
     next_step,
     take_steps,
     tight_group,
 )
-from tests.simulator.test_striped_sums import GAP_S, slow_down, striped
+from tests.lab.simulator.test_striped_sums import GAP_S, slow_down, striped
 
 
 def known(reason):

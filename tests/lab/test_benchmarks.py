@@ -6,7 +6,8 @@ from threading import Barrier
 
 import pytest
 
-from benchmarks import field, joins, trial
+from benchmarks.comparison import field, trial
+from benchmarks.join import joins
 from swarmfill.lab.generate import Recipe, generate
 from swarmfill.lab.network import NetworkError, open_network
 

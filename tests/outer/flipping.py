@@ -8,7 +8,7 @@ import time
 import numpy as np
 import torch
 
-from swarmfill.group.reduce import peaks
+from swarmfill.group.allreduce import peaks
 from swarmfill.torch import StreamingDiLoCo
 
 PARTS, PATIENCE_S = 4, 120

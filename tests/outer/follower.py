@@ -4,11 +4,11 @@ import pickle
 import sys
 
 import swarmfill
+from swarmfill.data.lending import Lender
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.state import OuterState
 from swarmfill.state import codec
-from swarmfill.worker.lending import Lender
 
 
 def follow(specs, values, contents, updates):

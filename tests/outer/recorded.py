@@ -13,7 +13,7 @@ import swarmfill
 import swarmfill.torch
 from swarmfill.net.authority import throwaway_run
 
-DATA = Path(__file__).parent / "data"
+DATA = Path(__file__).parents[1] / "stored/outer"
 SAVED_AT, ENDS_AT = 5, 12
 KINDS = {
     "bfloat16": {"outer_rate": 0.7, "outer_momentum": 0.8},

@@ -37,7 +37,7 @@ def test_one_of_3bb0b7c_restores_whole_and_goes_on_as_that_release_did(kind, con
 
 def test_one_of_028297a_restores_whole():
     _, replica = programs.sampled_streaming(model := programs.Rotary(1))
-    path = DATA.parent.parent / "torch/data/028297a/sampled_streaming.safetensors"
+    path = DATA.parent / "torch/028297a/sampled_streaming.safetensors"
     swarmfill.restore(replica.state, path)
     assert_holds(replica, model, path)
     assert replica._synced.syncs == 5

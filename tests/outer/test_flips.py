@@ -29,7 +29,7 @@ from tests.outer.flipping import (
 )
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell, told
-from tests.torch.test_streaming import wait_for
+from tests.torch.schemes.test_streaming import wait_for
 
 SPREAD_OUT = {"inner_steps": 3 * PARTS, "parts": PARTS}
 """The model takes a few steps between two syncs."""

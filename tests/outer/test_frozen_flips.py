@@ -13,7 +13,7 @@ from tests.outer.test_flips import finish, name_the_end
 from tests.outer.test_mending import keep_files_here
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell
-from tests.torch.test_streaming import wait_for
+from tests.torch.schemes.test_streaming import wait_for
 from tests.worker.test_rescue import rescue_files
 
 

@@ -16,7 +16,7 @@ from tests.outer.flipping import LARGE, MOMENTUM, PARTS, PATIENCE_S, WEIGHTS, Mo
 from tests.outer.test_flips import bystander, entered, finish, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell
-from tests.torch.test_streaming import wait_for
+from tests.torch.schemes.test_streaming import wait_for
 from tests.worker.test_rescue import rescue_files
 
 

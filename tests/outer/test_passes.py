@@ -12,8 +12,8 @@ from swarmfill import _native
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.outer.passes import VARIANTS, Own, Passes, Step, blocks_in, row_bytes
 from swarmfill.torch.memory import array_of as plain
-from swarmfill.torch.quantizer import scales
-from swarmfill.torch.streaming import rule
+from swarmfill.torch.schemes.quantizer import scales
+from swarmfill.torch.schemes.streaming import rule
 from tests.torch.conftest import one_thread  # noqa: F401
 
 pytestmark = pytest.mark.parametrize("variant", VARIANTS)

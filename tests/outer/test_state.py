@@ -12,7 +12,7 @@ import swarmfill
 from swarmfill.outer import last_word
 from swarmfill.outer.state import OuterState
 from swarmfill.state import codec
-from swarmfill.torch.quantizer import Quantizer
+from swarmfill.torch.schemes.quantizer import Quantizer
 from tests.outer import follower
 from tests.outer.recorded import KINDS, Program
 from tests.torch.conftest import configs, one_thread  # noqa: F401

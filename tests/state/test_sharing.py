@@ -13,7 +13,7 @@ from swarmfill.errors import LayoutMismatch, NotReproducible, UnsupportedValue
 from swarmfill.state import codec, restoring
 from swarmfill.state.placement import Placement
 from swarmfill.state.tree import Tree
-from swarmfill.worker.backup import Backup
+from swarmfill.worker.saving.backup import Backup
 from tests.state.support import copy, root
 from tests.state.test_placement import begun
 

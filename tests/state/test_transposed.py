@@ -8,7 +8,7 @@ from swarmfill.state import arrays
 from swarmfill.state.store import Range
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.store import HostStore, store_of
-from swarmfill.worker.hasher import Hasher
+from swarmfill.worker.checking.hasher import Hasher
 
 
 def watch_copies(monkeypatch, on_copy):

@@ -31,7 +31,7 @@ def one_thread():
 @pytest.fixture
 def unhurried(monkeypatch):
     """No DiLoCo trainer stops short of its round because a busy machine has made it look slow."""
-    from swarmfill.torch import roll_call
+    from swarmfill.torch.schemes.diloco import roll_call
 
     monkeypatch.setattr(roll_call, "_LEAST_SLACK_S", 1e9)
     monkeypatch.setattr(roll_call, "SLACK_S", 1e9)

@@ -9,7 +9,7 @@ from swarmfill.torch import Replica
 from tests.torch.programs import SAMPLES, Rotary
 from tests.torch.support import bits, optimizer_bits, train
 
-DATA = Path(__file__).parent / "data"
+DATA = Path(__file__).parents[1] / "stored/torch"
 
 
 class Run:

@@ -9,7 +9,7 @@ from torch import nn
 from swarmfill import _native
 from swarmfill.state.restoring import Saved
 from swarmfill.torch import Replica
-from swarmfill.worker.results import Update
+from swarmfill.updates.results import Update
 
 
 class Net(nn.Module):

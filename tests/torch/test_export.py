@@ -15,7 +15,7 @@ from swarmfill.cli import main
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from tests.torch.support import Net, loss_of
 
-DATA = Path(__file__).parent / "data"
+DATA = Path(__file__).parents[1] / "stored/torch"
 TOKENS = torch.arange(8)[None]
 
 

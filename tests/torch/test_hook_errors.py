@@ -5,8 +5,8 @@ import torch
 
 import swarmfill
 from swarmfill.torch import Replica
+from tests.torch.state.test_restore import Box
 from tests.torch.support import Net, loss_of, together
-from tests.torch.test_restore import Box
 
 
 class Program:

@@ -11,7 +11,7 @@ from torch import nn
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import TorchState
-from swarmfill.torch.stream import TensorLoad
+from swarmfill.torch.state.stream import TensorLoad
 from swarmfill.transfer import root_of
 from tests.torch.support import Net, bits
 

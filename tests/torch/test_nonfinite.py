@@ -8,9 +8,9 @@ import pytest
 import torch
 
 from swarmfill import Commit
-from swarmfill.group.reduce import peaks
+from swarmfill.group.allreduce import peaks
 from swarmfill.torch import DiLoCo, Quantized, Replica
-from swarmfill.torch.finite import all_finite
+from swarmfill.torch.state.finite import all_finite
 from tests.torch.support import Net, adamw, bits, loss_of, send, together, update_from
 
 pytestmark = pytest.mark.usefixtures("unhurried")

@@ -14,8 +14,9 @@ import torch.distributed as dist
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.group import events
-from swarmfill.torch import loader
-from swarmfill.worker import notice, saver
+from swarmfill.torch.data import loader
+from swarmfill.worker import notice
+from swarmfill.worker.saving import saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
 from tests.worker.test_rescue import rescue_files
 

@@ -19,10 +19,10 @@ from swarmfill import ConfigError, LayoutMismatch, NotReproducible, UnsupportedV
 from swarmfill.group.events import Verdict
 from swarmfill.state import restoring
 from swarmfill.torch import DiLoCo, Quantized, Replica, optim
-from swarmfill.worker.differences import Differences
+from swarmfill.worker.checking.differences import Differences
+from tests.torch.schemes.test_inner import CallsBack, Job
+from tests.torch.state.test_restore import Box
 from tests.torch.support import Net, bits, loss_of, replicated, send, together, train, update_from
-from tests.torch.test_inner import CallsBack, Job
-from tests.torch.test_restore import Box
 
 
 def third_party(name):

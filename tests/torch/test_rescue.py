@@ -6,8 +6,8 @@ import pytest
 import torch
 
 import swarmfill
-from swarmfill.worker import spans
-from swarmfill.worker.spans import Span
+from swarmfill.data import spans
+from swarmfill.data.spans import Span
 from tests.torch.nodes import KILLED, SCHEMES, Job, die, tell
 from tests.worker.test_rescue import rescue_files
 

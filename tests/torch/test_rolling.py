@@ -13,8 +13,8 @@ import xxhash
 from torch import nn
 
 from swarmfill.torch import DiLoCo, Replica
-from swarmfill.torch.sentinel import Sentinel
-from swarmfill.worker.hasher import Hasher
+from swarmfill.torch.state.sentinel import Sentinel
+from swarmfill.worker.checking.hasher import Hasher
 from tests.torch import optimizers
 from tests.torch.optimizers import SEPARABLE
 from tests.worker.trickle import one_bundle_at_a_time

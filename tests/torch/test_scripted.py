@@ -4,8 +4,8 @@ import pytest
 import torch
 from torch import nn
 
+from tests.torch.schemes.test_inner import SCHEMES, every_scheme
 from tests.torch.support import together
-from tests.torch.test_inner import SCHEMES, every_scheme
 
 
 def scripted(kind):

@@ -86,7 +86,8 @@ def replica(index, credentials, addresses, lighthouse_port):
 def healed_slice():
     from torch.distributed.tensor import Shard, distribute_tensor
 
-    from swarmfill.torch import tensors, torchft
+    from swarmfill.torch import torchft
+    from swarmfill.torch.state import tensors
 
     mesh = dist.init_device_mesh("cpu", (2, 1, 2), mesh_dim_names=("pp", "cp", "dp"))
     for names in "pp", "dp", ("cp", "dp"):

@@ -13,7 +13,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Puller, Server, standalone
 from swarmfill.transfer.fetch.join import Restart
 from swarmfill.transfer.fetch.planner import Planner
-from swarmfill.worker.backup import Backup
+from swarmfill.worker.saving.backup import Backup
 from tests.transfer.rig import roll
 
 PARTS = {name: f"layers.{name}" for name in "abc"}

@@ -11,7 +11,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch import cover, join
 from swarmfill.transfer.fetch.account import Account
 from swarmfill.transfer.serve import desk
-from tests.simulator.staging import tight_group
+from tests.lab.simulator.staging import tight_group
 from tests.transfer.rig import blank, make_state, resident_bytes, same, stamp, training
 from tests.transfer.streams import wait_until
 

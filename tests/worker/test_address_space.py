@@ -9,7 +9,8 @@ from tests.worker.test_rolling import group  # noqa: F401
 PROGRAM = """
 import mmap, resource, sys, time
 import swarmfill
-from swarmfill.worker import effects, headroom
+from swarmfill.worker import effects
+from swarmfill import headroom
 from tests.worker.test_rolling import Trainer
 
 swarmfill.shortage.PATIENCE_S = 1.0  # The limit is never lifted.

@@ -17,8 +17,8 @@ from swarmfill.group.events import EVERYTHING, TURN, Spot
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
-from swarmfill.worker import hasher as hashing
-from swarmfill.worker.hasher import Hasher, ranges
+from swarmfill.worker.checking import hasher as hashing
+from swarmfill.worker.checking.hasher import Hasher, ranges
 
 pytestmark = pytest.mark.timeout(120)
 

@@ -10,10 +10,12 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import headroom
 from swarmfill.state.tree import Tree
-from swarmfill.worker import backup, effects, headroom
-from swarmfill.worker.backup import Backup
-from tests.worker.test_checkpoint import contents, sample
+from swarmfill.worker import effects
+from swarmfill.worker.saving import backup
+from swarmfill.worker.saving.backup import Backup
+from tests.checkpoint.test_checkpoint import contents, sample
 from tests.worker.test_rolling import Trainer, group  # noqa: F401
 
 

@@ -11,7 +11,7 @@ import swarmfill
 from swarmfill.group.events import Verdict
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
-from swarmfill.worker import differences
+from swarmfill.worker.checking import differences
 from tests.ports import free_address
 
 NAMED = "in 'arrays.average', 'groups.0.rate'."

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from swarmfill.group.events import Flaw
-from swarmfill.worker.gradients import contribution
+from swarmfill.updates.gradients import contribution
 
 
 @pytest.mark.parametrize(("values", "peak"), [([1, -3, 2], 3), ([0.5, 0], 0.5), ([], 0)])

@@ -7,11 +7,12 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import headroom
 from swarmfill.bulk import blocks
 from swarmfill.group.events import STRIPED_BYTES, Contribute
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import gradients, headroom, quantized
-from swarmfill.worker.results import Means, Update
+from swarmfill.updates import gradients, quantized
+from swarmfill.updates.results import Means, Update
 from tests.group.test_exchange import encoded
 
 WEIGHTS = {"a": 1.0, "b": 2.0, "c": 4.0}

@@ -15,7 +15,7 @@ import uvloop
 import swarmfill
 from swarmfill.net import address as addresses
 from swarmfill.transfer.fetch import dialer, peer
-from swarmfill.worker.hasher import Hasher
+from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.sidecar.relay import Relay
 from tests.ports import free_address
 from tests.worker.test_api import Trainer, group  # noqa: F401

@@ -7,7 +7,7 @@ import pytest
 
 import swarmfill
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker.promotion import PromotionSignal
+from swarmfill.worker.joining.promotion import PromotionSignal
 
 
 @pytest.fixture

@@ -6,8 +6,8 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.transfer import wire
+from tests.ops.test_trust import run  # noqa: F401
 from tests.ports import free_address
-from tests.worker.test_trust import run  # noqa: F401
 
 pytestmark = pytest.mark.timeout(120)
 

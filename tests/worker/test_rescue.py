@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill import Sampler
+from swarmfill import Sampler, headroom
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import backup, headroom, rescue
+from swarmfill.worker.saving import backup, rescue
 from tests.ports import free_address
 
 

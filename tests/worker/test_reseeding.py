@@ -14,7 +14,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
 from swarmfill.transfer.fetch.join import Outline
-from swarmfill.worker.reseeding import Reseeder
+from swarmfill.worker.joining.reseeding import Reseeder
 from tests.transfer.streams import wait_until
 
 

@@ -8,7 +8,7 @@ import pytest
 
 import swarmfill
 from swarmfill import checkpoint
-from swarmfill.worker import hasher
+from swarmfill.worker.checking import hasher
 from tests.worker.test_audits import Run, run  # noqa: F401
 from tests.worker.test_rescue import rescue_files
 

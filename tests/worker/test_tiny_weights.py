@@ -8,7 +8,7 @@ import pytest
 import swarmfill
 from swarmfill.group.events import STRIPED_BYTES
 from swarmfill.net.authority import throwaway_run
-from swarmfill.worker import quantized
+from swarmfill.updates import quantized
 from tests.group.test_exchange import encoded
 
 WEIGHTS = [1e-25, 1e-25, 1.0, 1e-30, 1e20, 1e-25]

@@ -10,7 +10,7 @@ import enum
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from swarmfill.group.consensus.recovery import STOPPED_FOR_GOOD
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.ops.wire import Status
 
 

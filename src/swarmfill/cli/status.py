@@ -17,7 +17,7 @@ from rich.table import Table
 from swarmfill.cli.options import echo_json, json_option, plain, talks_to_group
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.status import GroupStatus
+from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops.trust import expiry_warning
 from swarmfill.ops.wire import AskStatus, Status, ask, ask_first

@@ -10,7 +10,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from swarmfill.worker.headroom import free_memory_bytes
+from swarmfill.headroom import free_memory_bytes
 
 __all__ = ["allow_many_files", "free_memory_bytes", "scratch_folder"]
 

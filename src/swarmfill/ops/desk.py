@@ -14,8 +14,8 @@ import msgspec
 from swarmfill import _native
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.consensus.recovery import STOPPED_FOR_GOOD
 from swarmfill.group.io.service import GroupService
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service

@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.consensus.recovery import STOPPED_FOR_GOOD
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import Revocations
 from swarmfill.ops import trust

@@ -9,7 +9,7 @@ import time
 from collections.abc import Mapping, Sequence
 
 from swarmfill.errors import SwarmfillError
-from swarmfill.group.consensus import recovery
+from swarmfill.group.paxos import recovery
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import covers
 from swarmfill.ops.wire import AskStatus, Reserve, Status, ask, ask_all

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import CredentialsError, SwarmfillError
-from swarmfill.group.status import GroupStatus
+from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link
 from swarmfill.net.revocation import MAX_ENTRIES, Revocation

@@ -11,7 +11,7 @@ import msgspec
 
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group.log.records import Count, Digest, Text
-from swarmfill.group.status import GroupStatus
+from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
 from swarmfill.net.revocation import Revocation

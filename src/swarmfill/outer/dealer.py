@@ -6,14 +6,14 @@ from collections.abc import Mapping
 from time import monotonic
 from typing import NamedTuple
 
+from swarmfill.data.hands import Checkers
+from swarmfill.data.leases import Account, Lease
+from swarmfill.data.lending import Lender, Sync, staying
+from swarmfill.data.sampler import Sampler
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
-from swarmfill.worker.hands import Checkers
-from swarmfill.worker.leases import Account, Lease
-from swarmfill.worker.lending import Lender, Sync, staying
-from swarmfill.worker.results import Update
-from swarmfill.worker.sampler import Sampler
+from swarmfill.updates.results import Update
 
 _MOST_ROUNDS_OWED = 8
 """A worker that has missed one part's syncs for so many of its rounds starts again."""

@@ -5,8 +5,8 @@ from __future__ import annotations
 import math
 from typing import NamedTuple
 
+from swarmfill.data.lending import Report
 from swarmfill.outer.verdict import Claim
-from swarmfill.worker.lending import Report
 
 
 class Header(NamedTuple):

@@ -9,7 +9,7 @@ from __future__ import annotations
 import dataclasses
 import struct
 
-from swarmfill.worker.results import Update
+from swarmfill.updates.results import Update
 
 PATIENCE_S = 10.0
 """The group may have stopped, and the exception must still get out."""

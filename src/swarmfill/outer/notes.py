@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from swarmfill.errors import ProtocolError
-from swarmfill.worker.results import Update
+from swarmfill.updates.results import Update
 
 T = TypeVar("T")
 

@@ -7,7 +7,7 @@ import statistics
 from collections.abc import Collection, Mapping
 from typing import Protocol
 
-from swarmfill.group.stalls import overdue_s
+from swarmfill.group.node.stalls import overdue_s
 from swarmfill.worker.sidecar.pipe import Trainers
 
 log = logging.getLogger(__name__)

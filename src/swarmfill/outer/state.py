@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from swarmfill.data.lending import staying
 from swarmfill.errors import ProtocolError
 from swarmfill.outer import buffers, last_word
 from swarmfill.outer.dealer import Dealer
@@ -32,8 +33,7 @@ from swarmfill.outer.passes import (
 from swarmfill.outer.verdict import Memory, Verdict, announce, ceiling, judge
 from swarmfill.roots import Seals
 from swarmfill.state import pages
-from swarmfill.worker.lending import staying
-from swarmfill.worker.results import Update
+from swarmfill.updates.results import Update
 
 log = logging.getLogger(__name__)
 

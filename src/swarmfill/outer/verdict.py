@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from swarmfill.worker.hands import Checkers
+from swarmfill.data.hands import Checkers
 
 log = logging.getLogger(__name__)
 

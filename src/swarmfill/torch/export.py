@@ -24,11 +24,11 @@ from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net import files
 from swarmfill.outer import buffers
 from swarmfill.state.layout import Tensor
-from swarmfill.torch import tensors
-from swarmfill.torch.exportable import ADAPTER_CONFIGURATION, CONFIGURATION, GENERATION, NOTE
-from swarmfill.torch.local import averaged
-from swarmfill.torch.restoring import OWN, is_optimizer, values_of
-from swarmfill.torch.upgrading import upgraded
+from swarmfill.torch.schemes.local import averaged
+from swarmfill.torch.state import tensors
+from swarmfill.torch.state.exportable import ADAPTER_CONFIGURATION, CONFIGURATION, GENERATION, NOTE
+from swarmfill.torch.state.restoring import OWN, is_optimizer, values_of
+from swarmfill.torch.state.upgrading import upgraded
 
 log = logging.getLogger(__name__)
 

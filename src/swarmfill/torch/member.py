@@ -20,18 +20,18 @@ import torch
 
 from swarmfill import shortage
 from swarmfill.config import Config
+from swarmfill.data.sampler import Batch, Sampler
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
 from swarmfill.outer import last_word
-from swarmfill.torch.division import Division
-from swarmfill.torch.finite import SeededGuard
-from swarmfill.torch.loader import Loader, Seen, Unreadable
-from swarmfill.torch.state import TorchState
+from swarmfill.torch.data.loader import Loader, Seen, Unreadable
+from swarmfill.torch.state.division import Division
+from swarmfill.torch.state.finite import SeededGuard
+from swarmfill.torch.state.torch_state import TorchState
+from swarmfill.updates.gradients import require_room
+from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker import api, handled
-from swarmfill.worker.gradients import require_room
-from swarmfill.worker.promotion import AfterPromotion
-from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
-from swarmfill.worker.sampler import Batch, Sampler
+from swarmfill.worker.joining.promotion import AfterPromotion
 
 if TYPE_CHECKING:
     from swarmfill.torch.ranks.team import Team

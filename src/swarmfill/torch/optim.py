@@ -14,7 +14,7 @@ from torch.optim.optimizer import ParamsT
 
 from swarmfill.errors import ConfigError
 from swarmfill.torch import portable
-from swarmfill.torch.ranks.sharding import is_sharded, local, rows_in
+from swarmfill.torch.state.sharding import is_sharded, local, rows_in
 
 Group = dict[str, Any]
 

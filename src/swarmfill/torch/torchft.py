@@ -26,9 +26,9 @@ from swarmfill.errors import JoinRefused, UnsupportedValue
 from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import Capture, Description, Load
 from swarmfill.state.placement import Placement, Places, plan
-from swarmfill.torch import places, tensors
 from swarmfill.torch.device import devices
-from swarmfill.torch.stream import TensorCapture, TensorLoad
+from swarmfill.torch.state import places, tensors
+from swarmfill.torch.state.stream import TensorCapture, TensorLoad
 from swarmfill.transfer import Progress, Pulled, Server, pull
 
 log = logging.getLogger(__name__)

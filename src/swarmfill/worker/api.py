@@ -15,20 +15,20 @@ from typing import Any, Self
 from swarmfill import checkpoint, shortage
 from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
+from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
-from swarmfill.group.consensus.proposer import MAX_MEMBERS
+from swarmfill.group.leader.proposer import MAX_MEMBERS
 from swarmfill.state import restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress
-from swarmfill.worker import gradients
+from swarmfill.updates import gradients
+from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.engine import Engine, Paused
-from swarmfill.worker.preparation import Preparation
-from swarmfill.worker.promotion import AfterPromotion, PromotionSignal
-from swarmfill.worker.results import Commit, JoinReport, Statistics, Update
-from swarmfill.worker.sampler import Sampler
+from swarmfill.worker.joining.preparation import Preparation
+from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)

@@ -31,20 +31,22 @@ from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.versions import UNVERSIONED
-from swarmfill.worker import effects, handled, notice, preparation, rescue
-from swarmfill.worker.account import JoinAccount
-from swarmfill.worker.backup import Backup
-from swarmfill.worker.cadence import Cadence
-from swarmfill.worker.differences import Differences
-from swarmfill.worker.hasher import Hasher
+from swarmfill.updates.results import Commit, JoinReport, Means, Statistics, Update
+from swarmfill.worker import effects, handled, notice
+from swarmfill.worker.checking.differences import Differences
+from swarmfill.worker.checking.hasher import Hasher
+from swarmfill.worker.checking.sealing import Sealing
+from swarmfill.worker.joining import preparation
+from swarmfill.worker.joining.account import JoinAccount
+from swarmfill.worker.joining.pulls import Pulls
+from swarmfill.worker.joining.reseeding import Reseedable, Reseeder
+from swarmfill.worker.joining.versioning import Versioning
 from swarmfill.worker.life import Flow, Life
-from swarmfill.worker.pulls import Pulls
-from swarmfill.worker.reseeding import Reseedable, Reseeder
-from swarmfill.worker.results import Commit, JoinReport, Means, Statistics, Update
-from swarmfill.worker.saver import Saver
-from swarmfill.worker.sealing import Sealing
+from swarmfill.worker.saving import rescue
+from swarmfill.worker.saving.backup import Backup
+from swarmfill.worker.saving.saver import Saver
 from swarmfill.worker.sidecar import pipe
-from swarmfill.worker.versioning import Versioning
+from swarmfill.worker.training.cadence import Cadence
 
 log = logging.getLogger(__name__)
 

@@ -11,9 +11,9 @@ from swarmfill.bulk.earliest_finish import deal
 from swarmfill.errors import ProtocolError
 from swarmfill.group.catchup.supplier import Order, Supplier
 from swarmfill.group.context import Context
+from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log import records
 from swarmfill.group.log.records import Payload, Record
-from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.messages import MAX_LISTED, Fetch, Listed, Slice
 from swarmfill.net.frames import allocate
 

@@ -7,9 +7,9 @@ from typing import NamedTuple
 from swarmfill.group.catchup.fetcher import Fetcher
 from swarmfill.group.catchup.pace import Pace, Shortfall
 from swarmfill.group.context import Context
-from swarmfill.group.io.dialing import NEAR_SOURCES
+from swarmfill.group.events import NEAR_SOURCES
+from swarmfill.group.failure_detector import SILENCE_S, Peer
 from swarmfill.group.log.records import View
-from swarmfill.group.membership.failure_detector import SILENCE_S, Peer
 from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
 
 _STALL_S = 1.0

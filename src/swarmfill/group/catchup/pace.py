@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 from swarmfill.group.context import Context
 from swarmfill.group.events import Crowded
+from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
-from swarmfill.group.membership.failure_detector import Peer
 
 CLOSE_STEPS = 2
 """A learner this near to the group's step has caught up."""

@@ -5,10 +5,10 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 from swarmfill.group.context import Context, Proposal
+from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.store import Entry
-from swarmfill.group.membership.failure_detector import Peer
 from swarmfill.group.messages import MAX_LISTED, Decided, Fetch, Listed, Offer, Slice, Start, TooOld
-from swarmfill.group.reduce.tree import FAN_OUT
+from swarmfill.group.tree import FAN_OUT
 
 _WINDOW_BYTES = 4 << 20
 _WINDOW_RECORDS = 512

@@ -7,7 +7,7 @@ from collections import deque
 from typing import NamedTuple
 
 from swarmfill.bulk.earliest_finish import Line
-from swarmfill.group.membership.failure_detector import Peer
+from swarmfill.group.failure_detector import Peer
 from swarmfill.group.messages import Slice
 
 _WINDOW_S = 0.25

@@ -7,14 +7,13 @@ import asyncio
 from collections.abc import Callable, Iterable, Mapping
 
 from swarmfill.errors import ConfigError
+from swarmfill.group.events import NEAR_SOURCES
 from swarmfill.group.io import detours
 from swarmfill.net import address as addresses
 from swarmfill.net import names
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service, connect
 
-NEAR_SOURCES = 3
-"""A joiner has links to so many, and its admission takes the shortest way through any of them."""
 KNOCK_S = 1.2
 """Time for six SYNs or more."""
 _KNOCK_TURNS = 12

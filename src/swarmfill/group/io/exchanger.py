@@ -18,15 +18,15 @@ from typing import Any, Protocol
 import xxhash
 
 from swarmfill import _native
+from swarmfill.group.allreduce.attempts import Exchange, Headway
+from swarmfill.group.allreduce.stripes import Circuit
+from swarmfill.group.allreduce.sums import peak_of
 from swarmfill.group.context import Summed
 from swarmfill.group.events import UNIT_BYTES, VALUE_BITS
 from swarmfill.group.io.step_streams import KEPT_S, Inbound, Outbound, stream_count
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Shipping
-from swarmfill.group.reduce.attempts import Exchange, Headway
-from swarmfill.group.reduce.stripes import Circuit
-from swarmfill.group.reduce.sums import peak_of
-from swarmfill.group.status import Traffic
+from swarmfill.group.node.status import Traffic
 from swarmfill.net.frames import allocate
 
 _SUMS_AT_ONCE = 4

@@ -21,7 +21,7 @@ from swarmfill.group.io.early import Early, holding
 from swarmfill.group.io.parcels import Streams
 from swarmfill.group.log.records import Digest, Payload, Text
 from swarmfill.group.messages import Aside, Envelope, Message
-from swarmfill.group.status import Traffic
+from swarmfill.group.node.status import Traffic
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import HANDSHAKE_S, WARM_S, Link, TurnedAway, dial, report_failure

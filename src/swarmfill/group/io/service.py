@@ -16,9 +16,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 
 from swarmfill import _native, shortage
-from swarmfill.group import status
-from swarmfill.group.consensus.agreement import AgreementFactory
-from swarmfill.group.consensus.paxos import Paxos
+from swarmfill.group.allreduce.attempts import Exchange, Headway
 from swarmfill.group.context import Output
 from swarmfill.group.events import Command, Contribute, Notice, Stepped
 from swarmfill.group.io.dialing import Dials, knock
@@ -26,6 +24,7 @@ from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.spacing import Spacer
 from swarmfill.group.io.turns import Turns
 from swarmfill.group.log.records import Member, Payload
+from swarmfill.group.members import seconds
 from swarmfill.group.messages import (
     Disconnect,
     Envelope,
@@ -36,10 +35,11 @@ from swarmfill.group.messages import (
     Send,
     Shipping,
 )
-from swarmfill.group.node import TICK_S, Node
-from swarmfill.group.reduce import seconds
-from swarmfill.group.reduce.attempts import Exchange, Headway
-from swarmfill.group.status import GroupStatus
+from swarmfill.group.node import status
+from swarmfill.group.node.machine import TICK_S, Node
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.group.paxos.agreement import AgreementFactory
+from swarmfill.group.paxos.instance import Paxos
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.frames import allocate
 from swarmfill.net.link import Service

@@ -1,1 +1,1 @@
-"""The history: its records, those still kept, and their way to the trainer."""
+"""The history: its records, and those that are still kept."""

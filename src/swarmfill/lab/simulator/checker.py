@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING
 
 from swarmfill.errors import JoinRefused, NotReproducible
 from swarmfill.group import bits, events
-from swarmfill.group.consensus.recovery import Survivor
 from swarmfill.group.log.records import Record, View
+from swarmfill.group.paxos.recovery import Survivor
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt
 from swarmfill.lab.simulator.part_checker import PartChecker

@@ -5,9 +5,9 @@ from __future__ import annotations
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
-from swarmfill.group import status
+from swarmfill.group.members import seconds
 from swarmfill.group.messages import Examine
-from swarmfill.group.reduce import seconds
+from swarmfill.group.node import status
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.shards import cut_of

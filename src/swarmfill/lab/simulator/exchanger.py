@@ -5,11 +5,11 @@ from __future__ import annotations
 import array
 from typing import TYPE_CHECKING
 
+from swarmfill.group.allreduce.attempts import Exchange, Headway
+from swarmfill.group.allreduce.stripes import Circuit
 from swarmfill.group.context import Summed
 from swarmfill.group.log.records import digest
 from swarmfill.group.messages import StripePlan
-from swarmfill.group.reduce.attempts import Exchange, Headway
-from swarmfill.group.reduce.stripes import Circuit
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.sidecar import Sidecar

@@ -7,12 +7,13 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
-from swarmfill.group import events, status
+from swarmfill.group import events
+from swarmfill.group.allreduce.attempts import Exchange, Headway
 from swarmfill.group.catchup.learner import LARGE_BYTES
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Disconnect, Examine, Knock, Send
-from swarmfill.group.node import TICK_S, Node
-from swarmfill.group.reduce.attempts import Exchange, Headway
+from swarmfill.group.node import status
+from swarmfill.group.node.machine import TICK_S, Node
 from swarmfill.lab.simulator.donor import Donor
 from swarmfill.lab.simulator.exchanger import Exchanger
 from swarmfill.lab.simulator.model import GRADIENT, Host

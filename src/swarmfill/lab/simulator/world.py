@@ -10,8 +10,8 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
 from swarmfill.errors import NotReproducible, SwarmfillError
-from swarmfill.group.consensus import recovery
 from swarmfill.group.messages import Moved
+from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host, Job

@@ -19,12 +19,12 @@ from accelerate.scheduler import AcceleratedScheduler
 from accelerate.utils import send_to_device
 
 from swarmfill.errors import ConfigError
+from swarmfill.torch.compat.stepping import params_of
 from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from swarmfill.torch.integrations.group import Group, Idle, require_one_process, require_values
 from swarmfill.torch.integrations.hooked import Kept
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.integrations.versions import require_names
-from swarmfill.torch.stepping import params_of
 
 __all__ = ["Accelerator", "Group"]
 

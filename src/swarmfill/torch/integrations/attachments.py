@@ -9,10 +9,10 @@ from __future__ import annotations
 
 import time
 
-from swarmfill.torch import tensors
 from swarmfill.torch.integrations.hooked import Hooked
 from swarmfill.torch.integrations.planned import PlannedReplica
 from swarmfill.torch.member import Worker
+from swarmfill.torch.state import tensors
 from swarmfill.transfer import Puller, wire
 
 _ASKING_STEPS = 8

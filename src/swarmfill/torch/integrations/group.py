@@ -16,8 +16,11 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 from torch.utils import data
 
 from swarmfill.config import Config
+from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.state import codec
+from swarmfill.torch.compat.wrappers import bare
+from swarmfill.torch.data.reading import seeded
 from swarmfill.torch.integrations import attachments, passing, stages
 from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.hooked import Hooked, Kept
@@ -25,9 +28,6 @@ from swarmfill.torch.integrations.padding import PaddedWorker, Padding
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
 from swarmfill.torch.integrations.saved import Saved
 from swarmfill.torch.member import NO_WEIGHT, Worker
-from swarmfill.torch.reading import seeded
-from swarmfill.torch.wrappers import bare
-from swarmfill.worker.sampler import Sampler
 
 _LOADER_OPTIONS = (
     "num_workers",

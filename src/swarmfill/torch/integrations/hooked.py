@@ -17,8 +17,8 @@ from typing import Any, NamedTuple
 from swarmfill.errors import UnsupportedValue
 from swarmfill.group.events import MAX_NOTE_BYTES
 from swarmfill.state import codec
-from swarmfill.torch import tensors
 from swarmfill.torch.integrations.missed import Span
+from swarmfill.torch.state import tensors
 from swarmfill.transfer.wire import MAX_DESCRIPTION_BYTES
 
 log = logging.getLogger(__name__)

@@ -9,7 +9,7 @@ from __future__ import annotations
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
-from swarmfill.torch.loader import Loader
+from swarmfill.torch.data.loader import Loader
 from swarmfill.torch.member import Worker, require_sampler
 
 

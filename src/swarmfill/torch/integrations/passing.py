@@ -18,7 +18,7 @@ import torch
 from torch.utils import data
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.reading import seeded
+from swarmfill.torch.data.reading import seeded
 
 _TRIED_BATCHES, _LOADED_BATCHES, _TRIED_EPOCHS = 256, 8, 100
 _REPEATS = 8

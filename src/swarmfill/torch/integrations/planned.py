@@ -11,18 +11,20 @@ from typing import Any, NamedTuple
 import torch
 from torch.optim.lr_scheduler import LambdaLR
 
+from swarmfill.data import batch_notes
+from swarmfill.data.sampler import Sampler
+from swarmfill.data.shuffle import Order
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
-from swarmfill.torch import stepping, tensors
+from swarmfill.torch.compat import stepping
 from swarmfill.torch.integrations.hooked import choose
 from swarmfill.torch.integrations.missed import Missed, Telling
 from swarmfill.torch.integrations.padding import PaddedWorker
 from swarmfill.torch.member import NO_WEIGHT
-from swarmfill.torch.replica import Replica
-from swarmfill.worker import api, batch_notes
-from swarmfill.worker.results import Commit, Update
-from swarmfill.worker.sampler import Sampler
-from swarmfill.worker.shuffle import Order
+from swarmfill.torch.schemes.replica.scheme import Replica
+from swarmfill.torch.state import tensors
+from swarmfill.updates.results import Commit, Update
+from swarmfill.worker import api
 
 _IDLE, _STOP, _WANTS = b"\2i", b"\2s", b"\2w"
 """How a note begins: its worker had no batch, ends the run, or asks for hooks' large states."""

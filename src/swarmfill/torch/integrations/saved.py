@@ -11,13 +11,13 @@ from typing import Any, NamedTuple
 import msgspec
 
 from swarmfill.checkpoint import ancestry
+from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, CredentialsError
 from swarmfill.net import revocation
 from swarmfill.state import codec, restoring
-from swarmfill.torch import tensors
 from swarmfill.torch.integrations.planned import PlannedReplica
+from swarmfill.torch.state import tensors
 from swarmfill.worker import api
-from swarmfill.worker.sampler import Sampler
 
 log = logging.getLogger(__name__)
 

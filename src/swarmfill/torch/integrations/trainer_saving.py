@@ -18,7 +18,7 @@ from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from swarmfill.torch.integrations.group import Group
 from swarmfill.torch.integrations.manifest import files_in
 from swarmfill.torch.integrations.saved import Saved, require_saved
-from swarmfill.worker.results import Update
+from swarmfill.updates.results import Update
 
 log = logging.getLogger(__name__)
 

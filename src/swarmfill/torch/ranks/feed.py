@@ -9,11 +9,11 @@ from typing import Any
 
 import msgspec
 
+from swarmfill.data.leases import Lease
+from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
-from swarmfill.torch.loader import Loader, Seen, Unreadable
+from swarmfill.torch.data.loader import Loader, Seen, Unreadable
 from swarmfill.torch.ranks.node import Node
-from swarmfill.worker.leases import Lease
-from swarmfill.worker.sampler import Sampler
 
 log = logging.getLogger(__name__)
 

@@ -11,13 +11,16 @@ from torch.amp.grad_scaler import GradScaler, OptState
 from torch.optim import Optimizer
 
 from swarmfill.errors import ConfigError, UnsupportedValue
-from swarmfill.torch import tensors
-from swarmfill.torch.components import Component, Stateful
-from swarmfill.torch.extras import LAMBDAS, LambdasComponent
+from swarmfill.torch.compat.wrappers import layers
 from swarmfill.torch.memory import assign
 from swarmfill.torch.ranks.feed import Feed
 from swarmfill.torch.ranks.node import Node, name_of
-from swarmfill.torch.ranks.sharding import (
+from swarmfill.torch.ranks.wholes import Wholes, room_for
+from swarmfill.torch.ranks.worker import Life, RankStandby, RankWorker
+from swarmfill.torch.state import tensors
+from swarmfill.torch.state.components import Component, Stateful
+from swarmfill.torch.state.extras import LAMBDAS, LambdasComponent
+from swarmfill.torch.state.sharding import (
     Sharding,
     is_sharded,
     local,
@@ -25,10 +28,7 @@ from swarmfill.torch.ranks.sharding import (
     rows_in,
     sharding_of,
 )
-from swarmfill.torch.ranks.wholes import Wholes, room_for
-from swarmfill.torch.ranks.worker import Life, RankStandby, RankWorker
-from swarmfill.torch.weights import Weights, require_no_inner_ddp
-from swarmfill.torch.wrappers import layers
+from swarmfill.torch.state.weights import Weights, require_no_inner_ddp
 
 if TYPE_CHECKING:
     from swarmfill.torch.member import Standby, Training, Worker

@@ -16,9 +16,9 @@ from torch.optim import Optimizer
 from torch.utils import _pytree as pytree
 
 from swarmfill.errors import ConfigError
-from swarmfill.torch.names import modules_of
 from swarmfill.torch.ranks.node import ALIGNMENT_BYTES, Node
-from swarmfill.torch.ranks.sharding import (
+from swarmfill.torch.state.names import modules_of
+from swarmfill.torch.state.sharding import (
     Sharding,
     holds_alone,
     is_sharded,
@@ -28,7 +28,7 @@ from swarmfill.torch.ranks.sharding import (
     speaks_for,
     standing_for,
 )
-from swarmfill.torch.weights import Weights
+from swarmfill.torch.state.weights import Weights
 
 _SHARD = "_swarmfill_shard"
 

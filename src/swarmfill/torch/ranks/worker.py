@@ -12,12 +12,12 @@ import msgspec
 import torch
 
 from swarmfill.errors import SwarmfillError, WorkerClosed
+from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
-from swarmfill.torch.numbers import as_number
+from swarmfill.updates.results import Commit, JoinReport, Statistics
 from swarmfill.worker import api
+from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.notice import Notice
-from swarmfill.worker.promotion import AfterPromotion, PromotionSignal
-from swarmfill.worker.results import Commit, JoinReport, Statistics
 
 if TYPE_CHECKING:
     from swarmfill.torch.ranks.team import Team

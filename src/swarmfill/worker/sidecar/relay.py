@@ -17,8 +17,8 @@ from swarmfill import shortage
 from swarmfill.group import events
 from swarmfill.group.io.dialing import Dials
 from swarmfill.group.io.service import GroupService
-from swarmfill.group.lifecycle import LEAVE_S
 from swarmfill.group.messages import Fingerprints
+from swarmfill.group.node.lifecycle import LEAVE_S
 from swarmfill.net.channel import Channel, is_abandoned
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener

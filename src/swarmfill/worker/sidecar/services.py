@@ -6,6 +6,7 @@ import asyncio
 import socket
 from collections.abc import Callable
 
+from swarmfill import headroom
 from swarmfill.config import Config
 from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
@@ -13,7 +14,6 @@ from swarmfill.net.listener import Listener
 from swarmfill.ops import trust
 from swarmfill.ops.desk import Admin
 from swarmfill.transfer.serve.donor import Donor
-from swarmfill.worker import headroom
 from swarmfill.worker.sidecar import pipe
 
 

@@ -1,0 +1,377 @@
+"""A sampler for workers that step alone: each gets a lease, and reports how far it has come.
+
+`Lender` is the replicated side, and runs in `apply`. `Borrower` is one trainer's side.
+"""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from swarmfill.data import batch_notes, quarantine, spans
+from swarmfill.data.batch_notes import Note
+from swarmfill.data.hands import Checkers, Hands
+from swarmfill.data.leases import Account, Lease
+from swarmfill.data.pool import Pool
+from swarmfill.data.sampler import Sampler
+from swarmfill.data.settling import Settlement
+from swarmfill.data.spans import Span
+from swarmfill.group.events import MAX_NOTE_BYTES
+from swarmfill.updates.results import Update
+
+_FULL_BYTES = MAX_NOTE_BYTES // 4
+"""Of notes. One more of the longest still fits a report."""
+
+
+class Report(NamedTuple):
+    lease: int = -1
+    reached: int = 0
+    """How many batches of the lease the worker has been through."""
+    notes: bytes = b""
+    """For those that it did not train on."""
+    stuck_on: int = -1
+    """The start of the batch over which its trainer is taking far too long."""
+
+
+class Sync(NamedTuple):
+    """What a step of streaming DiLoCo has carried."""
+
+    parts: int
+    part: int | None
+    """None if no part has synced."""
+    offered: Mapping[str, int]
+    """For each worker whose offer counted, how many batches of its lease that held."""
+
+
+def staying(update: Update) -> set[str]:
+    """The workers that had a rank in this step, and have not gone."""
+    return {*update.contributors, *update.nonfinite, *update.absent} - {*update.departed}
+
+
+class Lender:
+    def __init__(self, sampler: Sampler) -> None:
+        self._sampler = sampler
+        self._open: tuple[Pool, dict[str, Account]] | None = None
+        self._written: tuple[dict[str, str], dict[str, Account]] | None = None
+        """The texts that it last wrote, and their accounts, which it need not parse again."""
+
+    @property
+    def holders(self) -> Collection[str]:
+        return list(self._sampler.state["leases"])
+
+    def lease(self, name: str) -> Lease:
+        if not (text := self._sampler.state["leases"].get(name)):
+            return Lease()
+        account = Account.from_text(text)
+        return Lease(account.number, account.first, tuple(account.ahead()))
+
+    def lapsed(self, update: Update) -> set[str]:
+        """The holders that have gone, or are not of this run."""
+        return set(self.holders) - staying(update)
+
+    @contextlib.contextmanager
+    def changing(self) -> Iterator[tuple[Pool, dict[str, Account]]]:
+        """Reads the state, and writes it at the end. Calls inside share that work."""
+        if self._open:
+            yield self._open
+            return
+        state, pool = self._sampler.state, self._sampler.open_pool()
+        written, self._written = self._written, None
+        if written and list(written[0].items()) == list(state["leases"].items()):
+            accounts = written[1]
+        else:
+            accounts = {name: Account.from_text(text) for name, text in state["leases"].items()}
+        self._open = pool, accounts
+        try:
+            yield self._open
+        finally:
+            self._open = None
+        texts = {name: account.to_text() for name, account in accounts.items()}
+        state["leases"], self._written = dict(texts), (texts, accounts)
+        lent = [span for account in accounts.values() for span in account.spans]
+        plain = [span.start for span in lent if not span.noted]
+        pool.commit([span for span in lent if span.noted], min(plain, default=None))
+
+    def settle(
+        self,
+        update: Update,
+        reports: Mapping[str, Report],
+        *,
+        ending: Collection[str] = (),
+        hung: Collection[str] = (),
+        failed: Collection[str] = (),
+        ruined: Collection[str] = (),
+        held: Mapping[str, float] | None = None,
+        sync: Sync | None = None,
+    ) -> None:
+        """Marks what was reported as trained on, unless its worker has `failed`.
+
+        The leases of `ending` are taken back, and so are those that have lapsed. What a worker
+        held when it died or `hung` may be to blame, and so may the unsent batches of one that has
+        `ruined` its weights. Those of the `held` are not, and are marked with their offers' sizes.
+        """
+        held, failed = held or {}, set(failed)
+        ending = {*ending, *held, *self.lapsed(update)}
+        silent = {*hung, *update.absent, *update.departed}
+        with self.changing() as (pool, accounts):
+            settlement, banned = self._sampler.settlement(pool, update), pool.banned
+            absent = dict.fromkeys(name for name in pool.health.absent if name in silent)
+            for name, account in list(accounts.items()):
+                report = reports.get(name)
+                if is_current := report is not None and report.lease == account.number:
+                    assert report
+                    failure = Note(faulty=False) if name in failed else None
+                    _take_report(pool, settlement, name, account, report, failure, name not in held)
+                    if sync:
+                        account.carried = account.carried or [0] * sync.parts
+                        if sync.part is not None:
+                            account.carry(sync.part, sync.offered.get(name, 0))
+                if name not in ending:
+                    account.forget_used()
+                    continue
+                unsent, ahead = accounts.pop(name).uncarried(), account.ahead()
+                if name in held and not sync:
+                    unsent = account.between(0, account.first)
+                if name in ruined:
+                    settlement.tried(name, unsent, {}, Note(faulty=False))
+                elif size := held.get(name):
+                    pool.put(span.noting(held=(name, size)) for span in unsent)
+                else:
+                    pool.put(unsent)
+                if report and report.stuck_on >= 0:
+                    ahead = _with_overrun(ahead, report.stuck_on)
+                if name in silent:
+                    absent[name] = None
+                    suspects, rest = _suspects(
+                        pool, ahead, update, name, is_current and name in hung
+                    )
+                    settlement.unheard(name, suspects)
+                    pool.put(rest)
+                else:
+                    pool.put(ahead)
+            _count_deaths(settlement, accounts, absent, hung)
+            if update.departed or pool.banned != banned:
+                alone = update.size - len(update.departed) == 1
+                _end_dangerous_leases(pool, accounts, pool.banned - banned, alone)
+
+    def adopt(self, name: str, lease: int, reached: int, unused: Collection[int]) -> None:
+        """That worker's own weights become the group's, with all that it had trained on.
+
+        It had been through so many batches of that lease, but for those at the `unused` places.
+        """
+        if self.lease(name).number != lease or lease < 0:
+            return
+        with self.changing() as (pool, accounts):
+            ahead = (batch for span in accounts.pop(name).ahead() for batch in span.batches())
+            pool.put(each for each in ahead if each.serial >= reached or each.serial in unused)
+
+    def lend(
+        self,
+        update: Update,
+        names: Collection[str],
+        least: int,
+        most: int,
+        checkers: Checkers | None = None,
+    ) -> None:
+        """Each of them that holds fewer than `least` batches gets `most`, or a fair share.
+
+        Under streaming a new lease begins with a fresh batch, which no part has carried. So the
+        worker has something to offer in each sync, whichever batches follow.
+        """
+        with self.changing() as (pool, accounts):
+            departed, wants, joiners = set(update.departed), {}, []
+            is_streaming = any(account.carried for account in accounts.values())
+            for name in names:
+                if name not in departed:
+                    if not (account := accounts.get(name)):
+                        account = accounts[name] = Account(update.step)
+                        joiners += [name] if is_streaming and least else []
+                    if (count := account.end - account.first) < least:
+                        wants[name] = most - count
+            pool.set_size(update.size - len(departed))
+            if not wants:
+                return
+            ready = pool.take_ready(_with_records(accounts), self._sampler.state["inner_steps"])
+            for name in joiners:
+                accounts[name].add(first := pool.take(1, fresh_only=True))
+                wants[name] -= len(first)
+            hands = Hands(wants)
+            if ready:
+                _deal_again(
+                    pool, hands, ready, _witnesses(pool, update), checkers or Checkers(names, names)
+                )
+            hands.deal_evenly(pool.take(sum(wants.values())))
+            for name, hand in hands.dealt.items():
+                accounts[name].add(hand)
+
+
+def _deal_again(
+    pool: Pool, hands: Hands, ready: Sequence[Span], witnesses: Collection[str], checkers: Checkers
+) -> None:
+    """Deals the quarantine's batches that are `ready`, and puts back those that nobody takes."""
+    suspects, held, pressing, others = (list[Span]() for _ in range(4))
+    for span in ready:
+        if span.record.lost:
+            suspects.append(span)
+        elif quarantine.held_size(span):
+            (pressing if pool.is_pressing(span) else held).append(span)
+        else:
+            others.append(span)
+    pool.put(hands.deal_held(pressing, checkers.last))
+    pool.put(hands.deal_held(held, checkers.usual))
+    pool.put(hands.deal_suspects(suspects, witnesses))
+    pool.put(hands.deal_failed(others))
+
+
+def _with_records(accounts: Mapping[str, Account]) -> list[Span]:
+    return [s for account in accounts.values() for s in account.spans if s.noted]
+
+
+def _take_report(
+    pool: Pool,
+    settlement: Settlement,
+    name: str,
+    account: Account,
+    report: Report,
+    failure: Note | None,
+    proves: bool,
+) -> None:
+    first, reached = account.first, min(report.reached, account.end)
+    if reached <= first:
+        return
+    account.first = reached
+    reported = account.spans[account.overlapping(first, reached)]
+    suspects = [s for s in reported if s.noted and (s.noted.lost or s.noted.missing)]
+    if report.notes or failure or suspects:
+        share, notes = account.between(first, reached), batch_notes.decode_notes(report.notes)
+        account.rewrite(
+            first, reached, settlement.tried(name, share, notes, failure, proves=proves)
+        )
+    elif proves:
+        pool.health.note_success(name)
+
+
+def _with_overrun(ahead: Sequence[Span], start: int) -> list[Span]:
+    batches = (batch for span in ahead for batch in span.batches())
+    return [b.noting(overruns=b.record.overruns + 1) if b.start == start else b for b in batches]
+
+
+def _suspects(
+    pool: Pool, ahead: list[Span], update: Update, name: str, is_on_first: bool
+) -> tuple[list[Span], list[Span]]:
+    """The batches that a silent worker may be on, and the rest. A hang or a farewell names one."""
+    if is_on_first:
+        first, rest = spans.divided(ahead, (1, spans.total(ahead)))
+        return first, rest
+    if (seed := update.farewells.get(name)) is None:
+        return ahead, []
+    batches = [batch for span in ahead for batch in span.batches()] if seed >= 0 else []
+    if not any(pool.order.seed(batch) == seed for batch in batches):
+        return [], ahead
+    named = [batch for batch in batches if pool.order.seed(batch) == seed]
+    return named, [batch for batch in batches if batch not in named]
+
+
+def _count_deaths(
+    settlement: Settlement,
+    accounts: Mapping[str, Account],
+    absent: Collection[str],
+    hung: Collection[str],
+) -> None:
+    """A batch that is lent again may still be blamed for the death of its earlier holder."""
+    places = [
+        (account.spans, at)
+        for account in (accounts.values() if settlement.awaits_workers else ())
+        for at, span in enumerate(account.spans)
+        if span.record.missing
+    ]
+    judged = settlement.finish(absent, hung, [held[at] for held, at in places])
+    for (held, at), span in zip(places, judged, strict=True):
+        held[at] = span
+
+
+def _end_dangerous_leases(
+    pool: Pool, accounts: dict[str, Account], banned: frozenset[int], alone: bool
+) -> None:
+    """Ends each lease with a batch ahead that would not be dealt now. That costs only time."""
+    out = (*pool.quarantine, *_with_records(accounts))
+    feared = [s for s in out if s.record.raised or (alone and s.record.spared)]
+    samples = banned.union(*map(pool.order.samples, feared))
+    for name, account in list(accounts.items()) if samples else ():
+        ahead = account.ahead()
+        if any(pool.order.find(span, samples) for span in ahead if alone or not span.record.raised):
+            pool.put([*accounts.pop(name).uncarried(), *ahead])
+
+
+def _witnesses(pool: Pool, update: Update) -> set[str]:
+    """Who may get a batch that has lost a worker. A newcomer may be one that dies on any."""
+    health, heard = pool.health, {*update.contributors, *update.nonfinite}
+    present = heard - {*update.departed, *health.absent}
+    return present & health.proven or present.difference(health.unfit) or heard
+
+
+class Borrower:
+    """While it holds a lease, `Sampler.batch` gives that lease's batches. It needs no sampler."""
+
+    def __init__(self, sampler: Sampler | None) -> None:
+        self._sampler = sampler
+        self.close()
+
+    def close(self) -> None:
+        self._lease, self.reached = Lease(), 0
+        self._notes: dict[int, bytes] = {}
+        if self._sampler:
+            self._sampler.lease, self._sampler.in_hand = None, 0
+
+    def holds(self, lease: Lease) -> bool:
+        return lease.number == self._lease.number
+
+    @property
+    def in_hand(self) -> Span | None:
+        return self._lease.batch(self.reached)
+
+    @property
+    def has_begun(self) -> bool:
+        """Whether it has been through any batch of its lease."""
+        return self.reached > 0
+
+    def take(self, lease: Lease, anew: bool = False) -> None:
+        if anew or not self.holds(lease):
+            self.reached, self._notes = lease.first, {}
+        self._lease = lease
+        self._notes = {at: note for at, note in self._notes.items() if at >= lease.first}
+        if self._sampler:
+            self._sampler.lease, self._sampler.in_hand = lease, self.reached
+
+    def put_back(self, faulty: bool, samples: Sequence[int] = ()) -> None:
+        if self.in_hand:
+            self._notes[self.reached] = Sampler.put_back(
+                self.reached, faulty=faulty, samples=samples
+            )
+
+    def step(self) -> bool:
+        """Moves past the batch in hand. False if there was none."""
+        had_one = self.in_hand is not None
+        self.reached += had_one
+        if self._sampler:
+            self._sampler.in_hand = self.reached
+        return had_one
+
+    @property
+    def full(self) -> bool:
+        """A report has no room for another batch that is put back."""
+        return sum(map(len, self._notes.values())) > _FULL_BYTES
+
+    @property
+    def progress(self) -> tuple[int, int, list[int]]:
+        """For `Lender.adopt`."""
+        return self._lease.number, self.reached, list(self._notes)
+
+    def report(self) -> Report:
+        notes = b""
+        for at, note in self._notes.items():
+            if len(notes) > _FULL_BYTES:
+                return Report(self._lease.number, at, notes)
+            notes += note
+        return Report(self._lease.number, self.reached, notes)

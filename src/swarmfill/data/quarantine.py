@@ -1,0 +1,233 @@
+"""When a batch that was not used is tried again, and when the fault is the batch's own.
+
+Overflows, broken workers and preemptions all return sound batches. So a failure counts less on a
+worker on which nothing succeeds, and a batch gets more attempts while other workers are dying too.
+"""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import Any
+
+import xxhash
+from msgspec.structs import replace
+
+from swarmfill.data.batch_notes import Note
+from swarmfill.data.spans import Record, Span
+from swarmfill.group.events import IN_ORDER
+from swarmfill.updates.results import Update
+
+MAX_FAULTS = 3
+"""Failures that no overflow and no broken worker explains."""
+MAX_FAILURES = 20
+"""Failures of any kind. A loss scale needs 16 to come down from 65,536 to 1."""
+_LENIENCE = 8
+"""Of the failures on a worker that nothing succeeds on, one in this many counts. That outlasts any
+first loss scale, and still gets past a long stretch of bad data."""
+
+_FEW_BATCHES, SURE_STRIKES = 4, 2
+"""A death is two strikes if its worker can have been on only a few batches, and otherwise one."""
+MAX_STRIKES, _MAX_LOST = 5, 16
+"""The first convicts a batch in a calm group, and so many deaths do in any."""
+_WAVE = 2
+"""After so many other deaths the last worker is not spared a batch. It has a rescue file."""
+_MEMORY_STEPS = 256
+"""The group's count of deaths is halved this often."""
+_FIRST_WAIT_STEPS, WAIT_STEPS = 8, 32
+"""After a batch's worker dies. A wave of preemptions shows itself meanwhile."""
+_PATIENCE_STEPS = 1024
+"""A member that is still absent after this many steps is slow and not dead, unless it hangs."""
+_OVERRUNS, _LONGEST_STEP_S = 2, 600.0
+"""One overrun is most often a pause of the worker's. A trainer is dropped after the longest."""
+_MAX_UNFIT = 16
+
+
+def is_dangerous(record: Record) -> bool:
+    """Whether other epochs' batches with its samples should wait for its verdict."""
+    return record.spared or record.strikes > record.lost or len(record.missing) > 1
+
+
+def is_deadly_half(record: Record) -> bool:
+    return record.half and record.lost > 1
+
+
+def patience_s(batch: Span | None) -> float:
+    """How long a trainer may take over it before it counts as hung, if it is known to be slow."""
+    overruns = batch.record.overruns if batch else 0
+    return min(4.0 ** min(overruns, 5), _LONGEST_STEP_S) if overruns >= _OVERRUNS else 0.0
+
+
+def held_size(batch: Span | None) -> float:
+    """The size of the offer that was held back. After a failure it is dealt like any other."""
+    if not batch or not batch.record.held or batch.record.lost or batch.record.workers:
+        return 0.0
+    return batch.record.held[1]
+
+
+def survived(span: Span) -> Span:
+    """A worker has been through these batches and lives, so they did not kill the others."""
+    return span.noting(
+        missing=(), lost=0, strikes=0, counted=0, spared=False, raised=False, since=0
+    )
+
+
+def scattered(batch: Span, step: int) -> Span:
+    """Batches that failed together come back apart, or each would share the culprit's fate."""
+    draw = xxhash.xxh64_intdigest(str(batch.start).encode(), step)
+    return batch.noting(due=step + 1 + draw % min(max(batch.record.doubts, 1), MAX_FAILURES))
+
+
+def of_half(record: Record) -> Record:
+    """A half shares the deaths of its batch, and must fail `MAX_FAULTS` times itself."""
+    doubts = min(record.doubts, MAX_FAILURES - MAX_FAULTS)
+    kept = "without", "owed", "missing", "lost", "strikes", "counted", "spared", "raised", "since"
+    return Record(half=True, doubts=doubts, **{name: getattr(record, name) for name in kept})
+
+
+class Health:
+    """How the workers have lately fared, whatever their batches. It works on a copy of `saved`."""
+
+    def __init__(self, saved: Mapping[str, Any]) -> None:
+        self.deaths: int = saved.get("deaths", 0)
+        """How many workers have lately died, but for those that a suspect may have killed."""
+        self.absent: list[str] = list(saved.get("absent", ()))
+        self.failing: dict[str, int | None] = dict(saved.get("failing", {}))
+        """For each worker whose last share failed whole, its start. None once another has too."""
+        self.trained: bool = saved.get("trained", False)
+        """Some batch has been used."""
+        self.proven = set[str](saved.get("proven", ()))
+        """The members that have had a batch used since they came."""
+        self.unfit: list[str] = list(saved.get("unfit", ()))
+        """The latest workers that died before they had, and still have not."""
+
+    def saved(self) -> dict[str, Any]:
+        return {**vars(self), "proven": sorted(self.proven)}
+
+    def note_success(self, name: str) -> None:
+        self.trained = True
+        self.failing.pop(name, None)
+        if name not in self.proven:
+            self.proven.add(name)
+            self.unfit = [each for each in self.unfit if each != name]
+
+    def note_no_success(self, name: str, start: int) -> None:
+        """One that fails on any data is no witness against some."""
+        self.failing[name] = start if self.failing.get(name, start) == start else None
+
+    def looks_broken(self, name: str) -> bool:
+        return self.failing.get(name, 0) is None
+
+    def all_look_broken(self) -> bool:
+        return bool(self.proven) and all(map(self.looks_broken, self.proven))
+
+    def count_failure(self, batch: Span, name: str, note: Note, size: int) -> tuple[Span, bool]:
+        """The batch with this failure, and whether it has now failed enough, on enough workers."""
+        record = batch.record
+        faults, doubts, excused = record.faults, record.doubts, record.excused
+        healthy = self.trained and not self.looks_broken(name)
+        if note.samples or (note.faulty and healthy):
+            doubts += len(faults) == MAX_FAULTS  # The oldest still counts.
+            faults = (*faults, name)[-MAX_FAULTS:]
+        else:
+            excused = 0 if healthy else (excused + 1) % _LENIENCE
+            doubts += not excused
+        workers, witnesses = tuple(dict.fromkeys((*record.workers, name)))[:2], min(size, 2)
+        batch = batch.noting(faults=faults, doubts=doubts, excused=excused, workers=workers)
+        if len(faults) == MAX_FAULTS and len(set(faults)) >= witnesses:
+            return batch, True
+        return batch, doubts + len(faults) >= MAX_FAILURES and len(workers) >= witnesses
+
+    def waits(self, record: Record, step: int, alone: bool, pressing: bool, pace: int) -> bool:
+        """Whether a batch is held back. It is `pressing` once its epoch has no fresh batch left.
+
+        Where a step is a round of `pace` batches, the first two waits count those.
+        """
+        lost, waited = record.lost, step - record.since
+        if step < record.due or len(record.missing) > (0 if lost else 1):
+            return True
+        if alone and record.spared:
+            return True
+        if lost > 1:  # A wave that has shown itself need not be waited for.
+            wait_steps = WAIT_STEPS if record.spared else _FIRST_WAIT_STEPS
+            return waited * (pace if lost == 2 else 1) < wait_steps
+        return lost == 1 and not pressing and (alone or waited * pace < _FIRST_WAIT_STEPS)
+
+    def is_excused(self, record: Record) -> bool:
+        """Whether so many others have died too that the batch's own deaths mean little."""
+        return not (record.raised or record.owed) and self.deaths - record.counted >= _WAVE
+
+    def strikes_left(self, record: Record) -> int:
+        """Until the batch is convicted. Other workers' deaths earn it more attempts.
+
+        Each of those does if its own deaths were among many batches, since a preemption easily
+        hits a long lease. Otherwise each doubling of them does.
+        """
+        others = max(self.deaths - record.counted, 0)
+        attempts = others.bit_length() if record.strikes == SURE_STRIKES * record.lost else others
+        by_count = (_MAX_LOST - record.lost) * SURE_STRIKES
+        return min(MAX_STRIKES + SURE_STRIKES * attempts - record.strikes, by_count)
+
+    def count_deaths(
+        self,
+        spans: Sequence[Span],
+        update: Update,
+        absent: Collection[str],
+        hung: Collection[str],
+        step: int,
+        seed_of: Callable[[Span], int],
+    ) -> list[Span]:
+        """Ends a step. Gives the `spans`, which all miss a worker, with what its fate has shown."""
+        departed, said = set(update.departed), update.farewells
+        died = [name for name in dict.fromkeys(update.departed) if said.get(name) != IN_ORDER]
+        victims, held = [], Counter[str]()
+        for span in spans:
+            gone = (name for name in span.record.missing if name in departed)
+            victims.append(names := [n for n in gone if n not in said or said[n] == seed_of(span)])
+            for name in names:
+                held[name] += span.count
+        strikes = {name: SURE_STRIKES if n <= _FEW_BATCHES else 1 for name, n in held.items()}
+        # A death on a known suspect is not counted, or two fatal samples would excuse each other.
+        unrelated = set(died).difference(
+            name
+            for span, names in zip(spans, victims, strict=True)
+            for name in names
+            if span.record.lost * strikes[name] >= SURE_STRIKES
+        )
+        self.deaths //= 1 if (step + 1) % _MEMORY_STEPS else 2
+        self.deaths += len(unrelated)
+        self.absent = [name for name in absent if name not in departed]
+        still_absent, judged = set(self.absent), []
+        for span, names in zip(spans, victims, strict=True):
+            record = span.record
+            for name in names:
+                raised = name in said and name not in self.unfit
+                record = self._with_death(record, step, strikes[name], name in unrelated, raised)
+            patient = step - record.since < _PATIENCE_STEPS
+            missing = [n for n in record.missing if n in still_absent and (patient or n in hung)]
+            since = record.since if missing or record.lost else 0
+            judged.append(span.with_record(replace(record, missing=tuple(missing), since=since)))
+        self._forget(departed, died)
+        return judged
+
+    def _with_death(
+        self, old: Record, step: int, strikes: int, counted: bool, raised: bool
+    ) -> Record:
+        is_only_cause = old.lost > 0 and self.deaths <= old.counted + counted
+        return replace(
+            old,
+            lost=old.lost + 1,
+            strikes=old.strikes + strikes,
+            counted=old.counted + counted,
+            spared=old.spared or raised or is_only_cause,
+            raised=old.raised or raised,
+            since=step,
+            overruns=0,
+        )
+
+    def _forget(self, departed: set[str], died: Sequence[str]) -> None:
+        if departed:
+            self.failing = {n: at for n, at in self.failing.items() if n not in departed}
+            unfit = (*self.unfit, *(name for name in died if name not in self.proven))
+            self.unfit = list(dict.fromkeys(unfit))[-_MAX_UNFIT:]
+            self.proven -= departed

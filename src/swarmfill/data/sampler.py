@@ -1,0 +1,276 @@
+"""Hands out samples so that each is trained on once an epoch, whoever comes and goes."""
+
+from __future__ import annotations
+
+import copy
+import itertools
+import logging
+import operator
+import threading
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+from swarmfill.data import batch_notes, resuming, spans
+from swarmfill.data.batch_notes import Note
+from swarmfill.data.leases import Lease
+from swarmfill.data.pool import Pool
+from swarmfill.data.settling import Settlement
+from swarmfill.data.shuffle import Order
+from swarmfill.data.spans import Span
+from swarmfill.errors import ConfigError
+from swarmfill.state import restoring
+from swarmfill.updates.results import Update
+
+log = logging.getLogger(__name__)
+
+_MOST_STEPS_WAITING = 4
+"""If so many steps' batches have failed everywhere, no further fresh ones are tried."""
+
+
+class Batch(list[int]):
+    """A batch's indices."""
+
+    epoch = 0
+    """The one that it belongs to, from 0."""
+    seed = 0
+    """32 bits for its random augmentation, which are the same whoever gets it."""
+
+    def like(self, indices: Sequence[int]) -> Batch:
+        """Other indices, with this epoch and seed."""
+        batch = Batch(indices)
+        batch.epoch, batch.seed = self.epoch, self.seed
+        return batch
+
+
+class Sampler:
+    """Put `state` in the replicated state, and call `advance` in `apply`.
+
+    A share is the `inner_steps` batches that one worker trains on for one step of the group. A
+    batch that was not used is handed out again.
+    """
+
+    def __init__(
+        self,
+        length: int,
+        batch_size: int = 1,
+        *,
+        epochs: int | None = 1,
+        shuffle: bool = True,
+        seed: int = 0,
+        inner_steps: int = 1,
+    ) -> None:
+        self.length = _whole("length", length)
+        self._settings: dict[str, Any] = {
+            "length": self.length,
+            "batch_size": _whole("batch_size", batch_size),
+            "epochs": None if epochs is None else _whole("epochs", epochs),
+            "shuffle": bool(shuffle),
+            "seed": _whole("seed", seed, least=0),
+            "inner_steps": _whole("inner_steps", inner_steps),
+        }
+        self._named = self._settings
+        self.state = resuming.first_state(self._settings)
+        """Plain values only. A join loads it in place, settings included."""
+        self.order = Order(self.state)
+        self.lease: Lease | None = None
+        """This worker's, under DiLoCo. Its batches then come from there, whatever its rank."""
+        self.reads = 0
+        """How often the program has asked for its batch. It is not replicated."""
+        self.in_hand = 0
+        """The place in that lease of the batch that the coming `commit` is for."""
+        self.shown: tuple[int, Sampler] | None = None
+        """A thread, and the copy whose progress it is told, while another thread advances this."""
+        restoring.register(self)
+
+    def batch(self, rank: int, size: int, inner_step: int | None = None) -> Batch:
+        """The indices to train on in the coming step. Empty if there is none for this worker."""
+        self._require_length(self.state)
+        self._name_replaced()
+        inner_step = self._asked_for(inner_step)
+        if self.lease:
+            return self._indices(self.lease.batch(inner_step))
+        if not 0 <= rank < size:
+            raise ValueError(f"There is no rank {rank} among {size} workers.")
+        if not 0 <= inner_step < self.state["inner_steps"]:
+            raise ValueError(f"A step has {self.state['inner_steps']} batches, not {inner_step}.")
+        dealt = Lease(spans=tuple(spans.numbered(self._deal(self.open_pool(), size), 0)))
+        first = self._turn(rank, size) * self.state["inner_steps"]
+        return self._indices(dealt.batch(first + inner_step))
+
+    @staticmethod
+    def put_back(
+        inner_step: int = 0, *, faulty: bool = False, samples: Sequence[int] = ()
+    ) -> bytes:
+        """A `note` for `commit`, which says that its gradient leaves this batch out.
+
+        `faulty` blames the batch, and `samples` only those of its indices. Notes can be joined.
+        """
+        return batch_notes.encode_note(inner_step, faulty or len(samples) > 0, samples)
+
+    def advance(self, update: Update, *, applied: bool = True) -> int:
+        """Call it once for each update, in `apply`, with `applied=False` if that skipped it.
+
+        Gives the number of overflows that it now knows to have been a bad batch's doing.
+        """
+        self._require_length(self.state)
+        pool, size, count = self.open_pool(), update.size, self.state["inner_steps"]
+        dealt = list(spans.divided(self._deal(pool, size), [count] * size))
+        shares = {rank: dealt[self._turn(rank, size)] for rank in range(size)}
+        settlement, used = self.settlement(pool, update), set(update.ranks)
+        for rank, name, failure in sorted(_outcomes(update, applied)):
+            share = list(spans.numbered(shares.pop(rank, ()), 0))
+            notes = batch_notes.decode_notes(update.notes.get(rank, b""))
+            settlement.tried(name, share, notes, failure, spans.total(share) > 1 or rank in used)
+        for name, rank in update.absent.items():
+            settlement.unheard(name, shares.pop(rank, ()))
+        for share in shares.values():  # Their gradients were left out for their workers' faults.
+            pool.put(share)
+        settlement.finish(update.absent)
+        pool.commit()
+        return settlement.overflows
+
+    def forecast(self, rank: int, size: int, inner_step: int | None = None) -> Iterator[Batch]:
+        """For prefetching: this batch and the next ones, if nobody comes, goes or misses a step."""
+        inner_step = self._asked_for(inner_step)
+        if self.lease:
+            serials = itertools.count(inner_step)
+            return itertools.takewhile(bool, (self.batch(rank, size, at) for at in serials))
+        return copy.deepcopy(self)._play(rank, size, inner_step)
+
+    @property
+    def done(self) -> bool:
+        """Every epoch is complete, but for the samples that are `owed` to a lone worker."""
+        state = self._shown().state
+        return self.epoch == state["epochs"] and not state["retrying"]
+
+    @property
+    def epoch(self) -> int:
+        """How many epochs are complete."""
+        shown = self._shown()
+        epoch, epochs = shown.first_open() // self.length, shown.state["epochs"]
+        return epoch if epochs is None else min(epoch, int(epochs))
+
+    @property
+    def owed(self) -> int:
+        """How many samples were kept from the last worker, and wait until it has company."""
+        return int(self._shown().state["owed"])
+
+    @property
+    def skipped(self) -> int:
+        """How many samples were given up, counted once for each epoch that went without them."""
+        return int(self._shown().state["skipped"])
+
+    def state_dict(self) -> dict[str, Any]:
+        return resuming.copied(self.state)
+
+    def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
+        self._require_length(state_dict)
+        self.shown = None
+        self.state.update(resuming.migrated(state_dict, self._settings["seed"]))
+
+    def resumed(self, saved: Mapping[str, Any]) -> dict[str, Any]:
+        """For a restore: the state that goes on from `saved` under this sampler's settings."""
+        return resuming.resumed(saved, self._settings)
+
+    def _asked_for(self, inner_step: int | None) -> int:
+        self.reads += 1
+        return self.in_hand if inner_step is None else inner_step
+
+    def _shown(self) -> Sampler:
+        shown = self.shown
+        return shown[1] if shown and shown[0] == threading.get_ident() else self
+
+    # Dealing. A `Lender` uses the first two.
+
+    def open_pool(self) -> Pool:
+        return Pool(self.state, self.order)
+
+    def settlement(self, pool: Pool, update: Update) -> Settlement:
+        return Settlement(pool, update, bool(self.length % self.state["batch_size"]))
+
+    def first_open(self) -> int:
+        """The first position that has yet to be used, and is not merely owed."""
+        state = self.state.copy()  # Another thread may be advancing it.
+        return int(state["next"] if state["open"] is None else min(state["open"], state["next"]))
+
+    def faces_suspect(self) -> bool:
+        """Whether the only worker's coming batch has cost another worker."""
+        if self.lease:
+            coming = list(filter(None, [self.lease.batch(self.in_hand)]))
+        else:
+            coming = self._deal(self.open_pool(), 1) if self.state["quarantine"] else []
+        return any(span.record.lost for span in coming)
+
+    def returned(self) -> list[Span]:
+        """The batches that were handed out and are back, but for those that are owed."""
+        found = map(spans.from_text, (*self.state["returned"], *self.state["quarantine"]))
+        return [span for span in found if not span.record.owed]
+
+    def _deal(self, pool: Pool, size: int) -> list[Span]:
+        """Takes out one step's batches: those that are ready again, and then fresh ones."""
+        pool.set_size(size)
+        # A voter that leaves is absent for some steps before the record that says why. The only
+        # worker that is present must not get a batch that may just have ended the other.
+        ready = pool.take_ready(wary=size - len(pool.health.absent) == 1)
+        wanted = size * self.state["inner_steps"]
+        retries, waiting = wanted, spans.total(ready)
+        if (
+            waiting <= _MOST_STEPS_WAITING * wanted
+            and pool.has_fresh
+            and pool.health.all_look_broken()
+        ):
+            # They may only have had bad batches. Fresh ones show whether that is so.
+            retries = (wanted + pool.step % 2) // 2 if size == 1 else wanted // 2
+        dealt, left = spans.divided(ready, (retries, waiting))
+        pool.put(left)
+        return dealt + pool.take(wanted - spans.total(dealt))
+
+    def _turn(self, rank: int, size: int) -> int:
+        """Which share is this rank's. The deal turns, or a slow rank would get its own for ever."""
+        return int((rank + self.state["steps"]) % size)
+
+    def _play(self, rank: int, size: int, inner_step: int) -> Iterator[Batch]:
+        while indices := self.batch(rank, size, inner_step):
+            yield indices
+            inner_step = (inner_step + 1) % self.state["inner_steps"]
+            if not inner_step:
+                self._deal(pool := self.open_pool(), size)
+                pool.step += 1
+                pool.commit()
+
+    def _indices(self, batch: Span | None) -> Batch:
+        if not batch:
+            return Batch()
+        indices = Batch(self.order.samples(batch))
+        indices.epoch, indices.seed = batch.start // self.length, self.order.seed(batch)
+        return indices
+
+    def _name_replaced(self) -> None:
+        """A join has loaded the run's settings over this worker's."""
+        if (theirs := self.state["made_with"]) != self._named:
+            self._named = dict(theirs)
+            for name, own in self._settings.items():
+                if theirs[name] != own:
+                    text = "This worker's sampler has %s = %s, and takes on the run's %s."
+                    log.warning(text, name, own, theirs[name])
+
+    def _require_length(self, state: Mapping[str, Any]) -> None:
+        if state["length"] != self.length:
+            raise ConfigError(
+                f"This worker's data set has {self.length:,} samples, and the run's has "
+                f"{state['length']:,}. No sample was taken. Give every worker the same data set."
+            )
+
+
+def _outcomes(update: Update, applied: bool) -> Iterator[tuple[int, str, Note | None]]:
+    """Each rank that gave a gradient, its name, and why that was not used, if it was not."""
+    for rank, name in zip(update.ranks, update.contributors, strict=False):
+        yield rank, name, None if applied else Note(faulty=False)
+    for rank, name in zip(update.nonfinite_ranks, update.nonfinite, strict=True):
+        yield rank, name, Note(faulty=name not in update.declared)
+
+
+def _whole(name: str, value: int, least: int = 1) -> int:
+    if not (hasattr(value, "__index__") and least <= value < 1 << 63):
+        raise ConfigError(f"{name} must be a whole number from {least} to 2**63 - 1, not {value!r}")
+    return operator.index(value)

@@ -1,0 +1,155 @@
+"""Takes back the batches that one step did not use, and gives up those that are bad."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from swarmfill.data import quarantine
+from swarmfill.data.batch_notes import Note
+from swarmfill.data.pool import Pool
+from swarmfill.data.spans import Record, Span
+from swarmfill.updates.results import Update
+
+log = logging.getLogger(__name__)
+
+_LEAST_HALF = 2
+"""BatchNorm refuses a batch of one."""
+
+
+class Settlement:
+    """Tell it what became of each worker's batches, and then `finish`."""
+
+    def __init__(self, pool: Pool, update: Update, has_short_batches: bool) -> None:
+        self._pool, self._update, self._has_short_batches = pool, update, has_short_batches
+        self._were_absent = set(pool.health.absent)
+        self.overflows = 0
+        """How many it has traced to a bad batch."""
+
+    @property
+    def awaits_workers(self) -> bool:
+        """Whether a batch that has been lent again can be missing its earlier worker."""
+        return bool(self._were_absent)
+
+    def tried(
+        self,
+        name: str,
+        share: Sequence[Span],
+        notes: Mapping[int, Note],
+        failure: Note | None = None,
+        together: bool = True,
+        proves: bool = True,
+    ) -> list[Span]:
+        """A worker has been through its share, and lives. Gives the batches that it trained on.
+
+        `notes` go by serial, and `failure` stands for each batch that has none. That spoiled other
+        batches too, if they failed `together`. Unless it `proves`, success says nothing of health.
+        """
+        pool, used, failed = self._pool, [], []
+        for whole in share:
+            span = quarantine.survived(whole) if whole.noted else whole
+            own = (at - span.serial for at in notes if 0 <= at - span.serial < span.count)
+            for _, piece in span.isolated(range(span.count) if failure else own):
+                note = notes.get(piece.serial, failure)
+                if note and pool.order.samples(piece):
+                    failed.append((piece, note))
+                else:
+                    used.append(piece)
+        if used and proves:
+            pool.health.note_success(name)
+        elif failed and not used:
+            pool.health.note_no_success(name, failed[0][0].start)
+        for piece, note in failed:
+            batch, convicted = pool.health.count_failure(piece, name, note, self._update.size)
+            if convicted:
+                pool.put(rest := self._give_up(batch, note))
+                self.overflows = max(self.overflows, 0 if rest else batch.record.doubts)
+            elif note is failure and together:
+                pool.put([quarantine.scattered(batch, pool.step)])
+            else:
+                pool.put([batch])
+        return used
+
+    def unheard(self, name: str, share: Iterable[Span]) -> None:
+        """The worker may have died on one of these batches, which its departure will show.
+
+        A dead worker keeps its rank for a while, and never saw the batches of those steps.
+        """
+        if name not in self._were_absent:
+            step = self._pool.step
+            share = (s.noting(missing=(*s.record.missing, name), since=step) for s in share)
+        self._pool.put(share)
+
+    def finish(
+        self, absent: Collection[str], hung: Collection[str] = (), lent: Sequence[Span] = ()
+    ) -> list[Span]:
+        """Counts the deaths, also against the `lent` spans that miss a worker, which it returns."""
+        pool, update = self._pool, self._update
+        missing = [span for span in pool.quarantine if span.record.missing]
+        others = [span for span in pool.quarantine if not span.record.missing]
+        terms = update, absent, hung, pool.step, pool.order.seed
+        judged = pool.health.count_deaths([*lent, *missing], *terms)
+        pool.set_size(size := update.size - len(update.departed))
+        pool.quarantine = []
+        for span in others:
+            pool.quarantine += self._sentenced(span, size == 1)
+        for span in judged[len(lent) :]:
+            pool.put(self._sentenced(span, size == 1))
+        pool.step += 1
+        return judged[: len(lent)]
+
+    def _sentenced(self, span: Span, alone: bool) -> list[Span]:
+        """What is left of it, after the deaths that it has been through."""
+        pool, record = self._pool, span.record
+        if not record.lost:
+            return [span]
+        is_hit = record.since == pool.step
+        if is_hit and pool.health.strikes_left(record) <= 0:
+            # For the later epochs too, or it would cost as many workers in each.
+            samples = pool.order.samples(span)
+            pool.skip(samples, f"for the rest of the run, since {record.lost} workers died on them")
+            pool.banned = pool.banned.union(samples)
+            return []
+        # A batch that is too large for the memory may fit in halves.
+        is_cut = is_hit and pool.health.strikes_left(record) == 1 and not record.half
+        if is_cut and (halves := [half for each in span.batches() for half in self._halves(each)]):
+            return [half.noting(spared=True) for half in halves]
+        if record.spared and pool.health.is_excused(record):
+            return [span.noting(spared=False)]
+        has_waited = pool.step - record.since >= quarantine.WAIT_STEPS and pool.is_pressing(span)
+        if alone and has_waited and record.spared and not record.owed:
+            log.warning(
+                "These samples may have ended other workers, so the last one does not get them. "
+                "They are owed until it has company, also after a restore: %s",
+                pool.order.samples(span),
+            )
+            return [span.noting(owed=True)]
+        return [span]
+
+    def _give_up(self, batch: Span, note: Note) -> list[Span]:
+        """Gives up as little of it as it can, and gives what is to be tried again."""
+        pool, record = self._pool, batch.record
+        samples, where = pool.order.samples(batch), " and ".join(record.workers)
+        named = [index for index in samples if index in note.samples]
+        if 0 < len(named) < len(samples):
+            pool.skip(named, f"which failed on {where}")
+            without = (*record.without, *named)
+            return [batch.with_record(Record(without, record.only, owed=record.owed))]
+        # A program whose batches are all full may rely on that, and would crash on a half.
+        if not named and self._has_short_batches and (halves := self._halves(batch)):
+            return halves
+        pool.skip(samples, f"whose batch failed on {where}")
+        return []
+
+    def _halves(self, batch: Span) -> list[Span]:
+        middle, record = batch.size // 2, quarantine.of_half(batch.record)
+        if middle < _LEAST_HALF:
+            return []
+        only, halves = batch.record.only, []
+        for first, stop in (0, middle), (middle, batch.size):
+            start = batch.start + (0 if only else first)
+            own = replace(record, only=only[first:stop])
+            halves.append(replace(batch, start=start, size=stop - first, noted=own))
+        return [half for half in halves if self._pool.order.samples(half)]

@@ -1,0 +1,191 @@
+"""A member's side of a sum in stripes: which plan it follows, and who holds the total.
+
+Only the description of a large gradient climbs the trees. The leader's plan spreads with the beats,
+usually before any gradient is ready, and the driver moves the values. Everybody keeps its gradient
+until the step is decided, so a plan that fails, or that the ruling does not bear out, is replaced.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group import bits
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.context import Context, Summed
+from swarmfill.group.events import Contribute, Reduction
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.log.records import Member
+from swarmfill.group.messages import MAX_CLOGGED, MAX_DIGESTS, StripePlan, Tally
+
+_STILL_S, _TAIL_S = 0.5, 1.0
+"""After a proposal, how long stripes may stand still, and how long they may take in all."""
+
+
+class Exchange(NamedTuple):
+    """What the driver is to carry out, for as long as the node names it."""
+
+    run: bytes
+    plan: StripePlan
+    reduction: Reduction
+    duties: tuple[stripes.Duty, ...]
+    contribution: Contribute | None
+    members: dict[str, Member]
+    peers: dict[str, Member]
+    """Those that it sends to or hears from."""
+    me: Member
+    owners: frozenset[str]
+
+
+class Headway(NamedTuple):
+    """What the driver says of an exchange."""
+
+    moved_bytes: int = 0
+    """It grows while anything is received, added or hashed."""
+    clogged: tuple[str, ...] = ()
+    """Members for which far more waits than their streams carry."""
+    summed: Summed | None = None
+    rate: int = 0
+    """The most bytes a second that it has sent."""
+    peak: float = 0.0
+    """The largest magnitude in the total, which only the leader measures."""
+
+
+class Attempts:
+    """Those of one round."""
+
+    def __init__(self, context: Context) -> None:
+        self._context, self._round = context, context.view.round
+        self.plan: StripePlan | None = None
+        self.exchange: Exchange | None = None
+        self.headway = Headway()
+        self.holders = 0
+        """The ranks that hold the total of this plan."""
+        self._receivers = self._below = 0
+        self._awaits_gradient = False
+        self._moved_at, self._offered_at = 0.0, math.inf
+
+    @property
+    def settled(self) -> bool:
+        """Everybody at or below this member holds the total, which its parent is told at once."""
+        return self.headway.summed is not None and not self._below & ~self.holders
+
+    def offered(self) -> None:
+        """The round's update has been proposed, and this worker does not hold it."""
+        self._offered_at = min(self._offered_at, self._context.clock.now)
+
+    @property
+    def finishing(self) -> bool:
+        """The proposal has overtaken the last stripes, which will be here sooner than a copy."""
+        clock = self._context.clock
+        if not self.exchange or self.headway.summed or self._offered_at > clock.now:
+            return False
+        until = min(self._moved_at + _STILL_S, self._offered_at + _TAIL_S)
+        return clock.now < until + clock.allowance_s
+
+    def check(self, plan: StripePlan) -> None:
+        """Raises `ProtocolError` unless a plan of this round can be followed."""
+        view = self._context.view
+        contributors = bits.unpack(plan.contributors, len(view.slots))
+        receivers = bits.unpack(plan.receivers, len(view.slots))
+        owners = sum(1 << rank for rank, share in enumerate(plan.shares) if share)
+        nested = contributors and not (owners & ~contributors or contributors & ~receivers)
+        everyone = {*stripes.names_in(view, plan.receivers), *plan.guests}
+        nested = nested and plan.leader in everyone
+        if not nested or not view.is_striped(plan.length) or plan.length % view.unit_bytes:
+            raise ProtocolError("a plan's members or length are impossible")
+
+    def poll(self, contribution: Contribute | None) -> None:
+        """`contribution` is the one that this worker has entered."""
+        for peer in self._context.peers.table.values():
+            plan = peer.stance.plan
+            if plan and self._is_newer(plan) and self._context.is_member(peer):
+                try:
+                    self.check(plan)
+                except ProtocolError:
+                    continue
+                self.follow(plan, contribution)
+        if self.plan and self._awaits_gradient and contribution:
+            self.follow(self.plan, contribution)
+        if self.plan:
+            for tally in self.tallies(self._context.peers.table.values()):
+                self.holders |= int.from_bytes(tally.holders, "little") & self._receivers
+
+    def follow(self, plan: StripePlan, contribution: Contribute | None) -> None:
+        context, view, me = self._context, self._context.view, self._context.me.name
+        self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
+        self._moved_at = context.clock.now
+        self._receivers = int.from_bytes(plan.receivers, "little")
+        mask = context.topology.mask(me) if context.ranked else 0
+        below = context.topology.subtree(me) if mask else ()
+        self._below = self._receivers & sum(map(context.topology.mask, below))
+        contributes = bool(mask & int.from_bytes(plan.contributors, "little"))
+        self._awaits_gradient = contributes and contribution is None
+        if not contributes:
+            contribution = None
+        elif contribution is None or len(contribution.payload) != plan.length:
+            return
+        # One that came back under its name, with no rank, must not stand in for its past self.
+        if mask & self._receivers or (me in plan.guests and not mask):
+            duties = stripes.duties(view, plan, me)
+            names = {name for duty in duties for name in (duty.parent, *duty.followers)}
+            peers = {name: member for name, member in view.members.items() if name in names}
+            self.exchange = Exchange(
+                view.run,
+                plan,
+                view.reduction,
+                duties,
+                contribution,
+                view.members,
+                peers,
+                context.me,
+                frozenset(stripes.owners(view, plan)),
+            )
+
+    def advanced(self, exchange: Exchange, headway: Headway) -> None:
+        if exchange is self.exchange:
+            if headway.moved_bytes != self.headway.moved_bytes:
+                self._moved_at = self._context.clock.now
+            context, self.headway = self._context, headway
+            if headway.summed:
+                context.summed = headway.summed
+                self.holders |= context.topology.mask(context.me.name) if context.ranked else 0
+
+    def tally(self) -> Tally | None:
+        """Only children are added in, so that no count comes round again."""
+        context, me = self._context, self._context.me.name
+        if self.plan is None:
+            return None
+        below = self.tallies(map(context.peer, context.children()))
+        moved_bytes = self.headway.moved_bytes + sum(each.moved_bytes for each in below)
+        clogged = [(me, name) for name in self.headway.clogged]
+        clogged += (edge for each in below for edge in each.clogged)
+        rates = {rank: rate for each in below for rank, rate in each.rates.items()}
+        if self.headway.summed and self.headway.rate and context.ranked:
+            rates[context.topology.rank[me]] = self.headway.rate
+        digests = [summed.digest] if (summed := self.headway.summed) else []
+        digests += (digest for each in below for digest in each.digests)
+        return Tally(
+            self._round,
+            self.plan.attempt,
+            bits.pack(self.holders),
+            moved_bytes % (1 << 62),
+            tuple(clogged[:MAX_CLOGGED]),
+            rates,
+            tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
+        )
+
+    def is_seconded(self) -> bool:
+        """Another member holds the same total as this one."""
+        summed, others = self.headway.summed, self.tallies(self._context.peers.table.values())
+        return bool(summed and any(summed.digest in each.digests for each in others))
+
+    def tallies(self, peers: Iterable[Peer]) -> list[Tally]:
+        present = self.plan and (self._round, self.plan.attempt)
+        found = filter(None, (peer.gossip.tally for peer in peers))
+        return [tally for tally in found if (tally.round, tally.attempt) == present]
+
+    def _is_newer(self, plan: StripePlan) -> bool:
+        return plan.round == self._round and (not self.plan or plan.attempt > self.plan.attempt)

@@ -1,0 +1,251 @@
+"""One round of contributions, from the trainers up the trees to the leader.
+
+A member seals one sum for a round, made of its children's sealed sums. So any two sums are nested
+or disjoint, however they were rerouted, and the leader can always combine what reaches it.
+"""
+
+from __future__ import annotations
+
+import math
+
+import msgspec
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group.allreduce.attempts import Attempts
+from swarmfill.group.allreduce.sums import Sum, peak_of
+from swarmfill.group.context import Context
+from swarmfill.group.events import Contribute, Reduction
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.log.records import Payload
+from swarmfill.group.members.stragglers import TrainerWatch
+from swarmfill.group.messages import Kind, Part, Receipt, Remark
+
+_MINORITY_WAIT_S = 30.0
+"""With fewer than half of the trainers finished, the rest get this long before their deadline."""
+_HEAVIEST = 2.0**24
+"""Of lifted weights. They are brought to about 1, so they can drift far before the next change."""
+_LEAST_EXACT = 2.0**-80
+"""Below this peak, a sum's small values come near the end of float32's range."""
+_ROUNDING, _TRIFLE = 2.0, 1e-30
+"""Rounding cannot take a sum above so many times its bound, with so much added."""
+
+
+class Collection:
+    """The disjoint sums that have reached the leader."""
+
+    def __init__(self, reduction: Reduction) -> None:
+        self._reduction = reduction
+        self._sums: list[Sum] = []
+        self._total: Sum | None = None
+        self.contributors = self.covered = 0
+        self.closed = 0
+        """Ranks below a member that has sealed. They can now arrive only directly."""
+        self.remarks: dict[int, Remark] = {}
+
+    def add(self, new: Sum, subtree: int) -> None:
+        self.closed |= subtree
+        self.covered |= new.skipped
+        rest = [held for held in self._sums if held.contributors & ~new.contributors]
+        if new.contributors and not any(held.overlaps(new) for held in rest):
+            self._sums, self._total = [*rest, new], None
+            self.contributors |= new.contributors
+            self.covered |= new.contributors
+
+    @property
+    def peak(self) -> float:
+        return max((each.peak for each in self.remarks.values()), default=0.0)
+
+    def total(self) -> Sum:
+        if self._total is None:
+            self._total = Sum(self._reduction)
+            for part in self._sums:
+                self._total.add(part, keep=True)
+            self._total.shed()
+        return self._total
+
+
+class Round:
+    def __init__(
+        self, context: Context, trainer: TrainerWatch, opening: bool, recalled: bool = False
+    ) -> None:
+        """A `recalled` round repeats the last one, because an audit was called."""
+        self._recalled = recalled
+        self._context, self._trainer, self._opening = context, trainer, opening
+        self.number = context.view.round
+        self.collection = Collection(context.view.reduction)
+        self.pace_s = 0.0
+        self.attempts = Attempts(context)
+        self.entered = False
+        """This worker's gradient is in the round."""
+        self.contribution: Contribute | None = None
+        """That gradient, if it is to be summed in stripes."""
+        self.superseded = False
+        """The trainer has since offered another, which came too late to replace it."""
+        self._began = context.clock.now
+        self._first_ready_s: float | None = None
+        self._subtotal = Sum(context.view.reduction)
+        self._remarks: dict[int, Remark] = {}
+        self._arrived: set[str] = set()
+        self._sealed: tuple[Part, Payload] | None = None
+        self._late: tuple[Part, Payload] | None = None
+        """Its gradient, if that came after it had sealed a skip."""
+        self._collected: set[bool] = set()
+
+    @property
+    def age_s(self) -> float:
+        return self._context.clock.now - self._began
+
+    def receive(self, name: str, part: Part, payload: Payload) -> None:
+        view, topology = self._context.view, self._context.topology
+        total = Sum.decode(view.reduction, len(view.slots), part, payload, view.least_striped_bytes)
+        if any(rank >= len(view.slots) for rank in part.remarks):
+            raise ProtocolError("a part has a remark of nobody's")
+        if part.direct:
+            self.collection.add(total, sum(map(topology.mask, topology.subtree(name))))
+            # A gradient that came after its own skip says more than that did.
+            known = self.collection.remarks
+            known |= {n: each for n, each in part.remarks.items() if not (each.root and n in known)}
+        elif not self._sealed and topology.parent(name) == self._context.me.name:
+            self._subtotal.add(total, keep=False)
+            self._remarks |= part.remarks
+            self._arrived.add(name)
+
+    def poll(self, leader: str, excused: bool) -> None:
+        """With `excused`, this worker's trainer is not waited for."""
+        context = self._context
+        if context.ranked and not self.entered:
+            self._enter()
+        self.attempts.poll(self.contribution)
+        if not context.ranked:
+            return
+        if not self._sealed:
+            if not self.entered and self.pace_s:
+                self._trainer.judge(self.pace_s, context.view.state_bytes, self._opening)
+            excused = excused or self._trainer.absent or self._trainer.repairing
+            if not (self.entered or excused) or any(map(self._awaits, context.children())):
+                return
+            if not self.entered:
+                self._subtotal.skipped |= context.topology.mask(context.me.name)
+                self._remarks |= self._last_word()
+            self._sealed = self._encode(self._subtotal, self._remarks)
+            self._subtotal = Sum(context.view.reduction)
+        parent = context.parent()
+        if parent:
+            self._send(context.peer(parent), self._sealed, Receipt.SKIP, direct=False)
+        if self._late:
+            self._send_direct(leader, self._late, Receipt.GRADIENT)
+        if not parent or leader == context.me.name or context.peer(leader).stance.want:
+            self._send_direct(leader, self._sealed, Receipt.SKIP)
+
+    def is_possible(self, kind: Kind) -> bool:
+        """For the leader, once it holds the total: whether the gradients could have given it.
+
+        No audit sees a sum, and a bit that flips high in a value's exponent would ruin every state.
+        """
+        view, collection = self._context.view, self.collection
+        if view.reduction == "gather":
+            return True
+        weight, _, payload = collection.total().total(kind)
+        striped = view.is_striped(kind.length)
+        peak = self.attempts.headway.peak if striped else peak_of(payload, view.reduction)
+        return peak < _ROUNDING * weight * (collection.peak or math.inf) + _TRIFLE
+
+    def better_lift(self, kind: Kind | None) -> int | None:
+        """For the leader: the view's next `lift`, if a mean would be inexact with the present."""
+        view = self._context.view
+        if not kind or view.reduction == "gather":
+            return None
+        weight = self.collection.total().total(kind).weight
+        if view.lift and weight >= _HEAVIEST:
+            return 0
+        underflows = weight < 1 / _HEAVIEST and 0 < weight * self.collection.peak < _LEAST_EXACT
+        return view.lift - math.frexp(weight)[1] if underflows else None
+
+    def receipt(self, name: str) -> Receipt:
+        rank = self._context.topology.rank.get(name)
+        if rank is not None and self.collection.covered >> rank & 1:
+            return Receipt.GRADIENT if self.collection.contributors >> rank & 1 else Receipt.SKIP
+        return Receipt.NOTHING
+
+    def merged(self, child: str) -> bool:
+        """As a parent, it has no more use for the child's part."""
+        return child in self._arrived or self._sealed is not None
+
+    def ready(self) -> int:
+        """Trainers at or below this worker that have finished."""
+        return self.entered + sum(map(self._ready_at, self._context.children()))
+
+    def set_pace(self, direct: list[str]) -> None:
+        """For the leader: starts the stragglers' deadlines once the group is waiting for them."""
+        context = self._context
+        if self.pace_s:
+            return
+        ready = sum(self._ready_at(name) for name in direct if name != context.me.name)
+        ready += 0 if context.parent() else self.ready()
+        ready = max(ready, self.collection.contributors.bit_count())
+        if ready:
+            elapsed_s = context.clock.now - self._began
+            self._first_ready_s = self._first_ready_s or elapsed_s
+            overdue = elapsed_s > _MINORITY_WAIT_S + 10 * self._first_ready_s
+            if 2 * ready >= len(context.view.ranked) or overdue:
+                self.pace_s = self._first_ready_s if overdue else elapsed_s
+
+    def _ready_at(self, name: str) -> int:
+        peer = self._context.peer(name)
+        return peer.gossip.ready if peer.stance.round == self.number else 0
+
+    def _enter(self) -> None:
+        context, contribution = self._context, self._trainer.contribution
+        if contribution is None or contribution.step != context.view.step:
+            return
+        if self._recalled and not contribution.root:
+            return  # The audit was called after it was given, so the trainer gives it again.
+        if lift := context.view.lift:  # A weight that reaches the limit has the round begun again.
+            weight = min(math.ldexp(contribution.weight, lift), _HEAVIEST)
+            contribution = msgspec.structs.replace(contribution, weight=weight)
+        self.entered, rank = True, context.topology.rank[context.me.name]
+        own = Sum.of(context.view.reduction, rank, contribution, context.view.least_striped_bytes)
+        if context.view.is_striped(len(contribution.payload)):
+            self.contribution = contribution
+        remarks = {rank: Remark(contribution.peak, contribution.lineage, contribution.parts)}
+        if self._sealed:
+            self._late = self._encode(own, remarks)
+        else:
+            self._subtotal.add(own, keep=True)
+            self._remarks |= remarks
+
+    def _last_word(self) -> dict[int, Remark]:
+        context, told = self._context, self._context.testimony
+        if not (told and told.root and told.step == context.view.step and context.view.audited):
+            return {}
+        rank = context.topology.rank[context.me.name]
+        return {rank: Remark(0.0, told.lineage, told.parts, told.root)}
+
+    def _encode(self, total: Sum, remarks: dict[int, Remark]) -> tuple[Part, Payload]:
+        if remarks and not self._context.view.audited:
+            remarks = dict([max(remarks.items(), key=lambda each: each[1].peak)])
+        part, payload = total.encode(self.number)
+        return msgspec.structs.replace(part, remarks=remarks), payload
+
+    def _awaits(self, child: str) -> bool:
+        context = self._context
+        return (
+            child not in self._arrived and context.relies_on(child) and not context.lagging(child)
+        )
+
+    def _send_direct(self, leader: str, sealed: tuple[Part, Payload], enough: Receipt) -> None:
+        context, late = self._context, sealed is self._late
+        if leader != context.me.name:
+            if context.trusts(leader):
+                self._send(context.peer(leader), sealed, enough, direct=True)
+        elif late not in self._collected:
+            self._collected.add(late)
+            self.receive(leader, msgspec.structs.replace(sealed[0], direct=True), sealed[1])
+
+    def _send(
+        self, peer: Peer, sealed: tuple[Part, Payload], enough: Receipt, direct: bool
+    ) -> None:
+        held = peer.gossip.receipt >= enough if direct else peer.gossip.merged
+        lacking = peer.stance.round == self.number and not held
+        if peer.due((Part, enough, direct), self.number, self._context.clock.now, lacking):
+            self._context.send(peer, msgspec.structs.replace(sealed[0], direct=direct), sealed[1])

@@ -1,0 +1,1 @@
+"""What the leader puts in each record: contributions, admissions, evictions and voters."""

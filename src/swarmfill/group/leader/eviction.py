@@ -1,0 +1,189 @@
+"""The leader's search for members that the trees have lost.
+
+A silent member is skipped once the leader has briefly tried it too. It is evicted only later, when
+other members have failed to reach it too.
+"""
+
+from __future__ import annotations
+
+from swarmfill.group import bits
+from swarmfill.group.allreduce.round import Collection
+from swarmfill.group.context import Context
+from swarmfill.group.log.records import Member
+
+_WITNESSES = 2
+_SECOND_TRY_S = 0.35
+"""For a member that somebody has found silent. It is short, so that the step ends before the next
+fault can prolong it. Those below that member get longer, since nothing is held against them."""
+_GRACE_S = 1.0
+"""Between the time that anybody gets to answer, and eviction."""
+_HEALING_S = 2.5
+"""Once a silent member is back, the links to the rest get this long to recover too."""
+_MOST_HEALING_S = 8.0
+_MEDIATE_S = 2.5
+_CALL_S = 600.0
+_CALL_TURN_S = 1.0
+_CALL_AGAIN_S = 20.0
+"""After a refusal, which may be a firewall's."""
+
+
+class Inquiry:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._opened: dict[str, float] = {}
+        """Members that have not answered, and since when."""
+        self.watched: dict[str, None] = {}
+        self.direct: dict[str, None] = {}
+        """Members that deal with the leader, not with a parent."""
+        self.given_up: list[str] = []
+        self.witnesses: list[str] = []
+        self._deposed = context.view.proposer if context.view.proposer != context.me.name else None
+        """Most voters have found it silent, so it needs no second try."""
+        self._spared: dict[str, float] = {}
+        self._deserters: set[str] = set()
+        """Silent ever since the last trainers fell silent. Those that vote may be evicted later."""
+        self._calling: dict[Member, tuple[float, float]] = {}
+        """From when and until when."""
+
+    @property
+    def suspects(self) -> tuple[str, ...]:
+        return tuple(self._opened)
+
+    def poll(self, collection: Collection, called: tuple[str, ...]) -> None:
+        context = self._context
+        view, topology, now = context.view, context.topology, context.clock.now
+        direct = dict.fromkeys(name for name in topology.heads if name in view.ranked)
+        watched = dict.fromkeys((*context.core, *(each for each in called if each in view.members)))
+        if len(view.ranked) != len(view.members):
+            watched |= dict.fromkeys(name for name in view.members if name not in view.ranked)
+        for rank in bits.ranks(((1 << len(view.slots)) - 1) & ~context.active):
+            direct |= dict.fromkeys(self._children(view.slots[rank]))
+        # Parents report silent children, but nobody reports the leader's own.
+        silent = [name for name in (*watched, *context.children()) if not context.trusts(name)]
+        silent += [name for name in direct if not context.relies_on(name)]
+        for peer in context.peers.table.values():
+            if peer.stance.missing and context.is_member(peer) and context.peers.hears(peer):
+                silent += [name for name in peer.stance.missing if name in view.members]
+        lost = [*(name for name in self._opened if name in view.members), *silent]
+        for rank in bits.ranks(collection.closed & context.active & ~collection.covered):
+            lost.append(name := view.slots[rank])
+            parent = topology.parent(name)
+            if parent and collection.covered & topology.mask(parent):
+                direct[name] = None
+        # A whole subtree is tried at once, so that a lost region costs one wait and not several.
+        scope = {
+            name: None
+            for root in dict.fromkeys(lost)
+            for name in (topology.subtree(root) if root in view.ranked else (root,))
+            if name == root or name in view.ranked
+        }
+        self._opened = {
+            name: self._opened.get(name, now) for name in scope if not context.confirms(name)
+        }
+        self._deserters &= self._opened.keys()
+        self.given_up = self._not_awaited(silent) if self._opened else []
+        self._deposed = self._deposed if self._deposed in self._opened else None
+        self.given_up += [
+            name for name in (*scope, *direct) if name in view.ranked and context.lagging(name)
+        ]
+        for name in (*self.given_up, *self._opened):
+            if name in self.given_up or not context.trusts(name):
+                direct |= dict.fromkeys(self._children(name))
+        self.witnesses = self._pick_witnesses() if self._opened else []
+        self.direct = direct
+        self.watched = watched | direct | scope | dict.fromkeys(self.witnesses)
+
+    def outcast(self) -> str | None:
+        """The address of an evicted worker to call now, so that it can find the group again."""
+        context, now = self._context, self._context.clock.now
+        whole = now, now + _CALL_S
+        self._calling = {m: self._calling.get(m, whole) for m in context.view.outcasts}
+        due = [member for member, (since, until) in self._calling.items() if since <= now < until]
+        if not due:
+            return None
+        member = due[int(now / _CALL_TURN_S) % len(due)]
+        if context.peers.gone(member):
+            until = self._calling[member][1] if context.peers.at(member.address).refused else now
+            self._calling[member] = now + _CALL_AGAIN_S, until
+        return member.address
+
+    def evictable(self) -> list[str]:
+        context, members = self._context, self._context.view.members
+        now, peers = context.clock.now, context.peers
+        if self._deserted():
+            self._deserters = {*self._opened}
+            return list(self._opened)
+        unanswered = self._unanswered(peers.answer_s() + _GRACE_S) if self._opened else []
+        self._spared = {name: self._spared.get(name, now) for name in unanswered}
+        healing = now - peers.returned_at < _HEALING_S
+        return [
+            name
+            for name, since in self._spared.items()
+            if self._corroborated(name)
+            and (not healing or now - since > _MOST_HEALING_S or peers.gone(members[name]))
+        ]
+
+    def mediator(self) -> str | None:
+        """A witness that has long been reaching every member that this worker cannot."""
+        context = self._context
+        if not self._opened or context.clock.now - max(self._opened.values()) < _MEDIATE_S:
+            return None
+        stances = ((name, context.peer(name).stance) for name in self.witnesses)
+        return next((name for name, stance in stances if not stance.failed), None)
+
+    def _not_awaited(self, silent: list[str]) -> list[str]:
+        """Nobody is waited for twice, in a second step or by a second leader."""
+        context = self._context
+        late = self._unanswered(context.peers.answer_s())
+        retried = self._unanswered(_SECOND_TRY_S + context.clock.allowance_s)
+        return [
+            name
+            for name in self._opened
+            if name in late
+            or name in context.absentees
+            or name == self._deposed
+            or context.peers.silent(context.peer(name), _SECOND_TRY_S + context.clock.allowance_s)
+            or (name in silent and (name in retried or context.peer(name).deaf_since))
+        ]
+
+    def _deserted(self) -> bool:
+        """Only standbys are left. There is no step to skip the silent in, so they go at once."""
+        view, opened = self._context.view, self._opened
+        trainers = view.ranked.keys()
+        gone = trainers <= opened.keys() if trainers else opened.keys() <= self._deserters
+        if not (gone and view.standbys):
+            return False
+        late = self._unanswered(self._context.peers.answer_s())
+        return len(late) == len(opened) and all(map(self._corroborated, late))
+
+    def _corroborated(self, name: str) -> bool:
+        """With no witness, every other member is a suspect, and the vote decides who goes on."""
+        return all(name in self._context.peer(each).stance.failed for each in self.witnesses)
+
+    def _unanswered(self, wait_s: float) -> list[str]:
+        context = self._context
+        return [
+            name
+            for name, since in self._opened.items()
+            if context.clock.now - since > wait_s or self._has_died(name)
+        ]
+
+    def _has_died(self, name: str) -> bool:
+        """A newcomer that was never heard here may only be behind a firewall that refuses."""
+        context = self._context
+        known = name in context.view.ranked or context.peer(name).name != ""
+        return known and context.peers.gone(context.view.members[name])
+
+    def _pick_witnesses(self) -> list[str]:
+        context, picked = self._context, list[str]()
+        for name in (*context.view.voters, *context.view.members):
+            if name != context.me.name and name not in self._opened and name not in picked:
+                if context.trusts(name):
+                    picked.append(name)
+                if len(picked) == _WITNESSES:
+                    break
+        return picked
+
+    def _children(self, name: str) -> list[str]:
+        context = self._context
+        return [child for child in context.topology.children(name) if child in context.view.ranked]

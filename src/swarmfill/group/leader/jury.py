@@ -1,0 +1,268 @@
+"""Decides which of a round's contributions make the step.
+
+A newcomer has no say in which root is right or how long a gradient is, so that those with another
+`apply` or another model cannot take the run over, however many they are.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+from swarmfill import roots
+from swarmfill.group import bits
+from swarmfill.group.allreduce.sums import Sum
+from swarmfill.group.events import Flaw, Verdict
+from swarmfill.group.log.records import View
+from swarmfill.group.messages import Kind, Remark
+from swarmfill.roots import Claim, Finding
+from swarmfill.roots.table import MAX_AUTHORS
+
+
+class Ruling(NamedTuple):
+    """Sets of ranks are masks."""
+
+    length: int | None
+    kind: Kind | None = None
+    """Of the contributions that are used, if any are."""
+    used: int = 0
+    verdict: Verdict | None = None
+    """Given once the jurors who were not heard could not overturn it."""
+    doubtful: bool = False
+    """The root of a worker that gives no gradient could still change the verdict, and matter."""
+    outvoted: int = 0
+    seated: int = 0
+    """Those who may be jurors from now on."""
+    proven: int = 0
+    rejected: int = 0
+    nonfinite: int = 0
+    declared: int = 0
+    peak: float | None = None
+    damaged: bool = False
+    """As in `Finding`. Whoever may hold a better state is waited for, as in a tie."""
+
+    @property
+    def tied(self) -> bool:
+        return self.verdict is not None and self.verdict.root is None
+
+    @property
+    def unseconded(self) -> bool:
+        """It stops somebody, though no two voices are against them."""
+        verdict = self.verdict
+        return self.tied or bool(verdict and verdict.against and (verdict.sole or verdict.changed))
+
+
+class Undecided(NamedTuple):
+    question: str
+    awaited: int
+    contested: bool = True
+    """Going on without them could choose wrongly, and so they may not resign at once."""
+
+
+class _Choice(NamedTuple):
+    root: bytes | None = b""
+    """None if the jury is tied."""
+    verdict: Verdict | None = None
+    doubtful: bool = False
+
+
+def out_of_line(view: View, remarks: Mapping[int, Remark]) -> bool:
+    highest = max((each.peak for each in remarks.values()), default=0.0)
+    return highest == math.inf or highest > view.peak_limit
+
+
+def needs_audit(view: View, total: Sum, remarks: Mapping[int, Remark]) -> bool:
+    """Spots differ, or a gradient may come from a flipped bit and be the ruin of all."""
+    differ = len({kind.root for kind in total.kinds()}) > 1
+    return not view.audited and (differ or out_of_line(view, remarks))
+
+
+def early_verdict(view: View, claims: Sequence[Claim]) -> Verdict | None:
+    """One that needs no gradients: everybody who is heard agrees, and nobody could overturn it."""
+    finding = _weigh(view, claims)
+    agreed = finding.firm and len(finding.holders) == len(claims)
+    return _verdict(view.step, finding) if agreed else None
+
+
+def rule(
+    view: View,
+    jury: int,
+    total: Sum,
+    remarks: Mapping[int, Remark],
+    others: Sequence[Claim] = (),
+) -> Ruling | Undecided:
+    """`others` have given their roots of this step, and no gradient. It must need no audit."""
+    kinds, unheard = total.kinds(), jury & ~total.contributors
+    choice: _Choice | Undecided = _Choice(next((kind.root for kind in kinds), b""))
+    damaged = False
+    if view.audited:
+        hung = {n: r for n, r in remarks.items() if r.root and not total.contributors >> n & 1}
+        sealed = [Claim(view.slots[n], r.root, False, r.lineage, r.parts) for n, r in hung.items()]
+        claims = [*_claims(view, total, remarks), *sealed, *others]
+        silent = unheard & ~sum(1 << rank for rank in hung)
+        suspect = out_of_line(view, remarks) or any(each.lineage.changed for each in claims)
+        finding = _weigh(view, claims)
+        choice, damaged = _choose_root(view.step, finding, silent, suspect), finding.damaged
+    if isinstance(choice, Undecided):
+        return choice
+    sound = {kind: ranks for kind, ranks in kinds.items() if kind.root == choice.root}
+    differing = total.contributors & ~sum(sound.values())
+    length: int | None = 0
+    if view.reduction != "gather" and view.acting:
+        length = _length_without_jury(view, sound)
+    elif view.reduction != "gather":
+        matched = total.contributors if view.audited else total.proven
+        voting = jury & ~differing & ~_abstaining(view, sound, jury)
+        length = _choose_length(sound, view.length, voting, matched)
+        if length is None and unheard:
+            return Undecided("whether the gradients' length has changed", unheard)
+
+    def ranks_with(fits: Callable[[Kind], bool]) -> int:
+        return sum(ranks for kind, ranks in sound.items() if fits(kind))
+
+    if view.reduction == "gather":
+        rejected = ranks_with(lambda kind: kind.flaw is Flaw.OVERSIZE)
+    else:
+        rejected = ranks_with(lambda k: not k.flaw and length not in (None, k.length))
+    chosen = Kind(choice.root or b"", length, Flaw.NONE)
+    used = sound.get(chosen, 0)
+    peaks = [remarks.get(rank, Remark()).peak for rank in bits.ranks(used)]
+    seatable = total.proven | total.applied if choice.verdict else total.proven * (not view.audited)
+    return Ruling(
+        length=view.length if length is None else length,
+        kind=chosen if used else None,
+        used=used,
+        verdict=choice.verdict,
+        doubtful=choice.doubtful,
+        outvoted=differing if choice.verdict else 0,
+        seated=used & seatable,
+        proven=total.proven,
+        rejected=rejected,
+        nonfinite=ranks_with(lambda kind: kind.flaw in (Flaw.NONFINITE, Flaw.DECLARED)),
+        declared=ranks_with(lambda kind: kind.flaw is Flaw.DECLARED),
+        peak=max(filter(math.isfinite, peaks), default=None),
+        damaged=damaged,
+    )
+
+
+def _claims(view: View, total: Sum, remarks: Mapping[int, Remark]) -> list[Claim]:
+    given = {rank: kind.root for kind, ranks in total.kinds().items() for rank in bits.ranks(ranks)}
+    said = ((rank, remarks.get(rank, Remark())) for rank in sorted(given))
+    return [
+        Claim(view.slots[n], given[n], bool(total.proven >> n & 1), r.lineage, r.parts, trains=True)
+        for n, r in said
+    ]
+
+
+def _weigh(view: View, claims: Sequence[Claim]) -> Finding:
+    """An acting juror has earned no seat, so it counts as any other member does."""
+    places = {} if view.acting else {name: place for place, name in enumerate(view.jurors)}
+    seated = [
+        each._replace(
+            proven=each.proven or each.name in places,
+            seniority=places.get(each.name, math.inf),
+            member=each.name in view.members,
+        )
+        for each in claims
+    ]
+    return roots.weigh(view.step, seated, view.logged_root)
+
+
+def _verdict(step: int, finding: Finding) -> Verdict:
+    if finding.root is None:
+        return Verdict(step, None)
+    return Verdict(
+        step,
+        finding.root,
+        sole=finding.authors[0] if len(finding.authors) == 1 else "",
+        against=finding.stopped,
+        outvoted=finding.repaired,
+        seconded=finding.seconded,
+        by=finding.authors[:MAX_AUTHORS],
+        parts=dict(finding.holders[0].parts),
+        changed=finding.restless,
+    )
+
+
+def _choose_root(step: int, finding: Finding, unheard: int, suspect: bool) -> _Choice | Undecided:
+    """Whether the `unheard` jurors can be done without. `suspect`: a bit may have flipped."""
+    verdict, missing = _verdict(step, finding), unheard.bit_count()
+    doubtful = not finding.firm and (finding.contested or suspect or not finding.senior)
+    if finding.firm or not missing:
+        return _Choice(verdict.root, verdict, doubtful or finding.restless)
+    if finding.lead <= 0 or (finding.opposed and not finding.senior):
+        return Undecided("whose state is right", unheard, contested=finding.lead <= 0)
+    # A newcomer that seconds a junior juror is worth no more than one that contradicts it.
+    junior = finding.contested and not finding.senior and finding.lead < 2
+    if junior or (verdict.sole and (missing > 1 or suspect or finding.contested)):
+        return Undecided("whether the one state that they hold is right", unheard, False)
+    # The longest-serving juror and one more could be the run's program, against any number.
+    final = finding.lead > missing and (finding.senior or missing + finding.contested < 2)
+    return _Choice(verdict.root, verdict if final else None, finding.contested or suspect)
+
+
+def _length_without_jury(view: View, kinds: dict[Kind, int]) -> int | None:
+    """An acting juror may be misbuilt too, so a change takes every member that has a gradient.
+
+    None while only those who have yet to give one stand in its way.
+    """
+    if (commonest := _commonest(kinds)) is None:
+        return view.length
+    if view.length in (None, commonest):
+        return commonest
+    others = sum(ranks for kind, ranks in kinds.items() if kind.length != commonest)
+    if others & ~_abstaining(view, kinds, sum(kinds.values())):
+        return view.length
+    heard = (view.slots[rank] for rank in bits.ranks(sum(kinds.values())))  # Some may have left.
+    return commonest if {*heard, *view.standbys} >= view.members.keys() else None
+
+
+def _abstaining(view: View, kinds: dict[Kind, int], voters: int) -> int:
+    """Those that gave `None`, if they have no say in the length.
+
+    They keep it against a single voice, whose wrong length would reach every `apply`. A founder
+    that has never given a gradient has no length to keep.
+    """
+    idle = sum(ranks for kind, ranks in kinds.items() if kind.length is None)
+    voiced = {kind: ranks & voters for kind, ranks in kinds.items() if kind.length is not None}
+    commonest = _commonest(voiced)
+    agreeing = sum(ranks for kind, ranks in voiced.items() if kind.length == commonest)
+    if view.length is None or agreeing.bit_count() > 1:
+        return idle
+    return sum(1 << rank for rank in bits.ranks(idle) if view.slots[rank] == view.idle_founder)
+
+
+def _commonest(kinds: dict[Kind, int]) -> int | None:
+    givers: dict[int, int] = {}
+    for kind, ranks in kinds.items():
+        if kind.length is not None and ranks:
+            givers[kind.length] = givers.get(kind.length, 0) + ranks.bit_count()
+    return max(givers, key=givers.__getitem__, default=None)
+
+
+def _choose_length(kinds: dict[Kind, int], usual: int | None, jury: int, proven: int) -> int | None:
+    """The run's length, or a new one that most of the jury has and few oppose. None if unclear.
+
+    Other members whose state is known to be right can oppose a change, but cannot make one. They
+    set the first length if no juror has a gradient.
+    """
+    if usual is None and not jury:
+        return _commonest({kind: ranks & proven for kind, ranks in kinds.items()})
+    votes: dict[int, int] = {}
+    for kind, ranks in kinds.items():
+        if kind.length is not None and ranks & jury:
+            votes[kind.length] = votes.get(kind.length, 0) + (ranks & jury).bit_count()
+    cast = sum(votes.values())
+    votes = {length: count for length, count in votes.items() if length != usual}
+    keeping = (ranks for kind, ranks in kinds.items() if usual is not None and kind.length == usual)
+    kept = (sum(keeping) & (jury | proven)).bit_count()
+    new = max(votes, key=votes.__getitem__, default=None)
+    if new is None:
+        heard = any(ranks & jury or kind.length == usual for kind, ranks in kinds.items())
+        return usual if heard or not jury else None
+    if votes[new] >= 2 * kept and 2 * votes[new] > jury.bit_count():
+        return new
+    if kept >= votes[new] or cast == jury.bit_count():
+        return new if usual is None else usual
+    return None

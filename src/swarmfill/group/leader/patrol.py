@@ -1,0 +1,108 @@
+"""Decides how much of the state the next step checks, and which newcomers need wait no longer.
+
+A state that hashes quickly is audited whole. A larger one is checked a spot at a time, in turn, so
+that no step is long. A spot rules on nothing: if its roots differ, the whole state is audited.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from swarmfill.group.allreduce.sums import Sum
+from swarmfill.group.context import Context
+from swarmfill.group.events import AUDIT_SHARE, TURN
+from swarmfill.group.leader.jury import Ruling
+from swarmfill.group.log.records import Member
+
+_HURRIED_SHARE = 0.2
+"""Of a step, what the hashing may take while a newcomer waits. It has to end before the computing
+does, which between regions is only half of the step."""
+_TRIFLE_S = 0.02
+"""A hash that is not worth making a newcomer wait for."""
+_LEAST_SPOT_S = 0.002
+"""Less would mostly be spent on waking threads."""
+
+
+class Plan(NamedTuple):
+    """As `Update` and `Record` have them."""
+
+    audit: bool
+    spot_width: int
+    spot_root: bytes
+    peak: float | None
+    ranked: tuple[str, ...]
+
+
+class Patrol:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._stepped_at = context.clock.now
+        # A new proposer may find its first step's gradients waiting, and decide it at once.
+        self._checked_at = self._stepped_at - context.last_step_s
+        self._goals: dict[Member, int] = {}
+        """How far the spots must get before they have covered each waiting newcomer's state."""
+
+    def plan(
+        self,
+        total: Sum,
+        ruling: Ruling,
+        unproven: Collection[str],
+        asking: Mapping[str, bool],
+        disputed: bool,
+    ) -> Plan:
+        """`unproven` will be no jurors. `asking` want a rank, and say if they need no check."""
+        view, now = self._context.view, self._context.clock.now
+        step_s, self._stepped_at = now - self._stepped_at, now
+        root = self._agreed_root(total)
+        owed = 0 if root else view.spot.width
+        reached = view.spot.start + view.spot.width - owed
+        strangers = [name for name, proven in asking.items() if name in unproven and not proven]
+        goals = {view.members[name]: reached + TURN for name in strangers}
+        if not ruling.verdict:
+            goals |= {each: goal for each, goal in self._goals.items() if each in goals}
+
+        earned_s, hurried_s = (now - self._checked_at) * AUDIT_SHARE, step_s * _HURRIED_SHARE
+        width = _width(earned_s, total) if earned_s >= max(total.setup_s, _LEAST_SPOT_S) else 0
+        if left := max((goal - reached for goal in goals.values()), default=0):
+            width = max(width, min(_width(hurried_s, total), left))
+        audit = disputed or earned_s >= total.hash_s or owed + width >= TURN
+        audit |= self._in_doubt(total, ruling, unproven)
+        # A copy that one juror vouched for seconds nobody until an audit has compared them all.
+        audit |= bool(asking) and len(view.jurors) <= 2
+        audit |= left > 0 and (total.hash_s < _TRIFLE_S or 2 * total.setup_s > hurried_s)
+
+        self._goals = {} if audit else {m: goal for m, goal in goals.items() if goal > reached}
+        if audit or width:
+            self._checked_at = now
+        # One peak for each turn, so a wrong state is found before it can give a second.
+        counts = view.audited or reached // TURN > view.spot.start // TURN
+        ranked = tuple(name for name in asking if view.members[name] not in self._goals)
+        return Plan(
+            audit, 0 if audit else owed + width, root, ruling.peak if counts else None, ranked
+        )
+
+    def _agreed_root(self, total: Sum) -> bytes:
+        """Of this step's spot, unless the jurors that gave none might be the run's program."""
+        context, view = self._context, self._context.view
+        missing, senior = context.jury & ~total.contributors, view.jurors[0]
+        if not (view.spot.width and total.contributors):
+            return b""
+        led = senior not in view.ranked or not missing & context.topology.mask(senior)
+        outnumbered = missing.bit_count() == 1 and context.jury.bit_count() > 2
+        return next(iter(total.kinds())).root if led or outnumbered else b""
+
+    def _in_doubt(self, total: Sum, ruling: Ruling, unproven: Collection[str]) -> bool:
+        """An audit gave no verdict, or a member with a rank has yet to prove its `apply`."""
+        view, mask = self._context.view, self._context.topology.mask
+        # One that was a juror until now has just been outvoted.
+        training = (name for name in unproven if name in view.ranked)
+        doubted = any(
+            name not in view.unproven or not total.proven & mask(name) for name in training
+        )
+        return doubted or (view.audited and not ruling.verdict)
+
+
+def _width(budget_s: float, total: Sum) -> int:
+    return math.ceil(TURN * budget_s / total.hash_s) if budget_s < total.hash_s else TURN

@@ -1,0 +1,297 @@
+"""The leader's side of a sum in stripes: who takes part, and when to begin again without somebody.
+
+A round's first plan comes before its ruling, and stands if that agrees with it.
+A contributor that dies is left out at once. Streams that stand still are first replaced, then all
+go through the leader, and then the gradients that do not reach it are left out. So a step ends.
+"""
+
+from __future__ import annotations
+
+import logging
+import math
+import statistics
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from swarmfill.group import bits
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.round import Round
+from swarmfill.group.context import Context
+from swarmfill.group.failure_detector import SILENCE_S
+from swarmfill.group.messages import Ballot, StripePlan, Tally
+from swarmfill.group.tree import FAN_OUT
+
+log = logging.getLogger(__name__)
+
+_SLOW_LINK = (
+    "Step %d goes without %s, whose link has become far slower than the others'. If it stays so, "
+    "later steps wait for it: mend the link, or stop that worker."
+)
+_STILL_S = 1.0
+"""Beyond the time to answer over a new link. A death is noticed sooner, and so is not a stall."""
+_OVERDUE, _OVERDUE_S = 1.5, 0.5
+_REMEMBERED_S, _REMEMBERED_SUMS = 120.0, 16
+"""A slow member is remembered for both, since sums may be further apart than that time."""
+_HUB_STALLS = _RETURNS = 2
+_GUEST_TIME = 1.5
+"""Of the others' time. A guest that needs longer fetches the update as a learner does."""
+_FADING = 0.9
+"""What is left of a rate after a step that shows a lower one."""
+_STEADY = 1.25
+"""A rate that is within this of the one in use changes nothing, since new edges are cold."""
+_DEAL_EVERY = 32
+"""Sums. New shares mean new edges, and a single cold one costs its step half a second."""
+_FAR_S, _COPIES_S = 0.01, 1.0
+"""A proposal goes ahead of the last stripes if some voter is so far, and if a parent could send all
+its children the whole update in that time, as it must when an owner dies meanwhile."""
+
+
+class Steward:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._plan: StripePlan | None = None
+        self._foreseen = False
+        """The plan has yet to be compared with the ruling."""
+        self._began = self._moved_at = 0.0
+        self._signs = (0, 0)
+        self._stalls = 0
+        self._cut = 0
+        """The ranks that this round goes without."""
+        self._missed = 0
+        """Those that have fallen silent in this round."""
+        self._took_s = self._usual_s = math.inf
+        """How long the members with a rank took over this sum, and the last of this length."""
+        self._seen: dict[str, float] = {}
+        self._rates: dict[str, float] = {}
+        self._sums = 0
+        """Since it last knew the rates of too few."""
+        self._count, self._counted = 0, -1
+        """How many sums it has led, and the round of the last. A step may have no gradient."""
+        self._unfit: dict[str, tuple[float, int]] = {}
+        """The time and the sum until which each owns no stripe. It is then known to be slow, and
+        is waited for."""
+
+    def foresee(self, round: Round, given_up: Iterable[str], ballot: Ballot) -> None:
+        """Plans for those who gave the last step a gradient, so that each can start at once.
+
+        It plans again for a change of members, unless the sum is about to be ruled on.
+        """
+        context, earlier = self._context, round.attempts.plan
+        view = context.view
+        if not (view.length and view.is_striped(view.length)):
+            return
+        if earlier and (earlier.attempt[0] == view.index or round.collection.contributors):
+            return
+        if not earlier:
+            self._stalls = self._cut = self._missed = 0
+        present = context.active & ~self._mask(given_up) & ~self._cut
+        if expected := present & ~self._mask(context.absentees):
+            self._begin(round, expected, present, self._guests(0), view.length, ballot)
+            self._foreseen = self._plan is round.attempts.plan
+
+    def collect(
+        self, round: Round, wanted: int, length: int, given_up: Collection[str], ballot: Ballot
+    ) -> int | None:
+        """Those of the `wanted` ranks whose total everybody holds. None until then."""
+        context, attempts, plan = self._context, round.attempts, self._plan
+        self._count, self._counted = self._count + (self._counted != round.number), round.number
+        if plan and plan.round != round.number:
+            self._stalls = self._cut = self._missed = 0
+        if plan and plan.length != length:
+            self._usual_s = math.inf
+        present, fresh = self._present(given_up), False
+        covered = round.collection.covered | self._mask([context.me.name])
+        if plan and self._foreseen:
+            self._foreseen = False
+            self._began = self._moved_at = context.clock.now
+            ruled = bits.pack(wanted & present), bits.pack(covered & present)
+            plan = plan if (plan.contributors, plan.receivers) == ruled else None
+        if plan and plan is attempts.plan and plan.length == length:
+            contributors = int.from_bytes(plan.contributors, "little")
+            receivers = int.from_bytes(plan.receivers, "little")
+            held = attempts.headway.summed is not None and not contributors & ~wanted
+            awaited = receivers & present & ~attempts.holders & ~self._cut
+            # Whoever holds another total than the leader's gives it up, so that one must be right.
+            others = attempts.holders & ~self._mask([context.me.name])
+            if held and others and not awaited and not attempts.is_seconded():
+                self._stalls += 1
+                if self._stalls > _HUB_STALLS:
+                    return 0
+            elif held and not awaited:
+                self._took_s = min(self._took_s, context.clock.now - self._began)
+                if self._awaits_guests(plan):
+                    return None
+                if self._usual_s < math.inf:  # A first sum shows only how fast fresh pages are.
+                    self._learn_rates(round)
+                self._usual_s = self._took_s
+                return contributors
+            elif held and not contributors & ~present and self._may_hurry(plan, round):
+                self._sums += 1
+                return contributors
+            elif not contributors & ~(wanted & present):
+                if fresh := self._stands_still(round):
+                    if held and self._stalls:
+                        return contributors  # The rest ask for it when it is proposed.
+                    self._escalate(round)
+                elif not self._cut_laggard(round) & contributors:
+                    return None
+        present &= ~self._cut
+        if not wanted & present:
+            return 0
+        guests = self._guests(round.number)
+        self._begin(round, wanted & present, covered & present, guests, length, ballot, fresh)
+        return None
+
+    def _present(self, given_up: Collection[str]) -> int:
+        """If the silent keep coming back, they are starved. A plan then ends only by eviction."""
+        context, silent = self._context, self._mask(given_up)
+        self._missed |= silent
+        if (self._missed & context.active & ~silent).bit_count() >= _RETURNS:
+            silent = self._mask(filter(context.lagging, {*given_up} & context.view.ranked.keys()))
+        return context.active & ~silent
+
+    def _begin(
+        self,
+        round: Round,
+        contributors: int,
+        receivers: int,
+        guests: dict[str, str],
+        length: int,
+        by: Ballot,
+        fresh: bool = False,
+    ) -> None:
+        context, now, earlier = self._context, self._context.clock.now, round.attempts.plan
+        attempt = context.view.index, by, earlier.attempt[2] + 1 if earlier else 0
+        if earlier and attempt < earlier.attempt:
+            return  # Another leader is ahead of this one.
+        self._unfit = {
+            name: until
+            for name, until in self._unfit.items()
+            if until[0] > now or until[1] > self._count
+        }
+        owners = {*stripes.names_in(context.view, bits.pack(contributors))} - {*self._unfit}
+        shares = stripes.shares(context.view, owners, self._rates)
+        self._plan = StripePlan(
+            round=round.number,
+            attempt=attempt,
+            leader=context.me.name,
+            length=length,
+            contributors=bits.pack(contributors),
+            receivers=bits.pack(receivers),
+            shares=shares if self._stalls < _HUB_STALLS else b"",
+            guests=guests,
+            fresh=fresh,
+        )
+        self._began, self._moved_at, self._took_s = now, now, math.inf
+        round.attempts.follow(self._plan, round.contribution)
+
+    def _guests(self, since_round: int) -> dict[str, str]:
+        """A newcomer that had to fetch the update afterwards would hold up its first step."""
+        context, view = self._context, self._context.view
+        return {
+            name: member.region
+            for name, member in view.members.items()
+            if name not in view.ranked and context.confirms(name)
+            if name == context.me.name or context.peer(name).stance.round >= since_round
+        }
+
+    def _may_hurry(self, plan: StripePlan, round: Round) -> bool:
+        """It saves the word that everybody holds the total, which some sums need for its rates."""
+        context = self._context
+        if plan.guests or self._stalls or not self._rates or _deals(self._sums + 1):
+            return False
+        if not round.attempts.is_seconded():
+            return False
+        others = (context.peer(name) for name in context.core if name != context.me.name)
+        copies_s = FAN_OUT * plan.length / statistics.median(self._rates.values())
+        return copies_s < _COPIES_S and any(peer.least_rtt_s > _FAR_S for peer in others)
+
+    def _awaits_guests(self, plan: StripePlan) -> bool:
+        context = self._context
+        guests = (name for name in plan.guests if name in context.view.members)
+        stances = (context.peer(name).stance for name in guests if name != context.me.name)
+        in_time = context.clock.now - self._began < _GUEST_TIME * self._took_s
+        return in_time and any(each.plan == plan and not each.settled for each in stances)
+
+    def _learn_rates(self, round: Round) -> None:
+        view = self._context.view
+        rates = {rank: rate for t in self._tallies(round) for rank, rate in t.rates.items()}
+        seen = {
+            name: max(rates.get(rank, 0), _FADING * self._seen.get(name, 0))
+            for rank, name in enumerate(view.slots)
+        }
+        self._seen = {name: rate for name, rate in seen.items() if rate >= 1}
+        if 4 * len(self._seen.keys() - self._rates.keys()) > len(self._seen):
+            self._sums = 0
+        self._sums += 1
+        if not _deals(self._sums):
+            return
+        used = ((name, rate, self._rates.get(name, 0)) for name, rate in self._seen.items())
+        self._rates = {
+            name: old if rate / _STEADY < old < rate * _STEADY else rate for name, rate, old in used
+        }
+
+    def _stands_still(self, round: Round) -> bool:
+        context, attempts, now = self._context, round.attempts, self._context.clock.now
+        signs = sum(tally.moved_bytes for tally in self._tallies(round)), attempts.holders
+        if signs != self._signs:
+            self._signs, self._moved_at = signs, now
+        return now - self._moved_at > _STILL_S * (1 + self._stalls) + context.peers.answer_s()
+
+    def _escalate(self, round: Round) -> None:
+        self._stalls += 1
+        edges = self._clogged(round)
+        culprit = _culprit(edges)
+        suspects = {culprit} if culprit else {name for edge in edges for name in edge}
+        self._demote(suspects)
+        if self._stalls > _HUB_STALLS:
+            others = self._context.active & ~self._mask([self._context.me.name])
+            self._cut |= others & self._mask(suspects) & ~self._cut or others
+        elif not suspects.isdisjoint(self._context.view.hidden):
+            self._stalls = _HUB_STALLS  # New streams would meet the same NAT.
+
+    def _cut_laggard(self, round: Round) -> int:
+        """One member that has suddenly become far slower than all others holds up nobody."""
+        context = self._context
+        limit_s = _OVERDUE * self._usual_s + _OVERDUE_S + context.clock.allowance_s
+        limit_s = max(limit_s, SILENCE_S + context.peers.answer_s())  # Its streams may be new.
+        edges = self._clogged(round) if context.clock.now - self._began > limit_s else set()
+        culprit = _culprit(edges)
+        if not culprit or culprit in self._unfit or culprit == context.me.name:
+            return 0
+        view = context.view
+        if {name for edge in edges for name in edge} - {*view.hidden} == {culprit}:
+            return 0  # It may be behind the voters' NAT, and then only its stripes have to move.
+        if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
+            return 0  # It is new, and may be the first from outside the others' NAT.
+        log.warning(_SLOW_LINK, view.step + 1, culprit)
+        self._demote([culprit])
+        self._cut |= (mask := self._mask([culprit]))
+        return mask
+
+    def _demote(self, names: Iterable[str]) -> None:
+        context = self._context
+        until = context.clock.now + _REMEMBERED_S, self._count + _REMEMBERED_SUMS
+        self._unfit |= dict.fromkeys(names, until)
+
+    def _clogged(self, round: Round) -> set[frozenset[str]]:
+        return {frozenset(edge) for tally in self._tallies(round) for edge in tally.clogged}
+
+    def _tallies(self, round: Round) -> list[Tally]:
+        others = round.attempts.tallies(self._context.peers.table.values())
+        return [*others, *filter(None, [round.attempts.tally()])]
+
+    def _mask(self, names: Iterable[str]) -> int:
+        context = self._context
+        return sum({context.topology.mask(name) for name in names if name in context.view.ranked})
+
+
+def _deals(sums: int) -> bool:
+    """Whether shares are dealt again after so many. The first rates are of cold streams."""
+    return sums.bit_count() == 1 or sums % _DEAL_EVERY == 0
+
+
+def _culprit(edges: Collection[frozenset[str]]) -> str | None:
+    """The member that is at one end of them all, if there are several."""
+    counts = Counter(name for edge in edges for name in edge)
+    return next((name for name, count in counts.items() if count == len(edges) > 1), None)

@@ -1,0 +1,64 @@
+"""A second juror's root, for a worker or an operator that could dial only the one that it copied.
+
+The question goes through a member that it does reach. The answer is read between two steps, so
+nobody waits for a gradient. Any of it may be lost, and the copy then stays marked as one word.
+"""
+
+from __future__ import annotations
+
+from msgspec.structs import replace
+
+from swarmfill.group import events
+from swarmfill.group.context import Context
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.messages import Attest, Examine, Inquire
+
+_SENIORS = 3
+
+
+def ask(context: Context, wish: events.AskSecond) -> None:
+    members = (each for each in context.peers.table.values() if context.is_member(each))
+    heard = (each for each in members if context.peers.hears(each))
+    if peer := min(heard, key=lambda each: each.name != wish.donor, default=None):
+        context.send(peer, Inquire(wish.step, wish.donor, wish.turn))
+
+
+def ask_for_operator(context: Context, step: int) -> None:
+    """An operator is in no group, so the juror that it reaches asks in its own name."""
+    me = context.me
+    for name in context.view.jurors[:_SENIORS] if context.member else ():
+        if name != me.name:
+            context.send(context.peer(name), Inquire(step, me.name, 0, me.address))
+
+
+def receive(context: Context, peer: Peer, body: Inquire | Attest) -> None:
+    if isinstance(body, Attest) and body.asker == context.me.address:
+        context.seconds.append((peer.name, body.step, body.root))
+    elif isinstance(body, Attest) and body.asker:
+        context.send(context.peers.at(body.asker), Attest(body.step, body.root))
+    elif isinstance(body, Attest):
+        context.outputs.append(events.Seconded(body.step, body.root))
+    elif (name := _whose_turn(context, peer, body)) not in (context.me.name, ""):
+        context.send(context.peer(name), replace(body, asker=peer.address))
+    elif name and _may_vouch(context):
+        context.outputs.append(Examine(body.step, peer.address, body.asker))
+    else:
+        context.send(peer, Attest(body.step, b"", body.asker))
+
+
+def answer(context: Context, asked: Examine, held: tuple[int, bytes] | None) -> None:
+    context.send(context.peers.at(asked.via), Attest(*held or (asked.step, b""), asked.asker))
+
+
+def _may_vouch(context: Context) -> bool:
+    """A worker that has restarted has a juror's name, and perhaps only a copy of the asker's."""
+    lineage = context.lineage
+    return context.member and lineage.compared and not lineage.changed
+
+
+def _whose_turn(context: Context, peer: Peer, question: Inquire) -> str:
+    """The longest-serving jurors come first. A question is passed on only once."""
+    jurors = [name for name in context.view.jurors if name not in (question.donor, peer.name)]
+    if question.asker:
+        return context.me.name if context.me.name in jurors else ""
+    return jurors[question.turn % len(jurors)] if jurors else ""

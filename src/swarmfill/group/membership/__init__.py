@@ -1,1 +1,0 @@
-"""Who is alive, who is late, and who is evicted."""

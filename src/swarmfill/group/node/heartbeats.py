@@ -1,0 +1,236 @@
+"""Whom a worker watches, and what its beats tell each peer."""
+
+from __future__ import annotations
+
+from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.context import Context
+from swarmfill.group.failure_detector import BEAT_S, Peer
+from swarmfill.group.members.neighbors import Neighbors
+from swarmfill.group.messages import ANY_BYTES, NO_BALLOT, Beat, Gossip, Stance
+from swarmfill.group.node.stalls import Stalls
+from swarmfill.group.paxos.acceptor import Replica
+
+_SCOUTS, _ASKED_NEIGHBORS = 2, 8
+_SCOUT_S = 1.5
+_ANY_SIZE = 1 << 32
+
+
+class Beats:
+    def __init__(self, context: Context, neighbors: Neighbors) -> None:
+        self._context, self._neighbors = context, neighbors
+        self.stalls = Stalls(context)
+        self.entering = False
+        """This worker has asked to be admitted, whatever the group's size."""
+
+    def idle(self, step: int, follower: Follower, known: list[str], astray: bool) -> None:
+        """For a worker with no view, which can only ask for one, and say who it is now.
+
+        It tries the `known` in turn, since a recovered run may be unable to dial it. One that is
+        `astray` has lost its run, and found no member to pull from yet.
+        """
+        self.stalls.end()
+        asked = follower.first_sources
+        neighbors = self._ask_neighbors() if astray else []
+        self._context.peers.watch([*asked, *self._in_turn(known), *neighbors])
+        for peer in self._audience():
+            asking = peer.address in asked
+            watching = asking or peer.address in neighbors
+            self._send(
+                peer,
+                Stance(step=step, watching=watching, feed=asking, whole_bytes=follower.whole_bytes),
+                None,
+            )
+
+    def poll(
+        self, replica: Replica, follower: Follower, caught_up: bool, leaving: bool, delivered: bool
+    ) -> None:
+        context = self._context
+        view, office, upstream = context.view, replica.office, replica.upstream()
+        attached = context.ranked or context.voter
+        probes = self._probes()
+        lost = self._watch(replica, follower, upstream, probes, leaving)
+        quorate = not (lost or context.voter) or context.quorate()
+        if lost and quorate and not context.voter:  # The voters may not reach each other.
+            quorate = any(context.trusts(n) and context.peer(n).stance.quorate for n in view.voters)
+        if view.members or delivered:  # The trainer gets the last step before it hears of the end.
+            self.stalls.poll(replica, quorate, self._informant(upstream, attached, follower))
+        missing = self._missing()
+        parent = context.topology.parent(context.me.name)
+        orphan = attached and upstream is not None and upstream != parent
+        up = view.members[upstream].address if upstream else None
+        now, attempts = context.clock.now, replica.round.attempts
+        testifies = not context.ranked or bool(view.roots.parts)
+        for peer in self._audience():
+            name, is_up = peer.name, peer.address == up
+            asked = probes.get(peer.address, ())
+            feed = peer.address == follower.source or peer.address in follower.suppliers
+            stance = Stance(
+                index=view.index,
+                head=view.head,
+                step=view.step,
+                made_bytes=view.made_bytes,
+                round=view.round,
+                ballot=replica.agreement.ballot,
+                watching=peer.watched_since is not None,
+                feed=feed,
+                whole_bytes=follower.whole_bytes if feed else ANY_BYTES,
+                listed=follower.fetcher.listed if feed else -1,
+                adopt=orphan and is_up,
+                want=office is not None and name in office.inquiry.direct,
+                probe=office.inquiry.suspects
+                if office and name in office.inquiry.witnesses
+                else (),
+                failed=tuple(each for each in asked if not context.trusts(each)) if asked else (),
+                missing=missing if is_up or peer.stance.want else (),
+                quorate=quorate,
+                stalled=self.stalls.current.reason,
+                cause=self.stalls.current.cause,
+                testimony=context.testimony if testifies and name == replica.leader else None,
+                plan=attempts.plan if attempts.plan and context.is_member(peer) else None,
+                settled=attempts.settled and (is_up or peer.stance.want),
+                lacks=replica.bare_offer is not None,
+                call=office.roll.number if office and name in office.roll.called else 0,
+                present=peer.stance.call,
+            )
+            if stance != peer.told or now - peer.told_at >= BEAT_S:
+                self._send(peer, stance, self._gossip(replica, peer, is_up, caught_up))
+
+    def _gossip(self, replica: Replica, peer: Peer, is_up: bool, caught_up: bool) -> Gossip:
+        context = self._context
+        upward = is_up or peer.stance.want
+        costs = tuple(replica.survey.costs.values())
+        costs = costs if upward or peer.name == replica.leader else ()
+        ready = int(caught_up)
+        if context.ranked:
+            ready = replica.round.ready() if upward else 0
+        return Gossip(
+            deaf=context.peers.silent(peer),
+            holds=replica.proposal.ballot if replica.proposal else NO_BALLOT,
+            receipt=replica.round.receipt(peer.name),
+            merged=replica.round.merged(peer.name),
+            ready=ready,
+            pace_s=replica.round.pace_s,
+            frozen_below=upward and self.stalls.frozen_below,
+            frozen=self.stalls.frozen,
+            survey=replica.survey.index if costs else -1,
+            costs=costs,
+            turn=self._turn(peer) if replica.office else 0,
+            wanted_size=_ANY_SIZE if self.entering else context.me.wanted_size,
+            tally=replica.round.attempts.tally(),
+            taking=context.peers.is_sending(peer),
+            kept=context.log.base.index,
+            calling=bool(replica.office and replica.office.roll.overdue()),
+            lab=context.lab,
+        )
+
+    def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:
+        context, now = self._context, self._context.clock.now
+        if gossip is None:
+            if stance == peer.told and now - peer.told_at < BEAT_S:
+                return
+            gossip = Gossip(deaf=context.peers.silent(peer))
+        peer.told, peer.told_at = stance, now
+        context.send(peer, Beat(now, peer.beat_at, stance, gossip))
+
+    def _audience(self) -> list[Peer]:
+        peers = self._context.peers
+        return [
+            peer
+            for peer in peers.table.values()
+            if peer.watched_since is not None or (peer.stance.watching and peers.hears(peer))
+        ]
+
+    def _watch(
+        self,
+        replica: Replica,
+        follower: Follower,
+        upstream: str | None,
+        probes: dict[str, tuple[str, ...]],
+        leaving: bool,
+    ) -> bool:
+        """Returns whether this worker has lost its way to the leader."""
+        context, me = self._context, self._context.me.name
+        view = context.view
+        names = [*context.children(), *(name for asked in probes.values() for name in asked)]
+        parent = context.topology.parent(me) if context.ranked else None
+        if parent and parent in view.ranked:
+            names.append(parent)
+        if upstream != parent or not parent or context.hidden:
+            names.append(replica.leader)
+        if context.hidden and (exchange := replica.round.attempts.exchange):
+            names += exchange.peers  # They cannot dial it to say where their stripes come from.
+        lost = upstream is None and replica.office is None
+        names += replica.warmer.edges
+        if context.voter:
+            names += context.core
+        elif lost or (context.member and me in context.core) or (leaving and not context.member):
+            names += view.voters
+        if replica.office:
+            names += replica.office.inquiry.watched
+        if astray := (lost or self.stalls.inquorate_since) and view.members:
+            # The voters that it knows may all have left since, so it also tries the rest in turn.
+            names += self._in_turn(list(view.members))
+        members = view.members
+        addresses = [members[name].address for name in names if name != me and name in members]
+        if astray and not context.quorate():
+            addresses += self._ask_neighbors()
+        outcast = replica.office.inquiry.outcast() if replica.office and view.outcasts else None
+        context.peers.watch(
+            [*addresses, *follower.suppliers, *filter(None, (follower.source, outcast))]
+        )
+        return lost
+
+    def _ask_neighbors(self) -> list[str]:
+        return self._in_turn(self._neighbors.addresses(), _ASKED_NEIGHBORS)
+
+    def _in_turn(self, options: list[str], count: int = _SCOUTS) -> list[str]:
+        turn = int(self._context.clock.now / _SCOUT_S) * count
+        return [options[(turn + each) % len(options)] for each in range(count) if options]
+
+    def _probes(self) -> dict[str, tuple[str, ...]]:
+        """A silent proposer's still stand, so its successor need not wait for the same ones."""
+        context = self._context
+        return {
+            peer.address: tuple(name for name in peer.stance.probe if name in context.view.members)
+            for peer in context.peers.table.values()
+            if peer.stance.probe
+            and context.is_member(peer)
+            and (peer.name == context.view.proposer or context.peers.hears(peer))
+        }
+
+    def _missing(self) -> tuple[str, ...]:
+        context, missing = self._context, list[str]()
+        for child in context.children():
+            if context.trusts(child):
+                missing += [
+                    n for n in context.peer(child).stance.missing if n in context.view.ranked
+                ]
+            else:
+                missing.append(child)
+        return tuple(dict.fromkeys(missing))
+
+    def ready_learners(self, wanted_size: int) -> int:
+        return sum(bool(peer.gossip.ready) for peer in self._rivals(wanted_size))
+
+    def _rivals(self, wanted_size: int) -> list[Peer]:
+        """The learners that would fill any vacancy which a standby with this setting sees."""
+        return [peer for peer in self._context.learners() if peer.gossip.wanted_size >= wanted_size]
+
+    def _turn(self, learner: Peer) -> int:
+        """Learners that have caught up come first, and then the longest known.
+
+        Stable standbys come after those that have, since those are often not meant to train.
+        """
+        context, wanted_size = self._context, learner.gossip.wanted_size
+        if context.is_member(learner):
+            return 0 if learner.name in context.view.ranked else self.ready_learners(wanted_size)
+        place = (not learner.gossip.ready, learner.met_at)
+        return sum((not p.gossip.ready, p.met_at) < place for p in self._rivals(wanted_size))
+
+    def _informant(self, upstream: str | None, attached: bool, follower: Follower) -> Peer | None:
+        context = self._context
+        source = context.peers.at(follower.source) if follower.source else None
+        if not (source and not context.voter and context.is_member(source)):
+            source = None
+        fed = source and not attached and context.peers.hears(source)
+        return context.peer(upstream) if upstream and not fed else source

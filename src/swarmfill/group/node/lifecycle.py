@@ -1,0 +1,160 @@
+"""What a worker asks of the leader for itself: to be admitted, ranked or let go."""
+
+from __future__ import annotations
+
+import msgspec
+
+from swarmfill.group.catchup.learner import Follower
+from swarmfill.group.context import Context
+from swarmfill.group.events import NEAR_SOURCES, Left, Lingering
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.log.records import View
+from swarmfill.group.members.stragglers import TrainerWatch
+from swarmfill.group.messages import Petition, Wish
+from swarmfill.group.node.stalls import Stalls
+from swarmfill.group.paxos.acceptor import Replica
+
+_PETITION_AGAIN_S = 0.4
+PETITION_HOPS = 6
+LEAVE_S = 5.0
+"""A leaver from which nobody has taken anything for so long goes anyway, as if it had died."""
+_LINGERING_S = 1.0
+_ADMISSION_S = 0.6
+"""A leaver waits this long for an admission that it had asked for, to undo it."""
+
+
+class Petitioner:
+    def __init__(self, context: Context, trainer: TrainerWatch, stalls: Stalls) -> None:
+        self._context, self._trainer, self._stalls = context, trainer, stalls
+        self.admitting = False
+        self.removed_at: int | None = None
+        """The index of the record that removed it, while it still follows that history."""
+        self.farewell: int | None = None
+        self._leaving_since: float | None = None
+        self._left = False
+        self._owed_index = -1
+        """The last record that its trainer may have heard of."""
+        self._asked_step = -1
+        """Since which step nothing but payloads has stood in the way of its leave."""
+        self._taken_at = self._lingered_at = 0.0
+        self._petitioned: tuple[object, float] = (None, 0.0)
+
+    @property
+    def leaving(self) -> bool:
+        return self._leaving_since is not None
+
+    def leave(self, view: View | None) -> None:
+        if not self.leaving:
+            self._leaving_since = self._taken_at = now = self._context.clock.now
+            self._lingered_at = now + LEAVE_S - _LINGERING_S
+            self._asked_step, self._owed_index = (view.step, view.index) if view else (-1, -1)
+
+    def see_off(self) -> None:
+        context, now = self._context, self._context.clock.now
+        if not self.leaving or self._left:
+            return
+        self._taken_at = max([self._taken_at, *(peer.heard_at for peer in self._moving())])
+        if now - self._taken_at > LEAVE_S or self._may_go():
+            self._left = True
+            context.outputs.append(Left())
+        elif now - self._lingered_at > _LINGERING_S:
+            self._lingered_at = now
+            context.outputs.append(Lingering())
+
+    def _wish(self) -> Wish | None:
+        context = self._context
+        if not context.member:
+            return Wish.ADMIT if self.admitting and not self._leaving_since else None
+        if self._leaving_since:
+            return Wish.LEAVE
+        if self._trainer.hung or self._blocks_verdict():
+            return Wish.RESIGN
+        return Wish.RANK if self._trainer.alive and not context.ranked else None
+
+    def _blocks_verdict(self) -> bool:
+        """A member in mid-repair has no root to give, and its repair may wait for that verdict."""
+        context, waited_for = self._context, self._stalls.current.cause == "jury"
+        has_say = context.ranked or context.me.name in context.view.jurors
+        return waited_for and self._trainer.repairing and has_say
+
+    def poll(self, replica: Replica, follower: Follower) -> None:
+        context, wish, source = self._context, self._wish(), follower.source
+        now = context.clock.now
+        if self.leaving and context.voter and self._awaits_heir(replica):
+            self._taken_at, self._asked_step = now, context.view.step
+        key = (wish, replica.leader, replica.upstream(), source)
+        if wish is None or (key == self._petitioned[0] and now < self._petitioned[1]):
+            return
+        self._petitioned = (key, now + _PETITION_AGAIN_S)
+        holder = context.view.members.get(context.me.name)
+        petition = Petition(
+            context.me,
+            wish,
+            holder.incarnation if holder else None,
+            context.view.index,
+            PETITION_HOPS,
+            self._trainer.proven,
+            self.farewell,
+        )
+        self.pass_on(replica, petition)
+        # Its link to the leader may still be cold, or be longer than the way through a neighbor.
+        near = follower.sources[:NEAR_SOURCES] if wish is Wish.ADMIT else []
+        for address in dict.fromkeys(filter(None, (source, *near))):
+            context.send(context.peers.at(address), petition)
+
+    def _awaits_heir(self, replica: Replica) -> bool:
+        """The leader cannot yet tell who is alive to take this worker's vote."""
+        context, leader = self._context, replica.leader
+        if leader == context.me.name:
+            return bool(replica.office and replica.office.roll.overdue())
+        return context.confirms(leader) and context.peer(leader).gossip.calling
+
+    def _may_go(self) -> bool:
+        """A leaver stays until most of the next voters hold every update that it voted for, and
+        so do those that follow it, whose copies may soon be the last. One with a rank can ask
+        those voters instead, unless they have skipped what it lacks."""
+        context = self._context
+        waited_s = context.clock.now - (self._leaving_since or 0.0)
+        if self.admitting and waited_s < _ADMISSION_S:
+            return False
+        if context.member or self.removed_at is None:
+            return not context.member
+        view, removed_at = context.view, self.removed_at
+        holders = sum(
+            context.peer(name).stance.index >= removed_at or context.peers.gone(view.members[name])
+            for name in view.voters
+        )
+        level = (p for p in map(context.peer, view.voters) if p.stance.index >= removed_at)
+        kept = min((peer.gossip.kept for peer in level), default=0)
+        followers = (
+            p for p in self._lacking() if p.name not in view.ranked or p.stance.index < kept
+        )
+        waiting = any(peer.stance.watching for peer in followers)
+        return (holders >= view.majority or not view.voters) and not waiting
+
+    def _moving(self) -> list[Peer]:
+        """Those that are taking what it owes them. While it has a vote, any member with which a
+        payload moves, since the word that would take that vote may be queued behind it."""
+        context = self._context
+        moving = [peer for peer in self._lacking() if peer.gossip.taking]
+        if context.voter and context.view.step <= self._asked_step + 1:
+            members = filter(context.is_member, context.peers.table.values())
+            moving += [p for p in members if p.gossip.taking or context.peers.is_sending(p)]
+        return moving
+
+    def _lacking(self) -> list[Peer]:
+        """Those that it hears, and that have yet to get a record which it owes them."""
+        peers = self._context.peers
+        owed_index = self._owed_index if self.removed_at is None else self.removed_at
+        return [
+            peer
+            for peer in peers.table.values()
+            if 0 <= peer.stance.index < owed_index and peers.hears(peer) and not peer.refused
+        ]
+
+    def pass_on(self, replica: Replica, petition: Petition) -> None:
+        """Up the tree, whose links are warm."""
+        upstream = replica.upstream()
+        if not replica.take_petition(petition) and upstream and petition.hops:
+            onward = msgspec.structs.replace(petition, hops=petition.hops - 1)
+            self._context.send(self._context.peer(upstream), onward)

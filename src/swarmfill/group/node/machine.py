@@ -1,0 +1,642 @@
+"""One worker's side of the group protocol, with no socket and no clock.
+
+The driver reports what happened, then calls `poll`, and carries out what that returns. It also
+polls every `TICK_S`. `now` is any clock in seconds, and may jump.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+
+from swarmfill.errors import ProtocolError, SwarmfillError
+from swarmfill.group import events, messages
+from swarmfill.group.allreduce.attempts import Exchange, Headway
+from swarmfill.group.catchup.delivery import Delivery
+from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
+from swarmfill.group.catchup.pace import CLOSE_STEPS
+from swarmfill.group.catchup.sender import feed_all, serve, welcome
+from swarmfill.group.context import Context, Output
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.log import records
+from swarmfill.group.log.records import Member, Payload, View
+from swarmfill.group.log.store import CAP_BYTES, Entry
+from swarmfill.group.lost_time import JoinCosts
+from swarmfill.group.members import chronicle, seconds
+from swarmfill.group.members.neighbors import Neighbors
+from swarmfill.group.members.reachability import Knocker
+from swarmfill.group.members.stragglers import TrainerWatch
+from swarmfill.group.messages import Disconnect, Envelope, Knocked, Moved, Petition
+from swarmfill.group.node.heartbeats import Beats
+from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
+from swarmfill.group.paxos import asides, recovery
+from swarmfill.group.paxos.acceptor import Replica
+from swarmfill.group.paxos.agreement import AgreementFactory
+from swarmfill.group.paxos.instance import Paxos
+from swarmfill.roots import Lineage, Table
+
+_Said = TypeVar("_Said", events.Contribute, events.Testimony)
+
+TICK_S = 0.1
+_FOUNDER_BACKLOG_BYTES = 128 << 20
+_MAX_SOURCES = 16
+_RELAYS = 2
+_MOST_DISPLACEMENTS = 3
+"""A namesake that takes this worker's place so often is alive, and not one that has just ended."""
+
+
+class Node:
+    def __init__(
+        self,
+        me: Member,
+        agreement: AgreementFactory = Paxos,
+        log_bytes: int = CAP_BYTES,
+        large_bytes: int = LARGE_BYTES,
+        neighbors: Sequence[str] = (),
+    ) -> None:
+        """`me.incarnation` must be random. Later incarnations count up from it."""
+        self.context = context = Context(me)
+        self._agreement, self._log_bytes, self._large_bytes = agreement, log_bytes, large_bytes
+        self.replica: Replica | None = None
+        self._neighbors = Neighbors(context, neighbors)
+        self.beats = Beats(context, self._neighbors)
+        self._trainer = TrainerWatch(context.clock)
+        self._petitioner = Petitioner(context, self._trainer, self.beats.stalls)
+        self._knocker = Knocker(context)
+        self._follower = Follower(context, (), large_bytes)
+        self._delivery: Delivery | None = None
+        self._last_view: View | None = None
+        self._callers: list[str] = []
+        """Who was last heard from the run while this worker had no view."""
+        self._aliases: dict[str, str] = {}
+        """What the neighbors that were dialled before a `Follow` call themselves."""
+        self._was_member = False
+        self._displacements = 0
+        self._was_hidden: tuple[str, ...] = ()
+        self.succession = recovery.Succession(context)
+        self.join_costs = JoinCosts()
+        self._swept_at = 0.0
+
+    @property
+    def view(self) -> View | None:
+        return self.context.view if self.replica else None
+
+    @property
+    def last_view(self) -> View | None:
+        return self.view or self._last_view
+
+    @property
+    def member(self) -> bool:
+        return self.context.member
+
+    @property
+    def may_sum(self) -> bool:
+        """It has others' gradients to add up, or would have after a failure."""
+        context = self.context
+        return (
+            context.member
+            and context.view.reduction == "mean"
+            and not context.view.is_striped(context.view.length)
+            and (context.voter or bool(context.children()))
+        )
+
+    @property
+    def exchange(self) -> Exchange | None:
+        """The sum in stripes that the driver is to work on. It looks after each poll."""
+        return self.replica.round.attempts.exchange if self.replica and self.member else None
+
+    def addresses(self, own: bool = True) -> list[str]:
+        """The other members that can be dialled: jurors first, and among them those of this region.
+
+        If no such juror is left, hidden ones are worth a try. For its `own` pull, it is none,
+        and they follow the rest if every such juror missed the last step, as a hung one does.
+        """
+        me, view = self.context.me, self.last_view
+        if view is None:
+            return []
+        others, unproven = [m for m in view.members.values() if m.name != me.name], {*view.unproven}
+        witnesses = view.witnesses(me.name if own else "")
+        hidden = {*view.hidden}.difference(witnesses)
+        if not (own and witnesses and self.context.absentees.issuperset(witnesses)):
+            others = [each for each in others if each.name not in hidden]
+        order = sorted(
+            others, key=lambda m: (m.name in hidden, m.name in unproven, m.region != me.region)
+        )
+        return list(dict.fromkeys((*self._callers, *(each.address for each in order))))
+
+    def advertisers(self, address: str) -> set[str]:
+        """The members and outcasts whose own address this is. Nobody else's answer counts there."""
+        known = (*view.members.values(), *view.outcasts) if (view := self.view) else ()
+        return {each.name for each in known if each.address == address}
+
+    # What the driver reports.
+
+    def command(self, command: events.Command, now: float) -> None:
+        context = self.context
+        context.clock.advance(now)
+        match command:
+            case events.Found():
+                self._found(command)
+            case events.Follow():
+                self._follow(command)
+            case events.Admit(standby=standby):
+                if standby and not context.member:
+                    context.me = msgspec.structs.replace(context.me, standby=True)
+                # It stands until the trainer hears that it is a member: this view may be stale.
+                self._petitioner.admitting = True
+                self._follower.finish_pull()
+            case events.Contribute():
+                context.proven, context.lineage = command.proven, command.lineage
+                self._contribute(self._with_new_roots(command))
+            case events.Testimony():
+                context.proven, context.lineage = command.proven, command.lineage
+                context.testimony = self._with_new_roots(command)
+            case events.AskSecond() if self.replica:
+                seconds.ask(context, command)
+            case events.Stranded():
+                self._strand(command)
+            case events.Alive(proven=proven):
+                self._trainer.asked_for_rank(context.member, proven)
+            case events.Applied(step=step, pulling=pulling):
+                if not pulling:  # Or the group would wait for a member that is in mid-repair.
+                    self._caught_up_to(step)
+                if self._delivery:
+                    self._delivery.acknowledge(step)
+            case events.Reloading():
+                self._trainer.repairing, context.testimony = context.member, None
+            case events.Pulling():
+                self._follower.pace.pulled_bytes = command.bytes_by_source
+            case events.Freezing(active=active):
+                self._trainer.freezing(active)
+                self.beats.stalls.freezing(active)
+            case events.Farewell(parting=parting):
+                self._petitioner.farewell = parting
+            case events.Leave():
+                context.testimony = None
+                self._petitioner.leave(self.view)
+
+    def receive(
+        self, address: str, name: str, envelope: Envelope, payload: Payload, now: float
+    ) -> bool:
+        """`name` is from the link's certificate. Says whether to poll before the next tick.
+
+        Raises `ProtocolError` for a malformed message, and the driver then drops the link.
+        """
+        context, body = self.context, envelope.body
+        context.clock.advance(now)
+        if address == context.me.address:
+            return False
+        if isinstance(body, messages.Aside):  # Its sender may have been succeeded on the link.
+            peer = context.peers.table.get(address)
+            known = peer and (peer.name, peer.incarnation) == (name, envelope.incarnation)
+            if peer and known and self.replica and self._is_ours(envelope.run):
+                asides.receive(self.replica, peer, body)
+            return True
+        if isinstance(body, Moved):  # It bears the run that its sender has succeeded.
+            if not self._is_ours(envelope.run):
+                return False
+            context.peers.estrange(address, name, envelope.incarnation)
+            return self._move(address, body)
+        if not self._is_ours(envelope.run):
+            context.peers.estrange(address, name, envelope.incarnation)
+            if context.member:
+                self.succession.summon(address, envelope.run)
+            return False
+        peer = context.peers.at(address)
+        if not peer.identify(name, envelope.incarnation, context.clock.now):
+            return False
+        self.succession.arrived(address)
+        context.peers.hear(peer)
+        peer.refused = peer.broken = peer.foreign = False
+        if isinstance(body, messages.Beat):
+            news = peer.take(body, context.clock.now)
+            if body.gossip.costs and self.replica and context.is_member(peer):
+                self.replica.survey.merge(body.gossip.survey, body.gossip.costs)
+            return news
+        self._dispatch(peer, body, payload)
+        return True
+
+    def greeted(self, address: str, name: str, run: bytes, incarnation: int) -> None:
+        """A link has opened. A worker that is in no run says nothing more on it."""
+        if not self._is_ours(run):
+            self.context.peers.estrange(address, name, incarnation)
+        elif (peer := self.context.peers.table.get(address)) and peer.name:
+            self._knocker.relinked(address)
+
+    def advanced(self, exchange: Exchange, headway: Headway) -> None:
+        if self.replica:
+            self.replica.round.attempts.advanced(exchange, headway)
+
+    def heard(self, address: str, rtt_s: float, bulk: bool, now: float) -> None:
+        """Bytes have arrived. A large update, which is `bulk`, may take longer than any timeout."""
+        self.context.clock.advance(now)
+        if (peer := self.context.peers.table.get(address)) and not peer.foreign:
+            peer.rtt_s = min(rtt_s, 2.0)
+            peer.bulk_at = self.context.clock.now if bulk else peer.bulk_at
+            # It may creep up, since a route can change.
+            peer.least_rtt_s = min(peer.rtt_s, 1.01 * peer.least_rtt_s or peer.rtt_s)
+            if self.context.peers.hears(peer) or peer.watched_since is not None:
+                self.context.peers.hear(peer)
+
+    def disconnected(self, address: str, refused: bool) -> None:
+        """A link was lost, or could not be made. `refused`: the host says nobody is there."""
+        if refused and (view := self.view):  # For a hidden member, it is some other host's word.
+            refused = all(view.members[name].address != address for name in view.hidden)
+        if peer := self.context.peers.table.get(address):
+            if not (refused or peer.broken):  # Dial again at once, to learn whether it has died.
+                peer.told, peer.previewed = None, b""
+                peer.chill()
+                peer.sent.clear()
+                peer.unacknowledged.clear()
+            peer.broken, peer.refused = True, refused
+
+    def knocked(self, member: Member, reached: bool | None, call: int = 0) -> None:
+        """Answers each `Knock`. None if the host took the connection, and nothing more came."""
+        if call:
+            if reached and self.replica and self.replica.office:
+                self.replica.office.roll.reached(member, call)
+        elif self._knocker.answered(member, reached) and self.replica:
+            self._report(self.replica, Knocked(member, bool(reached), PETITION_HOPS))
+
+    def introduced(self, dialled: str, advertised: str) -> None:
+        """A source calls itself by another address, under which its messages will come."""
+        self._follower.rename(dialled, advertised)
+        self._neighbors.introduced(dialled, advertised)
+        if not self.context.run:
+            self._aliases[dialled] = advertised
+        self.context.peers.table.pop(dialled, None)
+
+    def recover(self, survivors: list[str], now: float) -> None:
+        """Starts a new run from this worker's last step. The old one can never rejoin it."""
+        context, old = self.context, self.last_view
+        context.clock.advance(now)
+        following = self.view and (
+            context.testimony or (self.member and not self._trainer.repairing)
+        )
+        if old and context.stranded_at is not None:
+            old = msgspec.structs.replace(old, run=context.run, step=context.stranded_at)
+        elif not (following and old and self._delivery and self._delivery.poll() is None):
+            raise SwarmfillError("Cannot recover from a worker that does not follow the run.")
+        elif not self._delivery.current:
+            raise SwarmfillError("Cannot recover from a worker whose trainer is far behind.")
+        terms = old.reduction, 1, old.state_bytes, old.striped_bytes
+        found = events.Found(old.step, *terms, self._first_roots(old))
+        self._found(found, old)
+        for address in survivors:
+            self.succession.summon(address, old.run)
+
+    def move(self, former: bytes, address: str, moved: Moved, now: float) -> None:
+        """The operator's word that the run was recovered at `address`, whose own call may be slow.
+
+        This worker had no majority when it backed that, so one that has come back is no excuse.
+        """
+        self.context.clock.advance(now)
+        if self._is_ours(former) and not self._move(address, moved, backed=True):
+            raise SwarmfillError(f"it is at step {self.context.view.step}, past the recovered one.")
+
+    def poll(self, now: float) -> list[Output]:
+        context = self.context
+        context.clock.advance(now)
+        if context.clock.now - self._swept_at >= 2 * TICK_S:
+            self._sweep()
+        if self.replica:
+            self._poll_replica(self.replica)
+        if not self.replica:
+            self._poll_without_view()
+        self._petitioner.see_off()
+        outputs, context.outputs = context.outputs, []
+        return outputs
+
+    # Commands.
+
+    def _found(self, found: events.Found, former: View | None = None) -> None:
+        self._reset(())
+        view = records.genesis(self.context.me, found)
+        if ancestor := former.run if former else found.ancestor:
+            run = view.run[:8] + ancestor[8:]  # Checkpoints tell related runs by that half.
+            view = msgspec.structs.replace(view, run=run, head=run)
+        if former:
+            formers = recovery.formers(former)
+            view = msgspec.structs.replace(view, length=former.length, formers=formers)
+            view = msgspec.structs.replace(view, idle_founder=former.idle_founder)
+        self._begin(view)
+        backlog_bytes = max(_FOUNDER_BACKLOG_BYTES, found.state_bytes // 8)
+        self._delivery = Delivery(self.context, found.step, backlog_bytes)
+        self.context.lineage = Lineage()
+        self.context.testimony = events.Testimony(found.step, b"", True, Lineage())
+
+    def _first_roots(self, old: View) -> Table:
+        """What a run that starts from this worker must hold. Empty if its trainer is behind."""
+        told = self.context.testimony
+        if not old.roots.parts:
+            root = self.succession.root_of(old.step)
+            return Table(old.step, root) if root else Table()
+        if not (told and told.root and told.step == old.step) or told.lineage.changed:
+            return Table()
+        return old.roots.after(old.step, told.root, (), told.parts)
+
+    def _with_new_roots(self, said: _Said) -> _Said:
+        """Only the roots that the log lacks have to travel."""
+        view = self.view
+        if not (view and said.parts):
+            return said
+        return msgspec.structs.replace(said, parts=view.roots.news(said.parts))
+
+    def _follow(self, follow: events.Follow) -> None:
+        """A member that repairs itself keeps its place. Anybody else starts afresh."""
+        context = self.context
+        stays = context.member and (context.voter or follow.step >= context.log.base.step)
+        if stays and follow.run == context.run:
+            self._trainer.repairing, self._trainer.contribution = True, None
+            self._petitioner.admitting = False
+            context.testimony = context.stranded_at = None
+        else:
+            self._reset(tuple(self._aliases.pop(each, each) for each in follow.sources))
+            context.run = follow.run
+        self._delivery = Delivery(context, follow.step, follow.backlog_bytes)
+
+    def _strand(self, stranded: events.Stranded) -> None:
+        """A member keeps its place, and anybody else follows nothing until its next pull."""
+        context = self.context
+        if context.member and stranded.run == context.run:
+            self._delivery = None
+        elif context.member:
+            return  # An operator has recovered the run from this very copy meanwhile.
+        else:
+            self._reset(())
+            context.run = stranded.run
+        context.stranded_at = stranded.step
+
+    def _caught_up_to(self, step: int) -> None:
+        context = self.context
+        if context.ranked:
+            self._trainer.stirred()
+        if context.member:
+            self._trainer.applied(step, context.view.step, context.testimony is not None)
+        self._follower.finish_pull()
+
+    def _contribute(self, contribution: events.Contribute) -> None:
+        view, reason = self.view, None
+        if not records.usable_weight(contribution.weight):
+            reason = f"the weight is {contribution.weight}, and must be from 1e-30 to 1e30"
+        elif view and len(contribution.payload) % view.unit_bytes:
+            units = "float32 values" if view.reduction == "mean" else "quantized rows"
+            reason = f"{len(contribution.payload):,} bytes are not a whole number of {units}"
+        if reason:
+            self.context.outputs.append(events.Rejected(contribution.step, reason))
+        elif contribution.run not in (None, self.context.run):
+            return
+        elif self.replica and self.context.ranked:
+            if self.replica.round.entered and contribution.step == self.context.view.step:
+                self.replica.round.superseded = True
+            self._trainer.contributed(contribution)
+        else:
+            self._trainer.asked_for_rank(self.context.member, contribution.proven)
+
+    def _reset(self, sources: tuple[str, ...]) -> None:
+        """Whatever this worker promised, it did so as an incarnation that ends here."""
+        context = self.context
+        self._reincarnate()
+        self._petitioner.admitting = False
+        self._last_view = self.last_view
+        self.replica = self._delivery = self._petitioner.removed_at = None
+        context.testimony = context.stranded_at = None
+        self._follower.finish_pull()
+        self._follower = Follower(context, sources, self._large_bytes)
+        for peer in context.peers.table.values():
+            peer.meet("", 0, context.clock.now)
+
+    def _reincarnate(self) -> None:
+        context = self.context
+        context.me = msgspec.structs.replace(context.me, incarnation=context.me.incarnation + 1)
+        context.member = context.hidden = self._was_member = False
+        self._trainer.forget()
+
+    def _begin(self, view: View) -> None:
+        self.context.begin(view, self._log_bytes)
+        self._was_member, self._callers = self.context.member, []
+        self.replica = Replica(self.context, self._trainer, self._agreement, self._appended)
+
+    # Messages.
+
+    def _is_ours(self, run: bytes) -> bool:
+        return run == self.context.run != b""
+
+    def _move(self, address: str, moved: Moved, backed: bool = False) -> bool:
+        """Never backwards, nor from a run that has its majority, unless nobody else is in it."""
+        view, stalls = self.view, self.beats.stalls
+        alone = view and view.step <= moved.step and self.context.is_alone()
+        if view and not (alone or backed) and stalls.current.cause not in recovery.STOPPED_FOR_GOOD:
+            self.succession.note_rival(address, moved, view.step)
+            return False
+        if view and view.step > moved.step:
+            stalls.ahead_of_successor = True
+            return False
+        self._fall_behind(Failure("an operator has restarted the run"), (address,), moved)
+        return True
+
+    def _dispatch(self, peer: Peer, body: messages.Body, payload: Payload) -> None:
+        replica, delivery = self.replica, self._delivery
+        if isinstance(body, messages.TooOld):
+            if body.index == (self.context.view.index if replica else -1):
+                if body.view:
+                    records.check(body.view)
+                self._follower.refused(peer, body)
+        elif replica is None:
+            if isinstance(body, messages.Start) and delivery and body.view.step == delivery.step:
+                records.check(body.view)
+                if body.view.run == self.context.run:
+                    self._begin(body.view)
+                    self._follower.progressed(None)
+        elif isinstance(body, messages.Part):
+            replica.take_part(peer, body, payload)
+        elif isinstance(body, messages.Offer):
+            self._follower.pushed(len(payload))
+            replica.take_offer(body, payload)
+        elif isinstance(body, messages.Decided):
+            self._follower.pushed(len(payload))
+            replica.take_decided(body, payload)
+        elif isinstance(body, messages.Listed):
+            replica.learn(body.record.previous)
+            self._follower.take_listed(body)
+        elif isinstance(body, messages.Fetch):
+            serve(self.context, peer, body)
+        elif isinstance(body, messages.Slice):
+            self._follower.fetcher.take_slice(peer, body, payload)
+        elif isinstance(body, messages.Probe):
+            self.context.send(peer, messages.Probed(body.index, body.attempt))
+        elif isinstance(body, messages.Warm):
+            replica.warmer.receive(peer, body, payload)
+        elif isinstance(body, messages.Probed):
+            replica.survey.answered(peer, body)
+        elif isinstance(body, Petition):
+            if body.hops < PETITION_HOPS or body.member.name == peer.name:
+                self._petitioner.pass_on(replica, body)
+        elif isinstance(body, messages.Inquire | messages.Attest):
+            seconds.receive(self.context, peer, body)
+        elif isinstance(body, Knocked):
+            self._report(replica, body)
+        elif isinstance(body, messages.Ballots):
+            replica.agreement.receive(peer, body, payload)
+
+    def _report(self, replica: Replica, report: Knocked) -> None:
+        """It may be the leader that cannot be reached, so any member passes it on."""
+        context, upstream = self.context, replica.upstream()
+        if office := replica.office:
+            office.reports.take(report, office.inquiry.suspects)
+        elif report.hops:
+            heard = (p for p in self._follower.ahead_of(-1) if context.is_member(p))
+            for peer in [context.peer(upstream)] if upstream else [*heard][:_RELAYS]:
+                context.send(peer, Knocked(report.member, report.reached, report.hops - 1))
+
+    def _appended(self, entry: Entry) -> None:
+        self._follower.progressed(len(entry.payload) if entry.record.update else None)
+        if entry.record.update:
+            self._trainer.stepped(len(entry.payload))
+            self.join_costs.stepped(entry.at, entry.record.joining, entry.member)
+        welcome(self.context, entry)
+        if self._was_member:  # A learner may replay what the members have logged long ago.
+            chronicle.tell(entry.record, entry.view, self._was_hidden, self.context.me.name)
+        self._was_hidden = entry.view.hidden
+        if self._trainer.contribution and self._trainer.contribution.step < entry.view.step:
+            self._trainer.contribution = None
+        if entry.member and not self._was_member:
+            self._was_member, self._petitioner.admitting = True, False
+            self._petitioner.removed_at = None
+            self._trainer.restart()
+        elif self._was_member and not entry.member:
+            self._petitioner.removed_at = entry.view.index
+            self._reincarnate()
+            if self.context.me.name in entry.view.members:
+                self._displacements += 1
+                if self._displacements >= _MOST_DISPLACEMENTS:
+                    self.context.outputs.append(events.Twinned())
+
+    # Polling.
+
+    def _poll_without_view(self) -> None:
+        follower, delivery = self._follower, self._delivery
+        # The members of its last view may all have left, and the proposer calls the evicted.
+        self._callers = [peer.address for peer in follower.ahead_of(-1)] or self._callers
+        if delivery:
+            follower.poll_as_learner(None, delivery.step)
+            if follower.failure:
+                self._fall_behind(follower.failure, tuple(follower.sources))
+        known = [] if self.context.stranded_at is None else self.addresses()
+        astray = bool(self.context.run) and not self._delivery
+        self.beats.idle(delivery.step if delivery else 0, self._follower, known, astray)
+
+    def _poll_replica(self, replica: Replica) -> None:
+        context, follower = self.context, self._follower
+        leaving = self._petitioner.leaving
+        try:
+            for record, payload in follower.fetcher.finished():
+                replica.take_decided(messages.Decided(record), payload)
+        except ProtocolError:  # It was listed wrongly, and will be listed again.
+            follower.fetcher.clear()
+        self._petitioner.poll(replica, follower)
+        replica.poll(leaving)
+        self._petitioner.poll(replica, follower)
+        view = context.view
+        if replica.round.attempts.finishing and context.ranked:
+            follower.stop()
+        elif context.ranked or context.voter:
+            upstream = replica.upstream()
+            follower.poll_as_member(view, upstream and view.members[upstream].address)
+        elif leaving and not (context.member or self._petitioner.admitting):
+            follower.stop()
+        else:
+            follower.poll_as_learner(view, view.step)
+        if follower.failure:
+            self._lose_track(follower.failure, follower.refusal)
+            return
+        fed = [p for p in context.peers.table.values() if p.stance.feed and context.peers.hears(p)]
+        feed_all(context, fed, replica.proposal)
+        replica.warmer.learners(fed)
+        needed_index = min([view.index, *(peer.stance.index for peer in fed)])
+        fetching = any(peer.stance.listed > peer.stance.index for peer in fed)
+        applied = self._delivery.applied if self._delivery else -1
+        caught_up = follower.pace.pulled and applied >= view.step - CLOSE_STEPS
+        delivered = not self._delivery or self._delivery.current
+        self.beats.entering = self._petitioner.admitting
+        self.beats.poll(replica, follower, caught_up, leaving, delivered)
+        asides.send(context, replica)
+        self._deliver(replica)
+        if self._delivery and not self._delivery.current:
+            needed_index = -1
+        context.log.trim(context.clock.now, needed_index, fetching)
+
+    def _deliver(self, replica: Replica) -> None:
+        context, delivery = self.context, self._delivery
+        if delivery is None:
+            return
+        if reason := delivery.poll():
+            if context.member:
+                self._repair(Failure(reason))
+            else:
+                self._fall_behind(Failure(reason), self._donors())
+            return
+        if delivery.member:
+            self._petitioner.admitting = False
+        waits = not context.member or (context.me.standby and not context.ranked)
+        if waits and delivery.current and replica.office:
+            delivery.take_turn(self.beats.ready_learners(context.me.wanted_size))
+        elif waits and delivery.current and context.trusts(replica.leader):
+            leader = context.peer(replica.leader)
+            if leader.stance.index == context.view.index:
+                delivery.take_turn(leader.gossip.turn)
+
+    def _donors(self) -> tuple[str, ...]:
+        """Those known to be ahead come first: the members in an old view may all have left."""
+        ahead = (peer.address for peer in self._follower.ahead_of(self.context.view.index))
+        return tuple(dict.fromkeys((*ahead, *self.addresses())))[:_MAX_SOURCES]
+
+    def _lose_track(self, failure: Failure, refusal: messages.TooOld | None) -> None:
+        """A voter keeps its incarnation until a record takes its seat. It skips what it has missed.
+
+        It has promised nothing beyond the next record, and as a leader has offered at most one
+        more. So no instance that it took part in is ever opened again.
+        """
+        context, me = self.context, self.context.me
+        later = refusal.view if refusal else None
+        if later and later.run == context.run and later.has(me.name, me.incarnation):
+            if later.index > context.view.index + 1:
+                self._begin(later)
+        elif refusal or not context.voter:
+            self._fall_behind(failure, self._donors())
+            return
+        self._follower.finish_pull()
+        self._follower = Follower(context, (), self._large_bytes)
+        self._follower.finish_pull()
+        if self._delivery:
+            self._repair(failure)
+
+    def _repair(self, failure: Failure) -> None:
+        """A member keeps its place while its trainer pulls."""
+        context = self.context
+        self._delivery, self._trainer.repairing, context.testimony = None, True, None
+        self._trainer.contribution, self._petitioner.admitting = None, False
+        context.outputs.append(
+            events.Behind(failure.reason, context.run, self._donors(), failure.hopeless, True)
+        )
+
+    def _fall_behind(
+        self, failure: Failure, sources: tuple[str, ...], moved: Moved | None = None
+    ) -> None:
+        context = self.context
+        self._reset(())
+        step = moved.first_step if moved and not self.succession.outvoted else None
+        context.run = moved.run if moved else context.run
+        context.outputs.append(
+            events.Behind(failure.reason, context.run, sources, failure.hopeless, False, step)
+        )
+
+    def _sweep(self) -> None:
+        context = self.context
+        self._swept_at = context.clock.now
+        context.outputs += map(Disconnect, context.peers.sweep())
+        self.succession.call()
+        if self.replica and (context.member or self._petitioner.admitting):
+            self._knocker.poll()

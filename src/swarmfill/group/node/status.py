@@ -1,0 +1,201 @@
+"""The group as one worker sees it, for operators."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Collection
+
+import msgspec
+
+from swarmfill.group.events import Cause, Stalled
+from swarmfill.group.failure_detector import Peer
+from swarmfill.group.log.records import View
+from swarmfill.group.node.machine import Node
+from swarmfill.group.node.stalls import stranded
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD, Survivor
+
+_WAKING = Stalled(
+    "this worker has just woken, and what it shows may be old. It has yet to hear from the group",
+    "waking",
+)
+_SENIORS = 3
+
+_Seniors = tuple[tuple[str, str], ...]
+_Seconds = tuple[tuple[str, int, bytes], ...]
+_Began = tuple[int, bytes] | None
+_Logged = tuple[int, bytes, tuple[str, ...]] | None
+Credit = tuple[bytes, bool, int, bool, _Seniors, bool, str, bool, _Began, _Seconds, _Logged]
+
+
+class MemberStatus(msgspec.Struct, frozen=True):
+    name: str
+    address: str
+    region: str
+    rank: int | None
+    voter: bool
+    lagging: bool
+    """It missed the last step, this worker cannot hear it, or its trainer is overdue."""
+    juror: bool = True
+    """It has a say in what the state is."""
+    hidden: bool = False
+    """Some other member cannot dial it."""
+    stable: bool = False
+    standby: bool = False
+
+
+class LearnerStatus(msgspec.Struct, frozen=True):
+    name: str
+    address: str
+    unready_s: float | None
+    """How long it has been pulling or catching up. None if it could become a member at once."""
+
+
+class Traffic(msgspec.Struct):
+    """Since the worker started."""
+
+    messages_sent: int = 0
+    messages_received: int = 0
+    bytes_sent: int = 0
+    bytes_received: int = 0
+    links: int = 0
+    """Open now."""
+
+
+class GroupStatus(msgspec.Struct, frozen=True):
+    name: str
+    traffic: Traffic
+    run: str = ""
+    """In hexadecimal. Empty until this worker follows a run."""
+    member: bool = False
+    step: int = 0
+    index: int = 0
+    """Of the last decided record."""
+    members: tuple[MemberStatus, ...] = ()
+    proposer: str = ""
+    learners: tuple[LearnerStatus, ...] = ()
+    """Standbys and joiners that this worker feeds, or that it knows of as the proposer."""
+    stalled: str = ""
+    log_bytes: int = 0
+    stall_cause: Cause = ""
+    joins_seen: int = 0
+    lost_s: float = 0.0
+    """The training time that those joins cost the group."""
+    last_lost_s: float = 0.0
+    idle_s: float = 0.0
+    """For how long this worker has seen no step."""
+    single_point: str = ""
+    """The member whose death alone would stop the others."""
+    independent: bool = False
+    """As `Survivor` has it."""
+    formers: tuple[str, ...] = ()
+    """The last runs that this one was recovered from, in hexadecimal."""
+
+    def with_lagging(self, names: Collection[str]) -> GroupStatus:
+        replace = msgspec.structs.replace
+        members = (replace(x, lagging=True) if x.name in names else x for x in self.members)
+        return replace(self, members=tuple(members))
+
+    def survivor(self, held: tuple[int, bytes] | None) -> Survivor:
+        held = held if self.run else None  # Without a view it cannot start a run.
+        jurors = [each.name for each in self.members if each.juror]
+        juror = self.member and self.name in jurors
+        hidden = any(each.hidden for each in self.members if each.name == self.name)
+        known = self.stall_cause, self.step, held, self.independent, hidden
+        seniority = jurors.index(self.name) if juror else math.inf
+        return Survivor(self.name, self.run, self.member, juror, *known, seniority)
+
+
+def credit(node: Node, asker: str) -> Credit:
+    """What this worker's word is worth to a puller, as `transfer.Credit` has it."""
+    context, view = node.context, node.view
+    if view is None:
+        return context.run, False, 1, True, (), False, "", False, None, (), None
+    others = view.members.keys() - {asker}
+    jurors = others - {*view.unproven} or others
+    if view.hidden:  # Or a puller would wait for a second voice that it cannot reach.
+        jurors &= {context.me.name, *(view.witnesses(asker) or others)}
+    stopped = node.beats.stalls.current.cause not in ("", "founding")
+    juror = context.member and context.me.name in jurors
+    seniors = tuple((name, view.members[name].address) for name in view.jurors[:_SENIORS])
+    lineage = context.lineage
+    compared = lineage.compared and context.testimony is not None
+    ended = node.beats.stalls.current.cause in STOPPED_FOR_GOOD
+    began = (view.step, view.logged_root) if view.logged_root and not view.roots.parts else None
+    known = stopped, seniors, compared, lineage.donor, ended, began, tuple(context.seconds)
+    logged = (view.roots.step, view.roots.root, view.roots.by) if view.roots.root else None
+    return context.run, juror and not lineage.changed, max(len(jurors), 1), *known, logged
+
+
+def describe(node: Node, traffic: Traffic) -> GroupStatus:
+    context, replica = node.context, node.replica
+    if replica is None:
+        return _without_view(node, traffic)
+    view, absent = context.view, context.absentees
+    members = tuple(
+        MemberStatus(
+            name=name,
+            address=member.address,
+            region=member.region,
+            rank=context.topology.rank[name] if name in view.ranked else None,
+            voter=name in view.voters,
+            lagging=name in absent or not context.trusts(name) or context.lagging(name),
+            juror=name not in view.unproven,
+            hidden=name in view.hidden,
+            stable=member.stable,
+            standby=member.standby and name not in view.ranked,
+        )
+        for name, member in view.members.items()
+    )
+    stall = node.beats.stalls.current
+    stall = _WAKING if not stall.reason and context.unconfirmed() else stall
+    return GroupStatus(
+        name=context.me.name,
+        traffic=traffic,
+        run=view.run.hex(),
+        member=context.member,
+        step=view.step,
+        index=view.index,
+        members=members,
+        proposer=replica.leader,
+        learners=tuple(_learner(peer, context.clock.now) for peer in context.learners()),
+        stalled=stall.reason,
+        stall_cause=stall.cause,
+        log_bytes=context.log.held_bytes,
+        joins_seen=node.join_costs.count,
+        lost_s=node.join_costs.total_s,
+        last_lost_s=node.join_costs.last_s,
+        idle_s=node.beats.stalls.idle_s,
+        single_point=_single_point(view),
+        independent=context.proven and context.lineage.compared and not context.lineage.changed,
+        formers=tuple(each.run.hex() for each in view.formers),
+    )
+
+
+def _single_point(view: View) -> str:
+    leaders = [name for name in view.voters if name not in view.hidden]
+    return leaders[0] if len(leaders) == 1 < len(view.members) else ""
+
+
+def _learner(peer: Peer, now: float) -> LearnerStatus:
+    unready_s = None if peer.gossip.ready else now - peer.ready_at
+    return LearnerStatus(peer.name, peer.address, unready_s)
+
+
+def _without_view(node: Node, traffic: Traffic) -> GroupStatus:
+    """A stranded worker names the members that it last knew, so that an operator asks them too."""
+    context, view = node.context, node.last_view
+    if context.stranded_at is None or view is None:
+        return GroupStatus(context.me.name, traffic)
+    stall = stranded(context)
+    return GroupStatus(
+        name=context.me.name,
+        traffic=traffic,
+        run=context.run.hex(),
+        step=context.stranded_at,
+        members=tuple(
+            MemberStatus(each.name, each.address, each.region, None, False, lagging=True)
+            for each in view.members.values()
+        ),
+        stalled=stall.reason,
+        stall_cause=stall.cause,
+    )

@@ -1,0 +1,1 @@
+"""How the voters decide each record, and how a lost majority is recovered."""

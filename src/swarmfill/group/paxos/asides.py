@@ -1,0 +1,57 @@
+"""Gets what a change of voters needs past a payload that fills the link.
+
+Links keep order, so a vote would wait for as long as a gradient takes to cross a slow uplink. Dead
+voters would keep their seats for that long, and one more death could stop the run.
+
+An aside only copies what has been sent in order, so it may be lost, late or repeated.
+"""
+
+from __future__ import annotations
+
+import math
+
+import msgspec
+
+from swarmfill.group.context import Context
+from swarmfill.group.failure_detector import SILENCE_S, Peer
+from swarmfill.group.messages import Aside, Ballots, Send, Vote
+from swarmfill.group.paxos.acceptor import Replica
+
+_AGAIN_S = 1.5
+
+
+def send(context: Context, replica: Replica) -> None:
+    """Call it after the replica and the beats, since it reads what they have sent in this poll."""
+    now = context.clock.now
+    for output in context.outputs:
+        if isinstance(output, Send) and isinstance(body := output.envelope.body, Ballots):
+            whole = not (output.payload or _is_on_a_step(context, replica, body))
+            context.peers.at(output.address).ballots = body if whole else None
+    for peer in context.peers.table.values():
+        if peer.gossip.taking and _is_held_up(context, peer):
+            needed = peer.ballots and peer.ballots.index > peer.stance.index
+            news = peer.told.failed if peer.told else (), peer.ballots if needed else None
+            told, told_at = peer.sent.get(Aside, (((), None), -math.inf))
+            if news != told or (any(news) and now - told_at > _AGAIN_S):
+                peer.sent[Aside] = news, now
+                context.send(peer, Aside(now, *news))
+
+
+def receive(replica: Replica, peer: Peer, aside: Aside) -> None:
+    """It is no beat: an echo of it would say that the payload which it overtook was lost."""
+    if aside.at > peer.beat_at:
+        peer.stance = msgspec.structs.replace(peer.stance, failed=aside.failed)
+    if aside.ballots:
+        replica.agreement.receive(peer, aside.ballots, b"")
+
+
+def _is_on_a_step(context: Context, replica: Replica, ballots: Ballots) -> bool:
+    """Such a vote is mostly behind that step's own update, and of no use before it."""
+    voted = context.log.after(ballots.index - 1) or replica.proposal
+    return isinstance(ballots, Vote) and bool(voted and voted.record.update)
+
+
+def _is_held_up(context: Context, peer: Peer) -> bool:
+    """It is heard, and has echoed none of this worker's latest beats."""
+    overdue = context.clock.now - peer.echo > SILENCE_S + 2 * peer.rtt_s
+    return overdue and context.is_member(peer) and context.peers.hears(peer)

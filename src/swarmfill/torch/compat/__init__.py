@@ -1,0 +1,1 @@
+"""What the adapter has to know about other libraries' optimizers and schedulers."""

@@ -1,0 +1,1 @@
+"""Loads the batches that the sampler deals to this worker."""

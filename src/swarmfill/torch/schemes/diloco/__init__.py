@@ -1,0 +1,1 @@
+"""Plain DiLoCo, in which the whole model syncs after each round of local steps."""

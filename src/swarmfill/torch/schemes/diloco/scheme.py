@@ -1,0 +1,454 @@
+"""DiLoCo: workers train alone for a round, then apply the mean of how far each has moved."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import logging
+import math
+import threading
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from swarmfill.config import Config, require_whole
+from swarmfill.data import quarantine
+from swarmfill.data.leases import Lease
+from swarmfill.data.lending import Lender, staying
+from swarmfill.data.sampler import Sampler
+from swarmfill.outer import buffers, momentum
+from swarmfill.outer.notes import notes_of
+from swarmfill.outer.verdict import Memory, Offered, Verdict, announce, ceiling, judge
+from swarmfill.torch import optim
+from swarmfill.torch.compat import stepping
+from swarmfill.torch.member import Worker, sampler_entries
+from swarmfill.torch.memory import zeros
+from swarmfill.torch.ranks.team import open_model
+from swarmfill.torch.schemes.diloco.caller import Caller, Offer, Round
+from swarmfill.torch.schemes.diloco.roll_call import Answer, closes
+from swarmfill.torch.schemes.local.averaged import ALL, Averaged
+from swarmfill.torch.schemes.local.inner import Inner
+from swarmfill.torch.schemes.local.known_optimizers import Meaning
+from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
+from swarmfill.torch.schemes.vector import BLOCK_VALUES, Vector
+from swarmfill.torch.state.components import Stateful
+from swarmfill.torch.state.division import Division
+from swarmfill.torch.state.finite import SeededGuard
+from swarmfill.updates.results import Commit, Update
+from swarmfill.worker import api
+
+log = logging.getLogger(__name__)
+
+NESTEROV = functools.partial(optim.SGD, lr=0.7, momentum=0.9, nesterov=True)
+_SIZED = "the outer momentum follows the group's size"
+
+
+class _Tally(NamedTuple):
+    """Replicated. Most of the group's steps are roll calls, and only some end a round."""
+
+    rounds: int = 0
+    steps: int = 0
+    """The inner steps before this round."""
+    closing: bool = False
+
+
+class DiLoCo(LocalTraining[Caller]):
+    """A round is `inner_steps` calls of `commit` on the faster half of the workers.
+
+    Replicated: a float32 copy of the trained parameters, kept on the CPU, and the optimizer that
+    `outer` makes for it. The inner `optimizer` and `scaler` are local, so they may be of any kind
+    on any hardware, and a joiner's start fresh. Its `scheduler` is wound forward.
+    """
+
+    def __init__(
+        self,
+        model: torch.nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        scheduler: LRScheduler | Sequence[LRScheduler] | None = None,
+        scaler: GradScaler | None = None,
+        *,
+        inner_steps: int,
+        outer: Callable[[list[torch.Tensor]], Optimizer] | None = None,
+        clip_norm: float | None = None,
+        weight_copies: Mapping[str, Meaning] | None = None,
+        sampler: Sampler | None = None,
+        constant_buffers: Sequence[str] = (),
+        local_buffers: Sequence[str] = (),
+        unsynced_buffers: Sequence[str] = (),
+        device: torch.device | str | None = None,
+        after_load: Callable[[], object] | None = None,
+        probe: bool = True,
+    ) -> None:
+        self._inner_steps = inner_steps = require_whole("inner_steps", inner_steps, 1)
+        samplers, settings = sampler_entries(sampler, inner_steps)
+        super().__init__(sampler, after_load)
+        self._model = model
+        weights, self.team = open_model(model, constant_buffers, local_buffers, device)
+        self._inner = self._spread(
+            weights,
+            lambda own: Inner(
+                own, optimizer, scheduler, scaler, clip_norm, inner_steps, weight_copies
+            ),
+        )
+        self._params = {name: weights.replicated[name] for name in self._inner.params}
+        masters = {name: zeros(param.shape, torch.float32) for name, param in self._params.items()}
+        self._averaged = Averaged(weights, unsynced_buffers, self.team, lambda: self.state.notes)
+        self._vector = Vector(masters, counts=self._averaged.size)
+        self._outer, self._names_outer = (outer or NESTEROV)(self._vector.params), bool(outer)
+        objects: dict[str, Stateful] = {"outer": self._outer, **samplers}
+        self.state = LocalState(
+            weights,
+            objects,
+            masters=masters,
+            settings={"inner_steps": inner_steps, **self._averaged.settings, **settings},
+            fixed_settings={"trained parameters": len(masters)},
+            digests=self._inner.references,
+            after_restore=self._restored,
+            after_load=self._loaded,
+            probe=probe,
+        )
+        self.state.notes[_SIZED] = not outer
+        self.division = Division(self.state, objects, probe)
+        self.seeded = SeededGuard(weights)
+        self._lock = threading.Lock()
+        """For the masters and the vector, which the trainer and its delegate share."""
+        self._idle = self._failed = False
+        self._held: int | None = None
+        """The inner step at which the model's weights are the masters, if they are."""
+        self._began_at = 0
+        """The inner step of the masters that the model was last given."""
+        self._done = self._moves = self._group_step = 0
+        self._mark = 0.0
+        """The largest offer that was held back from any of this round's batches."""
+        self._sets_length = False
+        """It has founded a run that has yet to have a gradient."""
+        self._weight = self._losses = self._losses_weight = 0.0
+        if self.team:
+            self.team.attach(self, weights.replicated.values())
+
+    def _found(self, config: Config, size: int, step: int) -> Worker:
+        """`step` is the group's, as `swarmfill.restore` gives it. Any other counts as rounds."""
+        self.state.require_values()  # Before a round's start writes to every parameter.
+        self._take_model()
+        self._averaged.found()
+        if step != self._group_step:
+            self._tally = _Tally(step, step * self._inner_steps)
+        self._tally = self._tally._replace(closing=False)
+        self._group_step, self._sets_length = step, True
+        self._restart()
+        return super()._found(config, size, step)
+
+    def _catch_up(self) -> None:
+        if self._began_at != self._tally.steps:
+            self._restart()
+
+    def _may_hold_unsent_steps(self) -> bool:
+        pairs = zip(self._vector.params, self._params.values(), strict=True)
+        return self._weight > 0 and not all(torch.equal(m.to(p), p) for m, p in pairs)
+
+    def _take_live(self) -> bool:
+        changed = False
+        for master, param in zip(self._vector.params, self._params.values(), strict=True):
+            if not torch.equal(master.to(param), param):  # A restored one has more precision.
+                master.copy_(param.detach())
+                changed = True
+        return changed
+
+    def update_bytes(self) -> int:
+        return self._vector.nbytes
+
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+        """Waits for the group only at the end of a round."""
+        assert self._delegate
+        if self._delegate.over:
+            return self._finish_step(self._delegate, used=False)
+        moves = any(param.grad is not None for param in self._inner.params.values())
+        mark = quarantine.held_size(self._borrower.in_hand)
+        if used := self._step_inner(core, loss, self._idle):
+            self._moves, self._mark = self._moves + moves, max(self._mark, mark)
+            self._weight += weight
+            if loss is not None and math.isfinite(loss):
+                self._losses += weight * loss
+                self._losses_weight += weight
+        else:
+            self._failed = True
+        return self._finish_step(self._delegate, used)
+
+    def sit_out(self, core: api.Worker) -> Commit:
+        assert self._delegate
+        self._delegate.await_repair()
+        return self._finish_step(self._delegate, used=False, resting=not self._borrower.step())
+
+    def apply(self, update: Update) -> None:
+        if not update.partial:
+            self.state.complete()
+        answers, self._group_step = notes_of(update, Answer), update.step
+        self._sets_length &= not update.contributors
+        claims = {name: answer.claim for name, answer in answers.items()}
+        if not (update.contributors or (answers and self._tally.closing)):
+            self._call_roll(update, answers)
+            self._tell_progress(update.step, False, answers, self._memory.held)
+            return
+        verdict = judge(self._memory, 0, claims, update.absent, dealt=bool(self.sampler))
+        announce(verdict, f"Round {self._tally.rounds + 1}")
+        self._memory = verdict.memory.among(staying(update))
+        trained = bool(update.contributors) and not (verdict.put_off or verdict.void)
+        self._tell_progress(update.step, trained, answers, self._memory.held)
+        if verdict.put_off:
+            self._put_off(update, answers, verdict)
+            return
+        with self._lock:
+            self._end_round(update, answers, verdict)
+        if not (self._delegate or self._joining or update.partial):
+            self._restart()  # A standby is ready at any moment.
+            self._wind(self._step)
+
+    # The replicated side.
+
+    @property
+    def _tally(self) -> _Tally:
+        return _Tally(*self.state.notes.get("tally", ()))
+
+    @_tally.setter
+    def _tally(self, tally: _Tally) -> None:
+        self.state.notes["tally"] = tuple(tally)
+
+    @property
+    def _memory(self) -> Memory:
+        return Memory.of(1, self.state.notes.get("sizes"))
+
+    @_memory.setter
+    def _memory(self, memory: Memory) -> None:
+        self.state.notes["sizes"] = memory.plain()
+
+    def _call_roll(self, update: Update, answers: Mapping[str, Answer]) -> None:
+        closing = self._tally.closing or closes(answers)
+        self._tally = self._tally._replace(closing=closing)
+        if lender := self._lender:
+            hung = {name for name, answer in answers.items() if answer.hung}
+            if update.departed or lender.lapsed(update):
+                lender.settle(update, {}, hung=hung)
+            if new := [n for n in answers if n not in hung and n not in lender.holders]:
+                self._lend(lender, update, {name: answers[name] for name in new})
+        if self._delegate:
+            self._delegate.called(answers)
+
+    def _put_off(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
+        if lender := self._lender:
+            hung = {name for name, answer in answers.items() if answer.hung}
+            reports = {name: answers[name].report for name in verdict.held}
+            lender.settle(update, reports, ending=reports, hung=hung, held=verdict.held)
+        if self._delegate:
+            self._delegate.put_off(verdict)
+
+    def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
+        memory = self._memory.heard({name: answer.claim for name, answer in answers.items()})
+        checkers = memory.checkers(staying(update))
+        lender.lend(update, answers, self._inner_steps, self._inner_steps, checkers)
+
+    def _end_round(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
+        tally = self._tally
+        self._tally = _Tally(tally.rounds + 1, tally.steps + self._inner_steps)
+        excused = {
+            name for name in update.declared if name in answers and not answers[name].spoiled
+        }
+        if spoiled := [name for name in update.nonfinite if name not in excused]:
+            text = "Round %d left out %s: the training was not finite."
+            log.warning(text, tally.rounds + 1, ", ".join(spoiled))
+        applied = not verdict.void and self._step_outer(update)
+        if applied and self._averaged.group is not None:
+            senders = {n: (a.claim, a.weight) for n, a in answers.items() if a.claim.sent}
+            buffers.advance(self.state.notes, ALL, self._vector.counts, senders)
+        if not (applied or verdict.void) and (spoiled or update.contributors):
+            log.warning("Skipped round %d: the group has no finite update.", tally.rounds + 1)
+        if lender := self._lender:
+            hung = {name for name, answer in answers.items() if answer.hung}
+            reports = {name: answer.report for name, answer in answers.items()}
+            failed = [*spoiled, *(() if applied else update.contributors)]
+            lender.settle(
+                update, reports, ending=lender.holders, hung=hung, failed=failed, held=verdict.held
+            )
+            self._lend(lender, update, {n: each for n, each in answers.items() if n not in hung})
+        if self._delegate:
+            self._delegate.ended(update.contributors, applied, verdict)
+
+    def _step_outer(self, update: Update) -> bool:
+        vector = self._vector
+        only = self.division.positions(update, vector.named)
+        finite = bool(update.contributors) and vector.take_mean(update, only)
+        self.loss = vector.loss if update.contributors else math.nan
+        self._idle = finite and not update.partial and not vector.values.any()
+        if finite:
+            self.division.count_step(vector.hand_out(only))
+            with self._sized_momentum(update.size):
+                self._outer.step()
+            if self._names_outer:
+                stepping.copy_kept_gradients(self._outer)
+            vector.clear()
+        return finite
+
+    @contextlib.contextmanager
+    def _sized_momentum(self, size: int) -> Iterator[None]:
+        """Only for the step, since a restore compares the settings with the program's."""
+        groups = self._outer.param_groups if self.state.notes.get(_SIZED) else []
+        before = [group["momentum"] for group in groups]
+        for group in groups:
+            group["momentum"] = momentum.for_group(size)
+        try:
+            yield
+        finally:
+            for group, value in zip(groups, before, strict=True):
+                group["momentum"] = value
+
+    def _restored(self, step: int, settings: Mapping[str, str]) -> None:
+        """In an earlier release's checkpoint, every step of the group is a round."""
+        if self._names_outer:
+            self.state.notes[_SIZED] = False
+        if "tally" not in self.state.notes:
+            first_round, first_step = self.state.notes.pop("restored_at", (0, 0))
+            steps = first_step + (step - first_round) * int(settings["inner_steps"])
+            self._tally = _Tally(step, steps)
+        self._group_step = step
+
+    # What the delegate asks.
+
+    def _new_delegate(self, core: api.Worker) -> Caller:
+        self._group_step = core.step
+
+        def standing() -> Round:
+            lease = self._lender.lease(core.name) if self._lender else None
+            done = bool(self.sampler and self.sampler.done)
+            return Round(self._tally.steps, self._tally.closing, lease, done, self._memory)
+
+        settle, steps = self.state.complete, self._inner_steps
+        return Caller(core, settle, steps, standing, self._blank, self._restrain)
+
+    def _restrain(self, offer: Offer, limit: float) -> Offer:
+        """A worker that is clipped has no say in the buffers or in the group's loss."""
+        vector, size = self._vector, offer.offered.size if offer.offered else 0.0
+        if limit or self._core.name in buffers.strays(self.state.notes, ALL):
+            vector.counts[:], offer = 0, offer._replace(muted=True)
+        if 0 < limit < (offer.clipped_to or size):
+            vector.set_loss(None)
+            _clip(vector.values, limit)
+            offer = offer._replace(clipped_to=limit)
+        return offer
+
+    def _blank(self) -> np.ndarray | None:
+        """Only a juror settles the gradients' length, and at first the founder is the only one."""
+        if not self._sets_length:
+            return None
+        self._vector.fill([None] * len(self._params), None)
+        self._vector.counts[:] = 0
+        return self._vector.whole()
+
+    # The trainer's side.
+
+    def _begin(self, delegate: Caller) -> None:
+        """A joiner does not wait for its lease here. It has no batch, and so sits a step out."""
+        if self.sampler and self._core.report is not None:
+            if self._outdated:
+                self._take_load()
+            else:
+                self._restart()
+            self._borrower.take(Lease())
+            self._share = delegate.share
+            self._wind(self._step)
+            delegate.step_aside()
+        else:
+            self._next_round(delegate)
+
+    def _finish_step(self, caller: Caller, used: bool, resting: bool = False) -> Commit:
+        self._inner.zero_grad()
+        self.state.keep_seeded()
+        self._done, self._held = self._done + 1, None
+        left = 0 if self._borrower.full else self._inner_steps - self._done
+        if end := caller.reach(left, resting, self._offer):
+            reloaded = self._next_round(caller)
+            return Commit(self._step, used and end.used, end.contributors, reloaded)
+        self._step, self._share = self._step + 1, caller.share
+        self._wind(self._step)
+        return Commit(self._step, used, (), False)
+
+    def _offer(self) -> Offer:
+        vector, report = self._vector, self._borrower.report()
+        if not self._weight:
+            return Offer(spoiled=self._failed, report=report)
+        loss = self._losses / self._losses_weight if self._losses_weight else None
+        if self.team:
+            self.team.gather()
+        with self._lock:
+            vector.fill(list(self._params.values()), loss)
+            for master, view in zip(vector.params, vector.views, strict=True):
+                torch.sub(master, view, out=view)
+            if not vector.finite():
+                return Offer(None, self._weight, True, report)
+            offered = Offered(_norm(vector.values), self._moves)
+            vector.counts[:] = self._averaged.offer()
+            moved = float(np.abs(vector.counts).max(initial=0))
+        return Offer(vector.whole(), self._weight, False, report, offered, self._mark, moved)
+
+    def _next_round(self, caller: Caller) -> bool:
+        """Whether the state was reloaded."""
+        reloaded = False
+        while True:
+            round, end = caller.next_round()
+            reloaded |= end.reloaded
+            if self._outdated:
+                self._take_load()
+            elif self._held != round.steps:
+                self._restart()
+            if end.renew:
+                self._inner.reset()
+            self._step, self._share, self._finished = round.steps, caller.share, round.finished
+            self._done, self._moves, self._mark, self._failed = 0, 0, 0.0, False
+            self._weight = self._losses = self._losses_weight = 0.0
+            if round.lease:
+                self._borrower.take(round.lease, anew=True)
+            self._wind(self._step)
+            if caller.begin():
+                return reloaded
+
+    def _own_tensors(self) -> list[torch.Tensor]:
+        states = (each for each in self._outer.state.values() if isinstance(each, dict))
+        values = (value for state in states for value in state.values())
+        return [*self._vector.params, *filter(torch.is_tensor, values)]
+
+    def _group_steps(self) -> int:
+        return self._tally.steps
+
+    def _restart(self) -> None:
+        spoiled = self._done and self._inner.reset_if_spoiled()
+        self._inner.begin_write()
+        with self._lock:
+            for master, param in zip(self._vector.params, self._params.values(), strict=True):
+                param.detach().copy_(master)
+            self._held = self._began_at = self._step = self._tally.steps
+        if self.team:
+            self.team.scatter()
+        self._averaged.restart()
+        self._inner.end_write()
+        if spoiled:
+            self._inner.reset()
+        self._inner.keep_scale()
+
+
+def _norm(values: torch.Tensor) -> float:
+    """In float64, since squares overflow, and so in pieces, since that takes a copy."""
+    pieces = torch.split(values, 1 << 18)
+    norms = (torch.linalg.vector_norm(each, dtype=torch.float64) for each in pieces)
+    return math.hypot(*map(float, norms))
+
+
+def _clip(values: torch.Tensor, limit: float) -> None:
+    """Scales the largest blocks down, so that the norm is `limit`."""
+    pieces = torch.split(values.view(-1, BLOCK_VALUES), 1 << 12)
+    norms = [torch.linalg.vector_norm(each, dim=1, dtype=torch.float64) for each in pieces]
+    most = ceiling(torch.cat(norms).numpy(), limit)
+    for piece, own in zip(pieces, norms, strict=True):
+        piece.copy_(piece * torch.where(own > most, most / own, 1)[:, None])

@@ -1,0 +1,194 @@
+"""The trainer's side of the buffers that both DiLoCos average."""
+
+from __future__ import annotations
+
+import bisect
+import itertools
+import logging
+from collections.abc import Callable, Collection, Iterator, Sequence
+from fnmatch import fnmatchcase
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from swarmfill.errors import ConfigError
+from swarmfill.outer import buffers
+from swarmfill.outer.buffers import Values
+from swarmfill.torch.memory import assign
+from swarmfill.torch.ranks.team import Team
+from swarmfill.torch.state.names import plain
+from swarmfill.torch.state.weights import Weights
+
+log = logging.getLogger(__name__)
+
+ALL = slice(0, None)
+
+
+class Room(NamedTuple):
+    """Under streaming each value takes a whole row of an offer, so large buffers stay out."""
+
+    rows: int
+    """That the weights take in a round."""
+    exempt: Sequence[str]
+    """Patterns for buffers that are synced whatever their size."""
+
+
+class Averaged:
+    """The persistent floating-point buffers but for the constant and the `unsynced`, end to end.
+
+    A value that is or stands for an infinity, as in a mask, is left alone. So is a buffer that has
+    changed its shape. With several ranks, rank 0's values are the worker's, and the others follow.
+    """
+
+    def __init__(
+        self,
+        weights: Weights,
+        unsynced: Sequence[str],
+        team: Team | None,
+        notes: Callable[[], dict[str, Any]],
+        room: Room | None = None,
+    ) -> None:
+        self._notes, self._slots, self._shapes = notes, weights.buffer_slots, {}
+        own, names = _matching(self._slots, unsynced, "unsynced_buffers"), dict[int, str]()
+        self._ties: dict[str, str] = {}
+        taken = {each.untyped_storage() for each in weights.replicated.values()}
+        for name, slot in self._slots.items():
+            buffer = getattr(*slot)
+            if buffer.is_floating_point() and not (
+                name in own or buffer.untyped_storage() in taken
+            ):
+                if (first := names.setdefault(id(buffer), name)) == name:
+                    self._shapes[name] = buffer.shape
+                else:
+                    self._ties[name] = first
+        if room:
+            self._fit(room)
+        self.sizes = {name: shape.numel() for name, shape in self._shapes.items()}
+        self._names = list(self.sizes)
+        self._edges = list(itertools.accumulate(self.sizes.values(), initial=0))
+        self.size = self._edges[-1]
+        self.settings = {"the synced buffers' size": self.size} if self.size else {}
+        self._write = team.node.task(self._write_own) if team else self._write_own
+        self._hand = team.node.task(self._take) if team else self._take
+        self._handed = b""
+        self._base = np.zeros(0, np.float32)
+        """The group's values as the model last got them."""
+        self._offered: dict[int, Values] = {}
+
+    def _fit(self, room: Room) -> None:
+        exempt = _matching(self._slots, room.exempt, "large_synced_buffers")
+        exempt |= {first for name, first in self._ties.items() if name in exempt}
+        sizes = {name: shape.numel() for name, shape in self._shapes.items() if name not in exempt}
+        if large := buffers.too_large(sizes, room.rows):
+            log.warning(
+                "%d of the model's buffers, such as %r, are too large to be synced by default, so "
+                "each worker keeps its own. List each in constant_buffers if it never changes, in "
+                "large_synced_buffers to have it averaged, or else in unsynced_buffers.",
+                *(len(large), large[0].removeprefix("model.")),
+            )
+        for name in large:
+            del self._shapes[name]
+        self._ties = {name: first for name, first in self._ties.items() if first in self._shapes}
+
+    @property
+    def group(self) -> Values | None:
+        return buffers.stored(self._notes(), self.sizes)
+
+    def found(self) -> None:
+        """The model's values become the group's. Restored ones may have more digits, and stay."""
+        values, group = self._read(ALL), self.group
+        for _, buffer, _, flat in self._pieces(ALL):
+            if group is not None and copy_with(buffer, ALL, group[flat]).equal(buffer):
+                np.copyto(values[flat], group[flat], where=np.isfinite(group[flat]))
+        values[np.abs(values) > buffers.LARGEST] = np.nan
+        if self.size:
+            buffers.store(self._notes(), self.sizes, self._ties, values)
+        else:
+            self._notes().pop(buffers.NOTE, None)
+
+    def restart(self) -> None:
+        """Gives the model the group's values."""
+        if (group := self.group) is not None:
+            self._write(0, group.tobytes())
+            self._base, self._offered = group.copy(), {}
+
+    def offer(self, window: slice = ALL, sync: int = 0) -> Values:
+        """How far this worker has moved these values."""
+        self._offered[sync] = live = self._read(window)
+        with np.errstate(invalid="ignore", over="ignore"):
+            moves: Values = np.nan_to_num(live - self._base[window], nan=0, posinf=0, neginf=0)
+        return moves.clip(-buffers.LARGEST, buffers.LARGEST)
+
+    def merge(self, window: slice, sync: int) -> None:
+        """Gives the model what that sync has made of these values."""
+        offered, group = self._offered.get(sync), self.group
+        self._offered = {later: each for later, each in self._offered.items() if later > sync}
+        if group is None or window.start == window.stop:
+            return
+        before, after = self._base[window], group[window]
+        if offered is None:
+            values = np.where(after == before, np.float32("nan"), after)
+        else:
+            values = buffers.merged(self._read(window), offered, before, after)
+        self._write(window.start, values.tobytes())
+        self._base[window] = after
+
+    def hand_out(self) -> None:
+        """Gives every rank the group's values, for `synced`."""
+        self._hand(b"" if (group := self.group) is None else group.tobytes())
+
+    def synced(self) -> dict[str, torch.Tensor]:
+        """Copies of those, under their names in the model."""
+        values = np.frombuffer(self._handed, np.float32)
+        pieces = self._pieces(slice(0, len(values)))
+        copies = {
+            name: copy_with(buffer, ALL, values[flat]).cpu() for name, buffer, _, flat in pieces
+        }
+        copies |= {name: copies[first] for name, first in self._ties.items() if first in copies}
+        return {name.removeprefix("model."): each for name, each in copies.items()}
+
+    def _take(self, content: bytes) -> None:
+        self._handed = content
+
+    def _read(self, window: slice) -> Values:
+        values = np.full(len(range(self.size)[window]), np.nan, np.float32)
+        for _, buffer, own, flat in self._pieces(window):
+            values[flat] = buffer.detach().reshape(-1)[own].float().cpu().numpy()
+        return values
+
+    def _write_own(self, start: int, content: bytes) -> None:
+        values = np.frombuffer(content, np.float32)
+        for _, buffer, own, flat in self._pieces(slice(start, start + len(values))):
+            if not torch.equal(new := copy_with(buffer, own, values[flat]), buffer):
+                with torch.inference_mode(buffer.is_inference()):
+                    assign(buffer, new)
+
+    def _pieces(self, window: slice) -> Iterator[tuple[str, torch.Tensor, slice, slice]]:
+        """Each buffer in the window, and the shared range as it and the window count it."""
+        start, stop, _ = window.indices(self.size)
+        first = bisect.bisect(self._edges, start) - 1
+        for at in range(first, bisect.bisect_left(self._edges, stop)):
+            name, begins = self._names[at], self._edges[at]
+            low, high = max(start, begins), min(stop, self._edges[at + 1])
+            buffer = getattr(*self._slots[name])  # A forward pass may have replaced it.
+            if torch.is_tensor(buffer) and buffer.shape == self._shapes[name]:
+                own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
+                yield name, buffer, own, flat
+
+
+def _matching(names: Collection[str], patterns: Sequence[str], argument: str) -> set[str]:
+    found = set()
+    for each in patterns:
+        if not (own := {n for n in names if fnmatchcase(n.removeprefix("model."), plain(each))}):
+            raise ConfigError(f"{argument}: no persistent buffer matches {each!r}")
+        found |= own
+    return found
+
+
+def copy_with(buffer: torch.Tensor, own: slice, values: Values) -> torch.Tensor:
+    """A copy with the finite ones of these values. A float64 one that agrees keeps its digits."""
+    copy = buffer.detach().clone(memory_format=torch.contiguous_format)
+    old, new = copy.view(-1)[own], torch.tensor(values, device=copy.device)
+    old.copy_(torch.where(new.isfinite() & (new != old.float()), new.to(old.dtype), old))
+    return copy

@@ -1,0 +1,34 @@
+"""Tells whether tensors still have the values that they had, without a copy.
+
+A version would miss a write through `.data`, and count one that was undone.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+
+import torch
+
+from swarmfill.torch.state.sharding import local
+
+_WORD_BYTES = 8
+
+
+class Checksum:
+    """Of this rank's rows. Taking one reads them once where they are, and waits for no device."""
+
+    def __init__(self, tensors: Iterable[torch.Tensor]) -> None:
+        self._sums = [_sum_of_bits(local(each)) for each in tensors]
+
+    def matches(self, other: Checksum) -> bool:
+        return list(map(int, self._sums)) == list(map(int, other._sums))
+
+
+def _sum_of_bits(rows: torch.Tensor) -> torch.Tensor:
+    """Whole numbers add up exactly, so the change of one value among billions shows."""
+    data = rows.contiguous().as_strided([rows.numel()], [1]).view(torch.uint8)
+    if spare := -len(data) % _WORD_BYTES:
+        data = torch.cat([data, data.new_zeros(spare)])
+    elif data.storage_offset() % _WORD_BYTES:
+        data = data.clone()
+    return data.view(torch.int64).sum()

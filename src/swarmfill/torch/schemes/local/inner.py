@@ -1,0 +1,241 @@
+"""The optimizers, schedulers and scaler with which a DiLoCo worker trains between syncs."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.utils import _pytree as pytree
+
+from swarmfill.errors import ConfigError
+from swarmfill.torch.compat import stepping
+from swarmfill.torch.compat.wrappers import bare, within
+from swarmfill.torch.member import named, require_clip_norm
+from swarmfill.torch.schemes.gradients import GradientWatch
+from swarmfill.torch.schemes.local.checksum import Checksum
+from swarmfill.torch.schemes.local.copies import reference_digests, require_meanings
+from swarmfill.torch.schemes.local.known_optimizers import Meaning
+from swarmfill.torch.schemes.local.live import mute_gradients
+from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
+from swarmfill.torch.schemes.local.schedules import Schedules
+from swarmfill.torch.schemes.scaling import expects_overflow, undo_backoffs, unscale, update_scale
+from swarmfill.torch.state.finite import all_finite
+from swarmfill.torch.state.sharding import local
+from swarmfill.torch.state.weights import Weights
+
+log = logging.getLogger(__name__)
+
+_MOST_GIVEN = 16
+
+
+class Inner:
+    """All of it is local, so it may be of any kind on any hardware."""
+
+    def __init__(
+        self,
+        weights: Weights,
+        optimizer: Optimizer | Sequence[Optimizer],
+        scheduler: LRScheduler | Sequence[LRScheduler] | None,
+        scaler: GradScaler | None,
+        clip_norm: float | None,
+        inner_steps: int,
+        weight_copies: Mapping[str, Meaning] | None,
+    ) -> None:
+        optimizer, scheduler, scaler = bare(optimizer, scheduler, scaler)
+        self._optimizers = list(named("optimizer", optimizer, Optimizer).values())
+        schedulers = list(named("scheduler", scheduler, LRScheduler).values())
+        if any(isinstance(each, ReduceLROnPlateau) for each in schedulers):
+            raise ConfigError("DiLoCo needs a scheduler that depends on the step alone")
+        self.scaler = scaler if scaler and scaler.is_enabled() else None
+        self._clip_norm = require_clip_norm(clip_norm)
+        self.params = self._trained(weights)
+        states = [list(each.state.values()) for each in self._optimizers]
+        if any(torch.is_tensor(leaf) and leaf.is_meta for leaf in pytree.tree_leaves(states)):
+            raise ConfigError(
+                "The inner optimizer's state is on the meta device, and no join fills it. Call "
+                "to_empty() on the model before making this optimizer."
+            )
+        self._watch = GradientWatch()
+        declared = require_meanings(weight_copies)
+        self._own = [InnerOptimizer(each, bool(schedulers), declared) for each in self._optimizers]
+        self.references = reference_digests([each.copies for each in self._own], declared)
+        """Settings that every worker must share, since no join or restore sets a reference."""
+        self._schedules = Schedules(schedulers, inner_steps)
+        self._stepping = self._stepped = False
+        self._marked: list[Checksum] = []
+        self._given: deque[Checksum] = deque(maxlen=_MOST_GIVEN)
+        self.agree: Callable[[bool], bool] = bool
+        """Whether a verdict holds on all of the worker's ranks."""
+        self.keep_scale()
+
+    def step(
+        self,
+        step: int,
+        name: str,
+        group_is_idle: bool,
+        backs_off: bool,
+        muted: Sequence[Sequence[int]],
+    ) -> bool:
+        """False if the gradient is not finite. The weights and the optimizer never see that one.
+
+        It does not count in the `muted` ranges of the parameters' values, laid end to end. The
+        loss scale falls for one that is not finite only if it `backs_off`.
+        """
+        self._watch.check(self.params, group_is_idle)
+        self.wind_schedulers(step)
+        scaler = self.scaler
+        gradients = [param.grad for param in self.params.values() if param.grad is not None]
+        if not gradients:
+            return True
+        unscale(scaler, self._optimizers)
+        if finite := self.agree(all_finite(gradients)):
+            if self._clip_norm:
+                torch.nn.utils.clip_grad_norm_(self.params.values(), self._clip_norm)
+            if muted:
+                mute_gradients(self.params.values(), muted)
+            self._step_optimizers()
+        else:
+            log.log(
+                logging.DEBUG if backs_off and expects_overflow(scaler) else logging.WARNING,
+                "Skipped step %d on %s: the gradient is not finite.",
+                *(step + 1, name),
+            )
+        update_scale(scaler, finite or not backs_off, gradients[0].device)
+        return finite
+
+    def zero_grad(self) -> None:
+        self._watch.take(self.params)
+        unscale(self.scaler, ())  # The loop may have unscaled a gradient that was then dropped.
+        for optimizer in self._optimizers:
+            optimizer.zero_grad()
+
+    def wind_schedulers(self, step: int) -> None:
+        """Every commit ends with this, so what was marked before it is out of date."""
+        self._marked.clear()
+        self._given.clear()
+        self._schedules.wind(step)
+
+    def shared_schedules(self) -> bytes:
+        return self._schedules.shared
+
+    def undo_backoffs(self, count: int) -> None:
+        undo_backoffs(self.scaler, count)
+
+    def keep_scale(self) -> None:
+        """Takes the scaler's present state as good."""
+        self._good_scale = self.scaler.state_dict() if self.scaler else {}
+
+    def reset_if_spoiled(self) -> bool:
+        """A finite gradient can still overflow the optimizer, which would spoil every round."""
+        states = [list(layer.state.values()) for each in self._optimizers for layer in within(each)]
+        if self.agree(all_finite([*self.params.values(), *pytree.tree_leaves(states)])):
+            return False
+        log.warning("Reset the inner optimizer: it or the weights were not finite.")
+        self.reset()
+        if self.scaler:  # It has backed off at every step since.
+            self.scaler.load_state_dict(self._good_scale)
+        return True
+
+    def reset(self) -> None:
+        """Its own copies of the weights are the model's afterwards."""
+        for each in self._own:
+            each.reset()
+        self._stepped = False
+
+    def load(self, step: int, schedules: bytes) -> None:
+        """The model has been given the weights of this step, which may be an earlier one.
+
+        What the program has put in an optimizer that has yet to step here is left to it.
+        """
+        if self._stepped:
+            self.reset()
+        for each in self._own:
+            each.take_weights()
+        self._schedules.load(step, schedules)
+
+    def mark_given(self, weights: Iterable[torch.Tensor]) -> None:
+        """The program has been given these weights of the group's, in the parameters' order.
+
+        It may load them next, so the worker's own are marked now.
+        """
+        self._mark_weights()
+        self._given.append(Checksum(weights))
+
+    def _mark_weights(self) -> None:
+        """Records the worker's own weights, for a second `found`. This reads all of them."""
+        if not self._marked:
+            self._marked = [Checksum(self.params.values())]
+
+    def has_marked(self) -> bool:
+        """Whether the model still has the weights with which the worker stopped training."""
+        return self._has(self._marked)
+
+    def has_given(self) -> bool:
+        """Whether the model has weights that `synced()` has given since the last commit."""
+        return self._has(self._given)
+
+    def _has(self, known: Iterable[Checksum]) -> bool:
+        return self.agree(any(map(Checksum(self.params.values()).matches, list(known))))
+
+    def copies(self, param: torch.Tensor) -> list[torch.Tensor]:
+        """This rank's rows of the optimizers' own copies of a parameter."""
+        return [copy for each in self._own for copy in each.copies.following(param)]
+
+    def begin_write(self) -> None:
+        """Between this and `end_write`, the parameters are written, and their copies follow."""
+        for param in self.params.values():
+            for each in self.copies(param):
+                each.sub_(local(param).to(each.device))
+
+    def end_write(self) -> None:
+        for param in self.params.values():
+            for each in self.copies(param):
+                each.add_(local(param).to(each.device))
+
+    @contextlib.contextmanager
+    def guarded(self) -> Iterator[None]:
+        """Spans a worker's life, in which only `step` may step the optimizers."""
+
+        def check(*_: object) -> None:
+            if not self._stepping:
+                stepping.refuse_own_step()
+
+        with contextlib.ExitStack() as hooks:
+            for optimizer in self._optimizers:
+                # Some wrappers are `Optimizer`s that never ran its `__init__`.
+                if hasattr(optimizer, "_optimizer_step_pre_hooks"):
+                    hooks.enter_context(optimizer.register_step_pre_hook(check))
+            try:
+                yield
+            finally:
+                with contextlib.suppress(
+                    RuntimeError
+                ):  # A failed device must not stop the leaving.
+                    self._mark_weights()
+
+    def _step_optimizers(self) -> None:
+        self._stepping = self._stepped = True
+        try:
+            for each in self._own:
+                each.step()
+        finally:
+            self._stepping = False
+
+    def _trained(self, weights: Weights) -> dict[str, torch.Tensor]:
+        groups = [group for each in self._optimizers for group in each.param_groups]
+        optimized = {id(param) for group in groups for param in group["params"]}
+        if not optimized <= weights.names.keys():
+            raise ConfigError("DiLoCo's inner optimizer may hold only the model's own parameters")
+        trained = {
+            n: p for n, p in weights.replicated.items() if id(p) in optimized and p.requires_grad
+        }
+        for name, param in trained.items():
+            if not param.is_floating_point():
+                raise ConfigError(f"DiLoCo cannot train {name!r}, which is {param.dtype}")
+        return trained

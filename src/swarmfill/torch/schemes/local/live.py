@@ -1,0 +1,130 @@
+"""The trained parameters laid end to end, and cut into parts of equal length."""
+
+from __future__ import annotations
+
+import bisect
+import contextlib
+import itertools
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import torch
+
+from swarmfill.outer.passes import Passes
+from swarmfill.torch.memory import array_of
+from swarmfill.torch.state.sharding import first_value, local, speaks_for
+
+Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
+"""For a parameter, this rank's rows of an optimizer's own copies. They move as it does."""
+
+
+def mute_gradients(params: Iterable[torch.Tensor], spans: Sequence[Sequence[int]]) -> None:
+    """Takes the gradient away from these ranges of the values. Each rank does its own rows."""
+    begins = 0
+    for param in params:
+        for start, end in spans:
+            if (grad := param.grad) is None or end <= begins or begins + param.numel() <= start:
+                continue
+            if start <= begins and begins + param.numel() <= end:
+                param.grad = None
+                continue
+            rows, first = local(grad.to_dense() if grad.is_sparse else grad), first_value(param)
+            with _flat(rows) as values:
+                values[max(start - begins - first, 0) : max(end - begins - first, 0)] = 0
+            if grad.is_sparse:
+                param.grad = rows.to_sparse(grad.sparse_dim())
+        begins += param.numel()
+
+
+class Live:
+    """It goes by logical order, so workers may keep their parameters in any memory format.
+
+    Of sharded parameters, it reads and writes only the rows of this `rank`.
+    """
+
+    def __init__(
+        self,
+        params: Iterable[torch.Tensor],
+        parts: int,
+        copies: Copies = lambda _: (),
+        rank: int = 0,
+    ) -> None:
+        self._params, self._copies = list(params), copies
+        self._firsts = list(map(first_value, self._params))
+        self._reads = all(speaks_for(param, rank) for param in self._params)
+        self._starts = list(itertools.accumulate(map(torch.numel, self._params), initial=0))
+        self._edges = [self._starts[-1] * part // parts for part in range(parts + 1)]
+        self.ranges = list(itertools.pairwise(self._edges))
+        self.lengths = [end - start for start, end in self.ranges]
+
+    def dtype_of(self, part: int) -> torch.dtype:
+        """Of a copy that holds the part exactly, and that an offer can be made from."""
+        narrow = all(self._params[at].dtype is torch.bfloat16 for at in self._places(part))
+        return torch.bfloat16 if narrow else torch.float32
+
+    def read(self, part: int, out: torch.Tensor) -> None:
+        for _, param, own, flat in self._pieces(part) if self._reads else ():
+            out[flat] = param.reshape(-1)[own]
+
+    def read_changed(self, part: int, out: torch.Tensor) -> bool:
+        """Leaves what the parameters were written from, which may have more precision."""
+        changed = False
+        for _, param, own, flat in self._pieces(part) if self._reads else ():
+            if not torch.equal(out[flat].to(param), values := param.reshape(-1)[own]):
+                out[flat], changed = values, True
+        return changed
+
+    def write(self, part: int, values: torch.Tensor) -> None:
+        for param, rows, own, flat in self._pieces(part):
+            for each in self._copies(param):
+                with _flat(each) as copy:
+                    before, after = (
+                        t.to(copy.device) for t in (rows.reshape(-1)[own], values[flat])
+                    )
+                    copy[own].sub_(before).add_(after)
+            with _flat(rows) as weights:
+                weights[own].copy_(values[flat])
+
+    def add(self, part: int, values: torch.Tensor) -> None:
+        for param, rows, own, flat in self._pieces(part):
+            for each in (rows, *self._copies(param)):
+                with _flat(each) as weights:
+                    _add(weights[own], values[flat].to(weights.device))
+
+    def spans(self, mask: int) -> list[tuple[int, int]]:
+        """The ranges of values that the parts in a mask cover, with neighbors joined."""
+        runs = itertools.groupby(range(mask.bit_length()), lambda part: mask >> part & 1)
+        covered = (list(parts) for is_set, parts in runs if is_set)
+        return [(self._edges[parts[0]], self._edges[parts[-1] + 1]) for parts in covered]
+
+    def _places(self, part: int) -> range:
+        """Of the parameters that the part has values of."""
+        start, end = self.ranges[part]
+        return range(bisect.bisect(self._starts, start) - 1, bisect.bisect_left(self._starts, end))
+
+    def _pieces(self, part: int) -> Iterator[tuple[torch.Tensor, torch.Tensor, slice, slice]]:
+        """Each parameter in the part, its rows, and the shared range as each counts it."""
+        start, end = self.ranges[part]
+        for at in self._places(part):
+            rows, begins = local(self._params[at]), self._starts[at] + self._firsts[at]
+            low, high = max(start, begins), min(end, begins + rows.numel())
+            if low < high:
+                own, flat = slice(low - begins, high - begins), slice(low - start, high - start)
+                yield self._params[at], rows, own, flat
+
+
+def _add(weights: torch.Tensor, shift: torch.Tensor) -> None:
+    """PyTorch's sum of these two types has the same bits, but is very slow on a CPU."""
+    if weights.is_cpu and (weights.dtype, shift.dtype) == (torch.bfloat16, torch.float32):
+        Passes().add(array_of(weights), array_of(shift))
+        torch.autograd.graph.increment_version(weights)
+    else:
+        weights.add_(shift)
+
+
+@contextlib.contextmanager
+def _flat(tensor: torch.Tensor) -> Iterator[torch.Tensor]:
+    """Its values in logical order, for writing."""
+    in_order = tensor.contiguous()
+    yield in_order.view(-1)
+    if in_order is not tensor:
+        tensor.copy_(in_order)

@@ -1,0 +1,130 @@
+"""One inner optimizer, and how to make it as it was before its first step."""
+
+from __future__ import annotations
+
+import copy
+import functools
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import torch
+from torch.optim import Optimizer
+from torch.utils import _pytree as pytree
+
+from swarmfill.torch.compat import stepping
+from swarmfill.torch.compat.wrappers import within
+from swarmfill.torch.schemes.local.checksum import Checksum
+from swarmfill.torch.schemes.local.copies import WeightCopies
+from swarmfill.torch.schemes.local.known_optimizers import Meaning
+from swarmfill.torch.schemes.local.schedules import SCHEDULED
+from swarmfill.torch.state.finite import all_finite
+from swarmfill.torch.state.sharding import local
+
+
+class _First:
+    """A tensor that an optimizer had from the start, and its values then, which are mostly one.
+
+    If they are not `known`, it starts from 0, unless it `may_be_constant` and no step changes it.
+    """
+
+    def __init__(self, tensor: torch.Tensor, known: bool, may_be_constant: bool) -> None:
+        self._tensor, rows = tensor, local(tensor)
+        self._sum = Checksum([tensor]) if may_be_constant and _is_sound(rows) else None
+        self._values = torch.zeros((), dtype=rows.dtype, device="cpu")
+        if known and rows.numel():
+            one = rows.flatten()[0]
+            self._values = (one if bool((rows == one).all()) else rows).to("cpu", copy=True)
+
+    def again(self, held: set[int]) -> torch.Tensor:
+        """A step may have put another in its place, and then its id is not among those `held`."""
+        tensor = self._tensor
+        if not (self._sum and id(tensor) in held and self._sum.matches(Checksum([tensor]))):
+            local(tensor).copy_(self._values)
+        return self._tensor
+
+
+class _Layer(NamedTuple):
+    optimizer: Any
+    states: dict[Any, Any]
+
+
+class InnerOptimizer:
+    def __init__(
+        self, optimizer: Optimizer, scheduled: bool, declared: Mapping[str, Meaning]
+    ) -> None:
+        self._left_out = SCHEDULED if scheduled else ()
+        """A scheduler works these out from their last values, so a reset leaves them to it."""
+        self.optimizer, self.copies = optimizer, WeightCopies(optimizer, declared)
+        self._is_ours = stepping.is_ours(optimizer)
+        self._layers = [_Layer(each, self._first_states(each)) for each in within(optimizer)]
+        self._counters: dict[tuple[int, str], Any] = {}
+        """By group and key, the first value of each number that a step has changed, or None."""
+
+    def step(self) -> None:
+        groups = [] if self._is_ours else self.optimizer.param_groups
+        before = [self._numbers_in(group) for group in groups]
+        firsts = [pytree.tree_map_only(torch.Tensor, torch.clone, each) for each in before]
+        marks = [{key: _mark_of(value) for key, value in each.items()} for each in before]
+        with self.copies.watching_a_step():
+            self.optimizer.step()
+        for at, group in enumerate(groups):
+            for key, value in self._numbers_in(group).items():
+                if marks[at].get(key) != _mark_of(value):
+                    self._counters.setdefault((at, key), firsts[at].get(key))
+
+    def reset(self) -> None:
+        tables = [list(layer.state.values()) for layer, _ in self._layers]
+        again = functools.partial(_again, held=set(map(id, pytree.tree_leaves(tables))))
+        for layer, _ in self._layers:
+            layer.state.clear()
+        for layer, states in self._layers:
+            for key, state in states.items():
+                layer.state[key] = pytree.tree_map(again, state)
+        for (at, key), first in self._counters.items():
+            self.optimizer.param_groups[at].pop(key, None)
+            if first is not None:
+                self.optimizer.param_groups[at][key] = first
+        self._counters = {}
+        self.take_weights()
+
+    def take_weights(self) -> None:
+        """Its own copies become the model's."""
+        for param in stepping.params_of(self.optimizer):
+            for each in self.copies.following(param):
+                each.copy_(local(param))
+
+    def _numbers_in(self, group: dict[str, Any]) -> dict[str, Any]:
+        """A third party's optimizer may count or estimate in its groups, as Prodigy does."""
+        numbers = (k for k, v in group.items() if type(v) in (int, float) or torch.is_tensor(v))
+        return {key: group[key] for key in numbers if key not in self._left_out}
+
+    def _first_states(self, layer: Any) -> dict[Any, Any]:
+        """Most make their state in their first step. Adagrad and Lookahead have it at once."""
+        states = (each for each in layer.state.values() if isinstance(each, dict))
+        used = any(bool(torch.as_tensor(each.get("step", 0)).any()) for each in states)
+        adagrad = isinstance(layer, torch.optim.Adagrad)
+        if used and stepping.is_ours(layer) and not adagrad:
+            return {}
+        params = stepping.params_of(layer)
+        copies = {each.data_ptr() for param in params for each in self.copies.following(param)}
+
+        def first(leaf: Any) -> Any:
+            if not torch.is_tensor(leaf):
+                return type(leaf)() if used and type(leaf) in (int, float) else copy.copy(leaf)
+            own = local(leaf).data_ptr() not in copies
+            return _First(leaf, own and not used, own and used and not stepping.is_ours(layer))
+
+        return {key: pytree.tree_map(first, state) for key, state in layer.state.items()}
+
+
+def _is_sound(rows: torch.Tensor) -> bool:
+    return type(rows) is torch.Tensor and rows.layout is torch.strided and all_finite([rows])
+
+
+def _again(leaf: Any, held: set[int]) -> Any:
+    return leaf.again(held) if isinstance(leaf, _First) else copy.copy(leaf)
+
+
+def _mark_of(value: Any) -> object:
+    """It changes with the value. Reading a tensor would wait for its device."""
+    return (id(value), value._version) if torch.is_tensor(value) else value

@@ -1,0 +1,74 @@
+"""DiLoCo's local training, in which each rank steps, and holds the state of, only its own rows."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+from collections.abc import Callable, Iterable
+from typing import Any, cast
+
+import torch
+
+from swarmfill.torch.ranks.node import name_of
+from swarmfill.torch.ranks.team import Team
+from swarmfill.torch.schemes.local.inner import Inner
+from swarmfill.torch.schemes.local.live import Copies, Live
+
+_ON_EVERY_RANK = (
+    *("step", "zero_grad", "wind_schedulers", "keep_scale", "undo_backoffs"),
+    *("reset_if_spoiled", "reset", "load", "begin_write", "end_write"),
+    *("has_marked", "has_given"),
+)
+
+
+class _SpreadInner:
+    def __init__(self, team: Team, inner: Inner) -> None:
+        self.params, self.scaler, self.references = inner.params, inner.scaler, inner.references
+        self.copies, self.shared_schedules = inner.copies, inner.shared_schedules
+        self.guarded, self.mark_given = contextlib.nullcontext, inner.mark_given
+        team.guard, inner.agree = inner.guarded, team.node.all
+        for name in _ON_EVERY_RANK:
+            setattr(self, name, functools.partial(_first, team.node.task(getattr(inner, name))))
+
+
+def _first(everywhere: Callable[..., list[Any]], *arguments: Any) -> Any:
+    return everywhere(*arguments)[0]
+
+
+def spread_inner(team: Team, inner: Inner) -> Inner:
+    """Whatever rank 0 asks of it, every rank's does."""
+    return cast(Inner, _SpreadInner(team, inner))
+
+
+class SpreadLive(Live):
+    """A part passes through shared memory, where each rank reads or writes its own rows."""
+
+    def __init__(
+        self, team: Team, params: Iterable[torch.Tensor], parts: int, copies: Copies
+    ) -> None:
+        super().__init__(params, parts, copies, team.node.rank)
+        self._team = team
+        self._move = team.node.task(self._move_own)
+
+    def read(self, part: int, out: torch.Tensor) -> None:
+        self._move("read", part, name_of(out.dtype))
+        out.copy_(self._team.window(out.shape, out.dtype))
+
+    def read_changed(self, part: int, out: torch.Tensor) -> bool:
+        changed = self._pass("read_changed", part, out)
+        out.copy_(self._team.window(out.shape, out.dtype))
+        return any(changed)
+
+    def write(self, part: int, values: torch.Tensor) -> None:
+        self._pass("write", part, values)
+
+    def add(self, part: int, values: torch.Tensor) -> None:
+        self._pass("add", part, values)
+
+    def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
+        self._team.window(values.shape, values.dtype).copy_(values)
+        return self._move(method, part, name_of(values.dtype))
+
+    def _move_own(self, method: str, part: int, dtype: str) -> Any:
+        window = self._team.window([self.lengths[part]], getattr(torch, dtype))
+        return getattr(super(), method)(part, window)

@@ -1,0 +1,297 @@
+"""The trainer's side of a scheme whose steps are local, and whose group a `Delegate` answers."""
+
+from __future__ import annotations
+
+import atexit
+import contextlib
+import math
+import time
+from abc import abstractmethod
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Generic, TypeVar, cast
+
+import torch
+from torch.utils import _pytree as pytree
+
+from swarmfill.config import Config
+from swarmfill.data.lending import Borrower, Lender
+from swarmfill.data.sampler import Sampler
+from swarmfill.errors import ConfigError
+from swarmfill.outer.progress import Progress, Timing
+from swarmfill.state.layout import Description, Load
+from swarmfill.torch.compat.numbers import as_number
+from swarmfill.torch.device.devices import Device
+from swarmfill.torch.member import GaveUp, Training, Worker
+from swarmfill.torch.memory import kept_from_children
+from swarmfill.torch.schemes.local.delegate import Delegate
+from swarmfill.torch.schemes.local.inner import Inner
+from swarmfill.torch.schemes.local.spread import spread_inner
+from swarmfill.torch.schemes.scaling import may_be_overflow
+from swarmfill.torch.state.torch_state import TorchState
+from swarmfill.torch.state.weights import Weights
+from swarmfill.updates.results import Commit
+from swarmfill.worker import api
+
+D = TypeVar("D", bound=Delegate)
+T = TypeVar("T")
+
+
+class LocalState(TorchState):
+    """A member's is captured and loaded by a thread that runs beside the forward pass."""
+
+    unit = "group step"
+    """For operators. Some of the group's steps only compare timings, and change no weight."""
+    before_load: Callable[[], None] | None = None
+    schedules = b""
+    """Seeded: where the inner schedulers were lately."""
+    in_step = False
+    """No load has begun since the trainer last took the group's news. One may fail half way."""
+
+    @property
+    def devices(self) -> set[Device]:
+        return self._devices
+
+    def load(self, description: Description) -> Load:
+        if self.before_load:
+            self.before_load()
+        self.in_step = False
+        return super().load(description)
+
+    def keep_seeded(self) -> None:
+        """Called between two forward passes. A later copy from a GPU would queue behind one."""
+        self._kept = pytree.tree_map_only(torch.Tensor, torch.Tensor.cpu, self._read_seeded())
+
+    def _copy_seeded(self) -> dict[str, Any]:
+        return self._kept if self.before_load else self._read_seeded()
+
+    def _read_seeded(self) -> dict[str, Any]:
+        return {**super()._copy_seeded(), "schedules": self.schedules}
+
+    def _take_seeded(self, seeded: dict[str, Any]) -> None:
+        super()._take_seeded(seeded)
+        self.schedules = seeded.get("schedules", b"")
+
+
+class LocalTraining(Training, Generic[D]):
+    state: LocalState
+    _inner: Inner
+
+    def __init__(self, sampler: Sampler | None, after_load: Callable[[], object] | None) -> None:
+        self.sampler, self._after_load = sampler, after_load
+        self._lender = Lender(sampler) if sampler else None
+        self._borrower = Borrower(sampler)
+        self._core: api.Worker
+        self._delegate: D | None = None
+        self._peer: api.Worker | api.Standby | None = None
+        self._progress = Progress()
+        self._joining = self._outdated = self._finished = False
+        self._step = 0
+        self._share = 0, 1
+        self._retry_backoffs = self._skipped = 0
+        self._left_at: tuple[str, int, int, list[int]] | None = None
+        """How far the model's weights were into their lease when the worker left."""
+
+    def _take_model(self) -> None:
+        """A founder's weights become the group's. After an earlier worker in this process:
+
+        - Weights that `synced()` gave stand for the group's, which may have moved on since.
+        - The weights that the worker left with first get what the group has done since, and the
+          batches that they hold are not dealt again. A write before leaving is part of training.
+        - Any others are taken as they are, unless they may hold batches that would be dealt again.
+        """
+        left_at, own = self._left_at, False
+        if left_at and self._inner.has_given():
+            if self.state.in_step:
+                self._restart()
+        elif left_at and self._inner.has_marked():
+            own = True
+            if self.state.in_step:
+                self._catch_up()
+        elif left_at and self.sampler and self.state.in_step and self._may_hold_unsent_steps():
+            raise ConfigError(
+                "Cannot found again: the model has been changed since its worker left, and that "
+                "worker had trained on batches that the group has not received. Nothing says "
+                "whether these weights hold them. Nothing has changed. Save a checkpoint before "
+                "leaving, call swarmfill.restore(), which deals those batches again, and then "
+                "change the model."
+            )
+        if self._take_live() and own and left_at and self._lender:
+            self._lender.adopt(*left_at)
+        self.state.in_step = False
+
+    def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
+        self._joining = True
+        try:
+            return super()._join(config, on_progress)
+        finally:
+            self._joining = False
+
+    def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
+        self._peer, self._progress = None, Progress()
+        peer = super()._enter(how, config, **options)
+        self._peer = cast(api.Worker | api.Standby, peer)
+        return peer
+
+    def _tell_progress(
+        self, step: int, trained: bool, timings: Mapping[str, Timing], held: Collection[str]
+    ) -> None:
+        """Comes in each `apply`, a standby's too."""
+        if self._peer:
+            self._peer._tell_trainers(
+                self._progress.heard(time.monotonic(), step, trained, timings, held)
+            )
+
+    def worker(self, core: api.Worker) -> Worker:
+        self._core, began = core, time.monotonic()
+        worker = Worker(self, core)  # It writes the weights, and waits for its first batches.
+        core.extend_join(time.monotonic() - began)
+        return worker
+
+    @contextlib.contextmanager
+    def training(self) -> Iterator[None]:
+        self.state.keep_seeded()
+        self._finished, self.state.in_step = False, True
+        self.gave_up = False
+        self._delegate = delegate = self._new_delegate(self._core)
+        self.state.before_load = delegate.before_reload
+        delegate.start(self.state.devices)
+        atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
+        try:
+            with self._inner.guarded(), kept_from_children(self._own_tensors):
+                try:
+                    self._begin(delegate)
+                except GaveUp:
+                    self.gave_up, self._step = True, self._group_steps()
+                yield
+        finally:
+            atexit.unregister(delegate.close)
+            delegate.close()
+            self._delegate = self.state.before_load = None
+            self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
+            self._borrower.close()
+
+    def save(self, core: api.Worker, path: Path | str) -> Path:
+        """It may have to wait for a repair by the other thread."""
+        with self._delegate.resting() if self._delegate else contextlib.nullcontext():
+            return core.save(path)
+
+    def review_rescue(self, core: api.Worker) -> None:
+        with self._delegate.resting() if self._delegate else contextlib.nullcontext():
+            super().review_rescue(core)
+
+    def step_of(self, core: api.Worker) -> int:
+        return self._step
+
+    def place(self, core: api.Worker) -> tuple[int, int, int]:
+        """The core's rank and size change at any moment. These hold from one commit to the next."""
+        return *self._share, self._borrower.reached
+
+    def seat(self, core: api.Worker) -> object:
+        """A batch is leased, so `commit` finds out by itself when one is no longer its own."""
+        return None
+
+    def rehearses(self, core: api.Worker) -> bool:
+        return False
+
+    def finished(self) -> bool:
+        return self._finished
+
+    def put_back(self, core: api.Worker, faulty: bool, samples: Sequence[int] = ()) -> None:
+        self._borrower.put_back(faulty, samples)
+
+    def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+        """A loop that loads its own batches commits with no gradient when it was dealt none."""
+        assert self._delegate
+        self._delegate.await_repair()
+        idle = all(param.grad is None for param in self._inner.params.values())
+        if self.sampler and idle and not self._borrower.in_hand:
+            return self.sit_out(core)
+        return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
+
+    def _commit_note(self, core: api.Worker, note: bytes) -> None:
+        assert self._delegate
+        self._delegate.say_last(note)
+
+    def _step_inner(
+        self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
+    ) -> bool:
+        """Trains on the batch in hand, or puts it back if its gradient is not finite.
+
+        A bad batch is tried many times, which must not cost the loss scale a halving each.
+        """
+        inner, batch = self._inner, self._borrower.in_hand
+        overflows, retried = (
+            may_be_overflow(inner.scaler, loss),
+            bool(batch and batch.record.workers),
+        )
+        backs_off = overflows if retried else loss is None or math.isfinite(loss)
+        if not (used := inner.step(self._step, core.name, idle, backs_off, muted)):
+            self.put_back(core, faulty=not overflows)
+            self._retry_backoffs += backs_off and retried
+        if self.sampler and self._skipped != (skipped := self.sampler.skipped):
+            inner.undo_backoffs(self._retry_backoffs)
+            self._retry_backoffs, self._skipped = 0, skipped
+        self._borrower.step()
+        return used
+
+    def _wind(self, step: int) -> None:
+        self._inner.wind_schedulers(step)
+        self.state.schedules = self._inner.shared_schedules()
+
+    def _spread(self, weights: Weights, inner: Callable[[Weights], Inner]) -> Inner:
+        """With several ranks, each has an inner optimizer for its own rows."""
+        if not (team := self.team):
+            return inner(weights)
+        self._after_load = team.after_load(self._after_load)
+        return spread_inner(team, inner(team.wholes.own_view(weights)))
+
+    def _loaded(self) -> None:
+        """A member's weights are written by its trainer, while its thread follows the group."""
+        self._outdated, self._left_at = True, None
+        if not (self._delegate or self._joining):
+            self._take_load()
+
+    def _take_load(self) -> None:
+        self._outdated, self.state.in_step = False, True
+        self._restart()
+        self._inner.load(self._group_steps(), self.state.schedules)
+        self.state.schedules = self._inner.shared_schedules()
+        if self._after_load:
+            self._after_load()
+        self.seeded.keep()
+        self.state.keep_seeded()
+
+    @abstractmethod
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit: ...
+
+    @abstractmethod
+    def _new_delegate(self, core: api.Worker) -> D: ...
+
+    @abstractmethod
+    def _begin(self, delegate: D) -> None:
+        """Gets the trainer ready for its first step."""
+
+    @abstractmethod
+    def _catch_up(self) -> None:
+        """Does to the model what a further commit would have, had the worker not left."""
+
+    @abstractmethod
+    def _may_hold_unsent_steps(self) -> bool:
+        """Whether the last worker left with unsent steps, and the model is not the group's."""
+
+    @abstractmethod
+    def _take_live(self) -> bool:
+        """Makes the model's weights the group's, and says whether that has changed any."""
+
+    @abstractmethod
+    def _own_tensors(self) -> Iterable[torch.Tensor]:
+        """The group's weights and momentum, which the program never sees."""
+
+    @abstractmethod
+    def _group_steps(self) -> int:
+        """The inner step that the group's weights are of."""
+
+    @abstractmethod
+    def _restart(self) -> None:
+        """Gives the model the group's weights."""

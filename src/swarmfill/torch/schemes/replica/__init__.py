@@ -1,0 +1,1 @@
+"""Data-parallel training, in which all workers apply one mean gradient in every step."""

@@ -1,0 +1,94 @@
+"""How long the group waits for this worker's trainer. It is given the time, and reads no clock.
+
+The faster half of the workers sets the pace. One that keeps up is waited for until its sync is due.
+One that is slower, has just joined or hangs is not: it sends whatever it has prepared beforehand.
+"""
+
+from __future__ import annotations
+
+import math
+import statistics
+from collections.abc import Sequence
+
+from swarmfill.torch.schemes.local.stopwatch import NOISE_S, SLOWER, Stopwatch
+
+GRACE_S = 1.0
+"""How long a step may overrun. It is all that a hung trainer costs."""
+NEAR_S = 1.5
+"""Until a sync is this near, the group makes a step this often, and only compares timings. So the
+pace is never stale, a joiner soon has its rank, and the core takes nobody for a straggler."""
+
+
+class Pace(Stopwatch):
+    def __init__(self, stride: float, now: float, founding: bool) -> None:
+        super().__init__(now)
+        self._stride = stride
+        self.near = True
+        """The group's next step may be a sync. Every worker works out the same from the last."""
+        self._group_step_s = 0.0
+        self._heard_at = self._group_due_at = now
+        self._ready_at = now + GRACE_S if founding else now
+        """When it answers for a trainer that is not waited for."""
+
+    @property
+    def may_overrun(self) -> bool:
+        """Its steps are so long that a healthy one can well outlast the grace."""
+        return self.step_s > GRACE_S
+
+    def timing(self, now: float, steps_left: int) -> tuple[float, float]:
+        """For the others: the usual step, and the time until the sync is due. Zeros if it hangs."""
+        if self.busy_s(now) >= self.step_s + GRACE_S:
+            return 0.0, 0.0
+        return self.step_s, max(steps_left * self.step_s - self.busy_s(now), 0.0)
+
+    def heard(self, now: float, timings: Sequence[tuple[float, float]], synced: bool) -> None:
+        """The group has made a step, with each member's `timing`."""
+        left_s = 0.0
+        if known := [timing for timing in timings if timing[0]]:
+            self._group_step_s, left_s = map(statistics.median_low, zip(*known, strict=True))
+            left_s = self._period_s if synced else left_s
+        was_near, self.near = self.near, left_s <= NEAR_S
+        self._heard_at, self._group_due_at, self._ready_at = now, now + left_s, now
+        if not synced and was_near == self.near:  # It may be waiting for nobody, and must not spin.
+            self._ready_at += GRACE_S if self.near else GRACE_S / 4
+
+    def put_off(self, now: float) -> None:
+        """After `heard`: the sync is sent again, and waits for nobody a second time."""
+        self._ready_at = now
+
+    def send_at(self, now: float, steps_left: int, prepared: bool) -> float:
+        """When to stop waiting for a trainer that is `steps_left` short of the coming sync.
+
+        One that has `prepared` nothing for it is waited for if its next commit comes in time.
+        """
+        began, step_s = now - self.busy_s(now), self.step_s or self._group_step_s
+        if not self.near:
+            due_at = began + steps_left * step_s
+            latest = min(self._heard_at + NEAR_S, due_at - NEAR_S / 2)
+            return latest if self._keeps_up(began, steps_left) else self._ready_at
+        in_time = not prepared and step_s and began + step_s <= self._group_due_at + self._slack_s
+        if in_time or self._keeps_up(began, steps_left):
+            # A first step often takes far longer, and is then not worth the grace.
+            return max(self._ready_at, began + step_s + (GRACE_S if self.step_s else self._slack_s))
+        return self._ready_at
+
+    def syncs_ahead(self, now: float, steps_left: int) -> int:
+        """How many syncs, from the coming one, may be sent during a step that begins `now`."""
+        if not self._period_s or self._keeps_up(now, steps_left):
+            return 0
+        first_at = self._ready_at if self.near else self._group_due_at - NEAR_S
+        span_s = now + (1 + SLOWER) * self.step_s - max(first_at, now - self._period_s)
+        return max(1 + math.floor(span_s / self._period_s), 0)
+
+    @property
+    def _period_s(self) -> float:
+        return self._stride * self._group_step_s
+
+    @property
+    def _slack_s(self) -> float:
+        return min(SLOWER * self._period_s, GRACE_S) + NOISE_S
+
+    def _keeps_up(self, began: float, steps_left: int) -> bool:
+        slower = self.step_s - self._group_step_s > (self._slack_s / self._stride)
+        later = began + steps_left * self.step_s > self._group_due_at + self._slack_s
+        return bool(self.step_s and self._period_s) and not (slower or later)

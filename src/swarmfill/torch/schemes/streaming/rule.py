@@ -1,0 +1,114 @@
+"""The arithmetic of one part's sync, on flat tensors. No group, no threads and no clock.
+
+    base = live.to(torch.float32, copy=True)
+    offer = rule.offer(synced, base)
+    ...  # The training goes on while the group sums the offers.
+    rule.apply(synced, momentum, total, weight, turn)
+    live += shift(synced, base)
+
+A worker's live weights are always the synced ones plus whatever it has yet to send. That holds its
+steps since the offer and the offer's rounding error, so error feedback needs no memory of its own.
+"""
+
+from __future__ import annotations
+
+import functools
+import math
+from collections.abc import Iterator
+
+import torch
+
+from swarmfill.errors import ConfigError
+from swarmfill.outer.passes import BLOCK_VALUES, blocks_in
+from swarmfill.torch.schemes import padding
+from swarmfill.torch.schemes.quantizer import Quantizer, pieces, scales
+
+_LOW = (1 << 16) - 1
+"""The bits that float32 has and bfloat16 lacks. The strides spread evenly over their range."""
+_TURN_STRIDE, _PLACE_STRIDE = 40503, 27145
+_LARGEST_SCALE = 1e18
+"""No run of offers below this can overflow the synced weights."""
+_SMALLEST_MOMENTUM = 1e-30
+"""Processors treat subnormal numbers differently, so a momentum that decays stops short of them."""
+
+
+class Rule:
+    """The outer optimizer is SGD with Nesterov momentum."""
+
+    def __init__(self, bits: int, rate: float, momentum: float) -> None:
+        if not 0 < rate < math.inf:
+            raise ConfigError(f"outer_rate must be finite and above 0, not {rate}")
+        if not 0 <= momentum < 1:
+            raise ConfigError(f"outer_momentum must be at least 0 and under 1, not {momentum}")
+        self.quantizer = Quantizer(bits)
+        self.rate, self.momentum = float(rate), float(momentum)
+
+    def offer(self, synced: torch.Tensor, base: torch.Tensor, rows: int = 0) -> torch.Tensor | None:
+        """How far `base`, a float32 copy of the live weights, has moved. None if not finite.
+
+        `base` becomes the weights that the offer stands for. It is padded to so many `rows`.
+        """
+        quantizer = self.quantizer
+        shape = max(rows, blocks_in(len(base))), quantizer.row_bytes
+        offer = base.new_zeros(shape, dtype=torch.uint8)
+        for values, at in _pieces(base):
+            start, piece = synced[values].float(), base[values]
+            offer[at] = quantizer.encode(torch.sub(start, piece, out=piece))
+            torch.sub(start, quantizer.decode(offer[at])[: len(piece)], out=piece)
+        return offer if bool((scales(offer) < _LARGEST_SCALE).all()) else None
+
+    def apply(
+        self,
+        synced: torch.Tensor,
+        momentum: torch.Tensor,
+        total: torch.Tensor,
+        weight: float,
+        turn: int,
+        still: list[slice] | None = None,
+    ) -> None:
+        """Takes the outer step along the offers' weighted mean, for the `turn`-th time.
+
+        Every offer was meant to be zero in the ranges that are `still`.
+        """
+        for values, rows in _pieces(synced):
+            mean = self.quantizer.decode(total[rows], 1 / weight)
+            for each in padding.within(still or [], values.start, values.stop):
+                mean[each] = 0
+            self.step(synced[values], momentum[values], mean[: len(synced[values])], turn)
+
+    def step(
+        self, synced: torch.Tensor, momentum: torch.Tensor, mean: torch.Tensor, turn: int
+    ) -> None:
+        """It works in float32, and gives the same bits on every machine: see `portable`."""
+        work = momentum.to(torch.float32, copy=True).mul_(self.momentum).add_(mean)
+        momentum.copy_(torch.nn.functional.hardshrink(work, _SMALLEST_MOMENTUM))
+        exact = work.mul_(self.momentum).add_(mean).mul_(-self.rate).add_(synced)
+        synced.copy_(_dithered(exact, turn) if synced.dtype is torch.bfloat16 else exact)
+
+
+def shift(synced: torch.Tensor, base: torch.Tensor) -> torch.Tensor:
+    """What to add to the live weights once the offer has been applied. It takes `base`'s memory."""
+    for values, _ in _pieces(base):
+        torch.sub(synced[values], base[values], out=base[values])
+    return base
+
+
+def _dithered(values: torch.Tensor, turn: int) -> torch.Tensor:
+    """Rounds float32 values to bfloat16 ones in place, up or down so that the mean is right.
+
+    Rounding to the nearest would lose every step below about 0.3% of its weight.
+    """
+    dither = _dither(len(values), values.device).add(turn * _TURN_STRIDE & _LOW).bitwise_and_(_LOW)
+    values.view(torch.int32).add_(dither).bitwise_and_(~_LOW)
+    return values
+
+
+@functools.lru_cache(4)
+def _dither(count: int, device: torch.device) -> torch.Tensor:
+    return torch.arange(count, device=device).mul_(_PLACE_STRIDE).bitwise_and_(_LOW).int()
+
+
+def _pieces(values: torch.Tensor) -> Iterator[tuple[slice, slice]]:
+    """Ranges of the values, each with its range of blocks."""
+    for rows in pieces(values.device, [range(blocks_in(len(values)))]):
+        yield slice(rows.start * BLOCK_VALUES, rows.stop * BLOCK_VALUES), rows

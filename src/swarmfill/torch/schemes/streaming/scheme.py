@@ -1,0 +1,474 @@
+"""The trainer's side of streaming DiLoCo: inner steps, and the merging of what has synced."""
+
+from __future__ import annotations
+
+import contextlib
+import copy
+import functools
+import logging
+import math
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from swarmfill.config import Config, require_whole
+from swarmfill.data import quarantine
+from swarmfill.data.leases import Lease
+from swarmfill.data.sampler import Sampler
+from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, WorkerClosed
+from swarmfill.net import forks
+from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.header import Header
+from swarmfill.outer.passes import blocks_in
+from swarmfill.outer.schedule import Schedule
+from swarmfill.torch.member import Worker, sampler_entries
+from swarmfill.torch.ranks.team import open_model
+from swarmfill.torch.schemes import padding
+from swarmfill.torch.schemes.local.averaged import Averaged, Room
+from swarmfill.torch.schemes.local.inner import Inner
+from swarmfill.torch.schemes.local.known_optimizers import Meaning
+from swarmfill.torch.schemes.local.live import Live
+from swarmfill.torch.schemes.local.spread import SpreadLive
+from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
+from swarmfill.torch.schemes.streaming.rule import Rule
+from swarmfill.torch.schemes.streaming.synced import Synced
+from swarmfill.torch.schemes.streaming.syncer import News, Syncer, Work
+from swarmfill.torch.state.division import Division
+from swarmfill.torch.state.finite import SeededGuard
+from swarmfill.torch.state.names import accept_plain_names
+from swarmfill.updates.results import Commit, Update
+from swarmfill.worker import api
+
+log = logging.getLogger(__name__)
+
+_PRECISIONS = (torch.bfloat16, torch.float32)
+_SPARE_COPIES = 2
+_NOTABLE_WAIT_S = 10.0
+
+
+class StreamingDiLoCo(LocalTraining[Syncer]):
+    """Each of the model's `parts` syncs once in `inner_steps` calls of `commit`, in turn.
+
+    Replicated, in `precision`: each part's synced weights and outer momentum. The model's own
+    weights, the inner `optimizer` and the `scaler` are local, and a joiner's optimizer starts
+    fresh. Its `scheduler` is wound forward.
+
+    With a GPU as `outer_device`, that state is kept, quantized, stepped and hashed there, and only
+    an eighth of a sync's bytes cross the bus. Use it if the GPU has 5 bytes to spare for each
+    parameter. It is not the default because many have not: see journal/state-on-a-gpu.md.
+    """
+
+    def __init__(
+        self,
+        model: torch.nn.Module,
+        optimizer: Optimizer | Sequence[Optimizer],
+        scheduler: LRScheduler | Sequence[LRScheduler] | None = None,
+        scaler: GradScaler | None = None,
+        *,
+        inner_steps: int = 100,
+        parts: int | None = None,
+        overlap: int | None = None,
+        bits: int = 4,
+        precision: torch.dtype = torch.bfloat16,
+        outer_rate: float | None = None,
+        outer_momentum: float | None = None,
+        clip_norm: float | None = None,
+        weight_copies: Mapping[str, Meaning] | None = None,
+        sampler: Sampler | None = None,
+        constant_buffers: Sequence[str] = (),
+        local_buffers: Sequence[str] = (),
+        unsynced_buffers: Sequence[str] = (),
+        large_synced_buffers: Sequence[str] = (),
+        device: torch.device | str | None = None,
+        outer_device: torch.device | str = "cpu",
+        after_load: Callable[[], object] | None = None,
+    ) -> None:
+        samplers, settings = sampler_entries(sampler, inner_steps=None)
+        super().__init__(sampler, after_load)
+        if precision not in _PRECISIONS:
+            raise ConfigError(f"precision is torch.bfloat16 or torch.float32, not {precision}")
+        given = {"outer_rate": outer_rate, "outer_momentum": outer_momentum}
+        self._named = {name: float(value) for name, value in given.items() if value is not None}
+        rule = Rule(bits, self._named.get("outer_rate", 1.0), self._named.get("outer_momentum", 0))
+        inner_steps = require_whole("inner_steps", inner_steps, 1)
+        self._model = model
+        weights, team = open_model(model, constant_buffers, local_buffers, device)
+        self.team = team
+        self._inner = self._spread(
+            weights,
+            lambda own: Inner(
+                own, optimizer, scheduler, scaler, clip_norm, inner_steps, weight_copies
+            ),
+        )
+        params = self._inner.params
+        values = sum(map(torch.numel, params.values()))
+        self._schedule = schedule = Schedule.of(inner_steps, parts, overlap, values)
+        cut = params.values(), schedule.parts, self._inner.copies
+        self._live = SpreadLive(team, *cut) if team else Live(*cut)
+        place = "cpu" if team and not team.node.leads else outer_device  # Only rank 0's is used.
+        lender = self._lender
+        self._dealer = Dealer(sampler, lender, schedule) if sampler and lender else None
+        self._synced = Synced(self._live.lengths, precision, rule, place, self._dealer)
+        self._synced.outer = dict(self._named)
+        rows = padding.laid_out(padding.padding_in(weights.source), params)
+        self._padding = [padding.within(rows, *each) for each in self._live.ranges]
+        self._synced.padding = self._padding
+        room = Room(blocks_in(values), large_synced_buffers)
+        self._averaged = Averaged(
+            weights, unsynced_buffers, team, lambda: self._synced.buffers, room
+        )
+        self._synced.carry_buffers(self._averaged.size)
+        settings |= self._averaged.settings
+        self.reduction = rule.quantizer.reduction
+        frozen = copy.copy(weights)
+        frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in params}
+        self.state = LocalState(
+            frozen,
+            {"outer": self._synced, **samplers},
+            masters=self._synced.tensors,
+            settings={"bits": rule.quantizer.bits, **self._named, **settings},
+            fixed_settings={
+                "inner_steps": inner_steps,
+                **{
+                    f"the trained {name}": f"number {at}, of shape {list(param.shape)}"
+                    for at, (name, param) in enumerate(params.items())
+                },
+                "parts": schedule.parts,
+                "precision": precision,
+            },
+            digests=self._inner.references,
+            after_restore=self._restored,
+            after_load=self._loaded,
+            probe=False,
+        )
+        self.division = Division(self.state, {}, probe=False)
+        self.division.declare(self._synced.touches, self._synced.names)
+        self.state.seals = self._synced.seals
+        self.seeded = SeededGuard(weights)
+        self._group_is_idle = self._fell_short = False
+        self._life: forks.Owner | None = None
+        self._syncs = self._commits = 0
+        self._waited_s = self._round_began = 0.0
+        self._work = [Work()] * schedule.parts
+        self._spares: list[torch.Tensor] = []
+        self._copied: set[int] = set()
+        """The parts that have been copied into the model, and not checked since."""
+        self._late: dict[int, torch.Tensor | None] = {}
+        """The shifts of the syncs that landed after the last commit of a worker that has left."""
+        accept_plain_names(model)
+        if team:
+            team.attach(self, frozen.replicated.values())
+
+    def _found(self, config: Config, size: int, step: int) -> Worker:
+        """`step` is the group's, as `swarmfill.restore` gives it."""
+        self.state.require_values()
+        if not self._synced.is_sound_at_rest():
+            raise _damaged("Restore a checkpoint, and found the run from that.")
+        self._synced.seals.bind(None)
+        self._synced.padding = self._padding
+        self._take_model()
+        self._averaged.found()
+        self._synced.carry_buffers(self._averaged.size)
+        self._restart()
+        self._copied.clear()  # They have yet to be sealed.
+        return super()._found(config, size, step)
+
+    def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
+        if config.reuse_state and not self._synced.syncs:
+            self._synced.seals.bind(None)
+            self._take_live()
+        return super()._join(config, on_progress)
+
+    def _restored(self, step: int, settings: Mapping[str, str]) -> None:
+        """An earlier release's checkpoint has its outer settings only among `settings`."""
+        saved = {n: float(settings[n]) for n in ("outer_rate", "outer_momentum") if n in settings}
+        self._synced.outer |= saved | self._named
+        self._synced.seals.bind(None)
+        self._fell_short = False
+
+    def save(self, core: api.Worker, path: Path | str) -> Path:
+        """A member waits for the repair of any part that it finds damaged."""
+        while True:
+            try:
+                return super().save(core, path)
+            except SwarmfillError:
+                syncer = self._delegate
+                if not (syncer and self._synced.seals.damaged and syncer.await_sound()):
+                    raise
+
+    def update_bytes(self) -> int:
+        return self._synced.update_bytes
+
+    def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
+        """A copy of the group's parameters and buffers, for `load_state_dict(..., strict=False)`.
+
+        It raises if the worker left without the syncs that were due, unless `stale` ones will do.
+        A member waits for the repair of any part that it finds damaged.
+        """
+        read = functools.partial(self._copy_synced, stale)
+        weights = self.team.sharded("synced", read) if self.team else read()
+        self._inner.mark_given(weights.values())
+        return weights | self._averaged.synced()
+
+    def _copy_synced(self, stale: bool) -> dict[str, torch.Tensor]:
+        if self._life:
+            self._life.require()  # A forked child does not get their memory.
+        if self._fell_short and not stale:
+            raise WorkerClosed(
+                "This worker left before the syncs or a repair that were due had reached it, so "
+                "its synced weights may differ from the other workers'. Take theirs, or call "
+                "synced(stale=True) for these."
+            )
+        self._averaged.hand_out()
+        copies = {
+            name.removeprefix("model."): torch.empty(param.shape, dtype=param.dtype, device="cpu")
+            for name, param in self._inner.params.items()
+        }
+        live = Live(copies.values(), self._schedule.parts)
+        while not self._write_synced(live):
+            if self._delegate and self._delegate.await_sound():
+                continue
+            if not stale:
+                raise _damaged("Take another worker's, or call synced(stale=True) for these.")
+            break
+        return copies
+
+    def _write_synced(self, live: Live) -> bool:
+        """False if a part has turned out to be damaged."""
+        synced, parts = self._synced, range(self._schedule.parts)
+        for part in parts:
+            with synced.lock:
+                synced.meet()
+                live.write(part, synced.weights(part))
+        return all(map(synced.check, parts)) if self._delegate else synced.is_sound_at_rest()
+
+    @contextlib.contextmanager
+    def training(self) -> Iterator[None]:
+        syncer, self._life, self._late = None, forks.Owner("synced weights"), {}
+        try:
+            with super().training():
+                syncer, self._fell_short = self._delegate, False
+                yield
+        finally:
+            self._life, self._fell_short = None, bool(syncer and syncer.fell_short)
+            self._late, self._synced.trainer = syncer.uncollected if syncer else {}, None
+
+    def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
+        """Waits only when a sync is more than `overlap` steps late."""
+        syncer, inner = self._delegate, self._inner
+        assert syncer
+        if syncer.lease and not self._borrower.holds(syncer.lease):
+            return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
+        idle = all(param.grad is None for param in inner.params.values())
+        batch = self._borrower.in_hand
+        carried = batch.mask if batch else 0
+        if used := self._step_inner(core, loss, self._group_is_idle, self._live.spans(carried)):
+            step = Work(1, weight, int(not idle), quarantine.held_size(batch))
+            for part, work in enumerate(self._work):
+                self._work[part] = work if carried >> part & 1 else work.plus(step)
+        header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
+        return self._finish_step(syncer, header, used)
+
+    def sit_out(self, core: api.Worker) -> Commit:
+        assert self._delegate
+        self._delegate.await_repair()
+        if self.sampler and self._borrower.holds(Lease()):
+            self._delegate.await_lease()
+            news = self._merge(self._delegate)
+            self._resume(self._delegate)
+            return Commit(self._step, False, (), news.reloaded)
+        return self._finish_step(self._delegate, Header(), False, not self._borrower.step())
+
+    def apply(self, update: Update) -> None:
+        if not update.partial:
+            self.state.complete()
+        outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
+        trained = outcome.sync is not None and bool(outcome.contributors)
+        self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
+        if self._delegate:
+            self._delegate.applied(outcome)
+        elif outcome.sync is not None and not (update.partial or self._joining):
+            self._reset(self._schedule.part(outcome.sync))  # A standby is ready at any moment.
+            self._wind(self._group_steps())
+
+    def _new_delegate(self, core: api.Worker) -> Syncer:
+        dealer, self._synced.trainer = self._dealer, core.name
+        self._synced.meet()
+        return Syncer(
+            *(core, self.state.complete, self._synced, self._schedule),
+            lambda: dealer.hand(core.name) if dealer else None,
+        )
+
+    def _begin(self, delegate: Syncer) -> None:
+        """A joiner does not wait for its lease here, but when it first finds no batch."""
+        self._step = 0
+        if self._core.report is None:
+            delegate.await_lease()
+        self._merge(delegate)
+        self._round_began = time.monotonic()
+        self._resume(delegate)
+
+    def _finish_step(
+        self, syncer: Syncer, header: Header, used: bool, resting: bool = False
+    ) -> Commit:
+        self._inner.zero_grad()
+        self._step, self._commits = self._step + 1, self._commits + 1
+        if ends_round := self._commits % self._schedule.inner_steps == 0:
+            self._report_waits()
+        if (ends_round and not resting) or header.spoiled:
+            self._mend(syncer, not header.spoiled)
+        self.state.keep_seeded()
+        before = self._merge(syncer)
+        pending, report = any(work.steps for work in self._work), self._borrower.report()
+        syncer.tell(header._replace(pending=pending, report=report), resting)
+        if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
+            self._stage(syncer)
+        waited_s = syncer.reach(self._step)
+        syncer.await_lease()
+        self._waited_s += 0.0 if resting else waited_s
+        syncer.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
+        after = self._merge(syncer)
+        self._resume(syncer)
+        last = after.last or before.last
+        contributors = last.contributors if last else ()
+        reloaded = before.reloaded or after.reloaded  # One can also end inside `save`.
+        return Commit(self._step, used and not reloaded, contributors, reloaded)
+
+    def _mend(self, syncer: Syncer, finite: bool) -> None:
+        if self._inner.reset_if_spoiled():
+            syncer.give_up_lease(ruined=True)
+            self._start_again(syncer)
+            self._inner.reset()
+        elif finite:
+            self._inner.keep_scale()
+
+    def _report_waits(self) -> None:
+        now = time.monotonic()
+        if self._waited_s > max(_NOTABLE_WAIT_S, (round_s := now - self._round_began) / 4):
+            log.warning(
+                "Waited for syncs for %.0f s of the last round's %.0f s. If every worker does so "
+                "in every round, raise inner_steps and keep parts as it is.",
+                *(self._waited_s, round_s),
+            )
+        self._waited_s, self._round_began = 0.0, now
+
+    def _stage(self, syncer: Syncer) -> None:
+        while self._copied:  # Damage that the model was given would spoil its offer for any part.
+            self._synced.check(self._copied.pop())
+        for sync in syncer.wanted(self._step, self._syncs):
+            part = self._schedule.part(sync)
+            if (work := self._work[part]).steps:
+                spare = self._spares.pop() if self._spares else self._synced.new_spare()
+                copy = self._synced.copy_in(spare, part, self._live.dtype_of(part))
+                self._live.read(part, copy)
+                self._synced.meet()
+                moves = self._averaged.offer(self._synced.windows.at(sync), sync)
+                if syncer.stage(sync, copy, spare, work, moves):
+                    self._work[part] = Work()
+
+    def _merge(self, syncer: Syncer) -> News:
+        news = syncer.collect()
+        schedule = self._schedule
+        if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
+            self._step = 0  # The group has gone back, as to the state of a recovery.
+        if self._outdated:
+            self._take_load()
+        else:
+            for part, work in news.unsent.items():
+                self._work[part] = self._work[part].plus(work)
+            self._shift(news.shifts)
+            windows = self._synced.windows
+            for sync in range(self._syncs, news.syncs)[-windows.syncs :] if windows.values else ():
+                self._averaged.merge(windows.at(sync), sync)
+        if news.last:
+            self.loss = news.last.loss
+            self._group_is_idle = all(header.idle for header in news.last.headers.values())
+        if news.held:
+            self._start_again(syncer)
+        if news.renew:
+            self._inner.reset()
+        if lease := syncer.lease:
+            if not self._borrower.holds(lease) and self._borrower.has_begun:
+                self._start_again(syncer)  # What it has yet to send is dealt again.
+                self._inner.reset_if_spoiled()
+            self._borrower.take(lease, anew=news.reloaded)
+        self._syncs, self._share = news.syncs, syncer.share
+        self._finished |= news.finished
+        self._step = max(self._step, self._schedule.step_after(news.syncs))
+        return news
+
+    def _start_again(self, syncer: Syncer) -> None:
+        syncer.cancel()
+        self._restart()
+
+    def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
+        for part, shift in shifts.items():
+            if shift is None:
+                self._reset(part)
+            else:
+                self._live.add(part, shift)
+                self._spares = [*self._spares, shift][-_SPARE_COPIES:]
+        for part in list(self._synced.missed):
+            self._live.add(part, self._synced.take_missed(part))
+            self._copied.add(part)
+
+    def _catch_up(self) -> None:
+        self._synced.meet()
+        self._shift(self._late)
+        if self._lender and self._left_at:
+            name, lease, reached, _ = self._left_at
+            if reached and self._lender.lease(name).number != lease:
+                self._restart()  # What it had yet to send is of batches that are dealt again.
+
+    def _resume(self, syncer: Syncer) -> None:
+        self._wind(self._step)
+        syncer.resume(self._step)
+
+    def _may_hold_unsent_steps(self) -> bool:
+        if not any(work.steps for work in self._work):
+            return False
+        copies = (self._synced.weights(part).clone() for part in range(self._schedule.parts))
+        return any(self._live.read_changed(*each) for each in enumerate(copies))
+
+    def _take_live(self) -> bool:
+        parts = range(self._schedule.parts)
+        return sum(self._live.read_changed(part, self._synced.weights(part)) for part in parts) > 0
+
+    def _own_tensors(self) -> list[torch.Tensor]:
+        return list(self._synced.tensors.values())
+
+    def _group_steps(self) -> int:
+        return self._schedule.step_after(self._synced.syncs)
+
+    def _restart(self) -> None:
+        self._averaged.restart()
+        spare = None
+        for part in range(self._schedule.parts):
+            spare = self._reset(part, spare)
+
+    def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
+        """Overwrites one part of the model with the group's weights, and returns a spare copy.
+
+        The sync thread may be changing those weights. Without a sampler a torn read is harmless,
+        because that sync causes another reset. With one it does not, so they are copied first.
+        """
+        synced = self._synced
+        if self._dealer and (self._delegate or part in synced.missed):
+            self._live.write(part, spare := synced.take_weights(part, spare))
+        else:
+            self._live.write(part, synced.weights(part))
+        self._work[part] = Work()
+        self._copied.add(part)
+        return spare
+
+
+def _damaged(remedy: str) -> NotReproducible:
+    return NotReproducible(
+        "A bit has flipped in this worker's synced weights or their momentum, and it has not been "
+        f"repaired. They were left as they are. {remedy}"
+    )

@@ -1,0 +1,201 @@
+"""The outer state as a trainer holds it: as tensors, with its offers and the shifts that follow.
+
+On the host the native passes do the arithmetic, and on a device the tensor code of `rule`.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import torch
+
+from swarmfill import shortage
+from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.passes import Own, Rows, Step, blocks_in
+from swarmfill.outer.state import OuterState
+from swarmfill.torch import memory
+from swarmfill.torch.device import devices
+from swarmfill.torch.schemes.quantizer import scales
+from swarmfill.torch.schemes.streaming import rule
+from swarmfill.torch.schemes.streaming.rule import Rule
+
+_PIECE_VALUES = 1 << 17
+
+
+@dataclass
+class Offer:
+    sync: int
+    rows: Rows
+    size: float
+    """The norm of its scales. It is infinite if the offer could spoil the group's weights."""
+    still: bool
+    """This worker has not moved the part's rows for padding."""
+    spare: torch.Tensor
+    shift: torch.Tensor | None = None
+    """Once the offer has counted, what to add to the live weights. It takes `spare`'s memory."""
+
+
+class Synced(OuterState):
+    """Checkpoints hold this class's name."""
+
+    def __init__(
+        self,
+        lengths: Sequence[int],
+        precision: torch.dtype,
+        rule: Rule,
+        device: torch.device | str = "cpu",
+        dealer: Dealer | None = None,
+    ) -> None:
+        on_host = torch.device(device).type == "cpu"
+        name = str(precision).removeprefix("torch.")
+        super().__init__(lengths, name if on_host else None, rule.quantizer.bits, dealer)
+        self.rule = rule
+        if on_host:
+            parts = [torch.from_numpy(each).view(precision) for each in self.arrays]
+        else:
+            parts = [torch.zeros((2, each), dtype=precision, device=device) for each in lengths]
+        self.tensors = dict(zip(self.names, parts, strict=True))
+        self.device = parts[0].device
+        self._devices = devices.among(parts[:1])
+        self._longest = max(lengths)
+        self.trainer: str | None = None
+        """This worker's name, while it trains."""
+        self.missed: dict[int, torch.Tensor] = {}
+        """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
+        self._offer: Offer | None = None
+
+    def weights(self, part: int) -> torch.Tensor:
+        return self.tensors[self.names[part]][0]
+
+    def _on_host(self, part: int, dtype: torch.dtype | None = None) -> torch.Tensor:
+        """A copy of the part's weights, in huge pages, which take far less time to map."""
+        weights = self.weights(part)
+        return shortage.patiently(
+            lambda: memory.zeros(weights.shape, dtype or weights.dtype).copy_(weights)
+        )
+
+    # The training thread.
+
+    def meet(self) -> None:
+        """Comes before the trainer hands tensors to the thread that syncs.
+
+        That thread has a stream of its own, and waits for no other. So each of the two finishes
+        its work on a tensor before it lets the other have it.
+        """
+        for device in self._devices:
+            device.meet()
+        devices.finish(self._devices)
+
+    def new_spare(self) -> torch.Tensor:
+        """Memory for a copy of any part's live weights, and later for their shift."""
+        with torch.inference_mode(False):  # Another thread will write it.
+            return memory.zeros([self._longest], torch.float32, self.device)
+
+    def copy_in(self, spare: torch.Tensor, part: int, dtype: torch.dtype) -> torch.Tensor:
+        """Where to copy the part's live weights, which `dtype` holds exactly."""
+        length = len(self.weights(part))
+        return spare.resize_(length).view(dtype if self.arrays else spare.dtype)[:length]
+
+    def check(self, part: int) -> bool:
+        """Whether what has been read of the part so far was sound. If not, a repair follows."""
+        with self.lock:
+            return self.seals.check(self.names[part])
+
+    def is_sound_at_rest(self) -> bool:
+        """Once the worker has left. The program may since have changed its frozen weights, so a
+        small part that was hashed together with others is checked only on suspicion."""
+        parts = [at for at, n in enumerate(self.names) if self.seals.damaged or self.seals.takes(n)]
+        return all(map(self.check, parts))
+
+    def take_missed(self, part: int) -> torch.Tensor:
+        """How far the syncs that this worker missed have moved a part.
+
+        A trainer misses more of them meanwhile, so this must take far less time than a sync does.
+        PyTorch would widen a whole operand into memory that it has yet to map, so it gets pieces.
+        """
+        with self.lock:
+            self.meet()
+            moved, before = self._on_host(part, torch.float32), self.missed.pop(part)
+            pieces = (torch.split(each, _PIECE_VALUES) for each in (moved, before))
+            for new, old in zip(*pieces, strict=True):
+                new.sub_(old)
+            return moved
+
+    def take_weights(self, part: int, spare: torch.Tensor | None) -> torch.Tensor:
+        """A copy for the live weights to start again from. It holds every sync that was missed.
+
+        It goes into the `spare` copy, since mapping new memory takes longer than filling it.
+        """
+        with self.lock:
+            self.meet()
+            self.missed.pop(part, None)
+            weights = self.weights(part)
+            if spare is None:
+                copy = shortage.patiently(weights.clone)
+            else:
+                copy = spare.resize_as_(weights).copy_(weights)
+            self.meet()
+            return copy
+
+    # The thread that syncs.
+
+    def offer(self, copy: torch.Tensor, spare: torch.Tensor) -> Offer | None:
+        """For the coming sync, from a `copy_in` that spare. None if the part is damaged."""
+        part = self.syncs % len(self.names)
+        weights, padding = self.weights(part), self.padding[part]
+        still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
+        hashes = None
+        if self.arrays:
+            shape = self.rows, self.rule.quantizer.row_bytes
+            rows: Rows = shortage.patiently(lambda: np.empty(shape, np.uint8))
+            rows[blocks_in(len(copy)) :] = 0
+            live = memory.array_of(copy)
+            hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
+        else:
+            rows, size = self._offer_on_device(weights, copy, padding * still)
+        sound = self.seals.check(self.names[part], hashes, prefix=True)
+        self._offer = Offer(self.syncs, rows, size, still, spare) if sound else None
+        return self._offer
+
+    def _offer_on_device(
+        self, weights: torch.Tensor, copy: torch.Tensor, still: list[slice]
+    ) -> tuple[Rows, float]:
+        """`copy` becomes the weights that the offer stands for."""
+        if (rows := self.rule.offer(weights, copy, self.rows)) is None:
+            return np.empty(0, np.uint8), math.inf
+        for each in still:
+            copy[each] = weights[each]
+        rows = rows.cpu()
+        return rows.numpy(), float(scales(rows).double().norm())
+
+    def _step(self, part: int, step: Step, outcome: Outcome) -> None:
+        """With a sampler, a trainer keeps its own work through a sync that it misses."""
+        counted = self.trainer in outcome.contributors
+        offer = self._offer if counted and self._offer and self._offer.sync == self.syncs else None
+        self._offer = None
+        if self.dealer and self.trainer and not counted and part not in self.missed:
+            self.missed[part] = self._on_host(part)
+        if not self.arrays:
+            sound = self._step_on_device(part, step, offer)
+        elif offer:
+            own = Own(offer.rows, self.padding[part] * offer.still, offer.spare.numpy())
+            sound = self._step_array(part, step, own)
+        else:
+            sound = self._step_array(part, step, None)
+        if offer and sound:
+            offer.shift = offer.spare
+
+    def _step_on_device(self, part: int, step: Step, offer: Offer | None) -> bool:
+        name, outer = self.names[part], Rule(step.bits, step.rate, step.momentum)
+        total = outer.quantizer.rows_of(step.total, self.rows).to(self.device)
+        sound, (weights, momentum) = self.seals.check(name), self.tensors[name]
+        outer.apply(weights, momentum, total, step.weight, step.turn, list(step.still))
+        self.seals.wrote(name)
+        if offer:
+            rule.shift(weights, offer.spare)
+        devices.finish(self._devices)
+        return sound

@@ -1,0 +1,176 @@
+"""Divides a state into parts: runs of parameters, each with all that a step changes beside it."""
+
+from __future__ import annotations
+
+import functools
+import itertools
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+
+import torch
+from torch.optim import Optimizer
+
+from swarmfill.state.layout import Tensor
+from swarmfill.state.parts import Parts
+from swarmfill.state.placement import Places
+from swarmfill.torch.compat import stepping
+from swarmfill.torch.state import buffers, separable
+from swarmfill.torch.state.average import Average
+from swarmfill.torch.state.components import Stateful
+from swarmfill.torch.state.separable import Inseparable, Separable
+from swarmfill.torch.state.tensors import Flat
+from swarmfill.torch.state.torch_state import TorchState
+from swarmfill.updates.results import Update
+
+PART_BYTES = 8 << 20
+"""Of parameters. Smaller ones are gathered up to this, so that a part is worth its round trip."""
+_FEWEST_PARTS = 32
+"""A small model is divided more finely, as far as its parameters allow."""
+_MAX_COMMON_BYTES = 16_000_000
+
+
+class Division:
+    """Sets the state's `parts`, or else its `unparted`. `obstacle` is a reason known already."""
+
+    def __init__(
+        self, state: TorchState, objects: Mapping[str, Stateful], probe: bool, obstacle: str = ""
+    ) -> None:
+        self._state = state
+        self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
+        self._separable: list[Separable] = []
+        flat, places = state.survey()
+        self._survey = _leaders(state, objects, flat), _followers(state, objects), places
+        self._divide()
+        self._obstacle = obstacle or self._in_memory(flat, places) or self._in_optimizers(probe)
+        self.review()
+
+    def _divide(self, apart: Collection[str] = ()) -> None:
+        """The tensors that are `apart` share no part, and no bundle, with any other."""
+        leaders, followers, places = self._survey
+        own = _gather([each for each in leaders if each.name in apart], followers, places)
+        declared = _gather([each for each in leaders if each.name not in apart], followers, places)
+        # Workers agree on the names of these, but not on their sizes or on which are equal.
+        declared |= {buffers.NAME: [buffers.NAME]} if self._state.buffers.slots else {}
+        self._parts = Parts(own | declared, apart=own)
+        self._part_of = functools.cache(self._parts.of)
+
+    def review(self) -> None:
+        """Comes before each life of a worker, since the program may have changed its objects."""
+        self._state.require_unmoved()
+        reason = self._obstacle
+        for name, optimizer in self._optimizers.items():
+            if not reason and (hook := separable.hook_of(optimizer)):
+                reason = f"{_titled(name, optimizer)} {hook}, which may touch any parameter"
+        self._state.parts, self._state.unparted = None if reason else self._parts, reason
+
+    def declare(self, writes: Callable[[Update], Iterable[str]], own: Collection[str] = ()) -> None:
+        """`writes` names the tensors that an update changes. No program can reach those `own`."""
+        self._divide({*own})
+        self.review()
+
+        def touches(update: Update) -> set[str]:
+            parts = map(self._part_of, writes(update))
+            return {part for part in parts if part is not None}
+
+        self._state.touches, self._state.touches_exactly = touches, True
+
+    def positions(self, update: Update, tensors: Iterable[str]) -> list[int] | None:
+        """Of those in the update's scope. None if it leaves nothing out."""
+        if not update.partial:
+            return None
+        scope = set(update.scope)
+        return [at for at, name in enumerate(tensors) if self._part_of(name) in scope]
+
+    def names(self, update: Update, tensors: Iterable[str]) -> list[str]:
+        names = list(tensors)
+        positions = self.positions(update, names)
+        return names if positions is None else [names[at] for at in positions]
+
+    def count_step(self, absent: Sequence[torch.Tensor]) -> None:
+        """These parameters take a step that this worker leaves to their donors."""
+        for each in self._separable:
+            each.count_step(absent)
+
+    def _in_memory(self, flat: Flat, places: Places) -> str:
+        for name, place in places.items():
+            if name in flat.tensors and self._parts.of(name) != self._parts.of(place.home):
+                return f"{name!r} shares memory with {place.home!r}, which is in another part"
+        common = {s.name: s.nbytes for s in flat.specs if self._parts.of(s.name) is None}
+        if sum(common.values()) >= _MAX_COMMON_BYTES:
+            largest = max(common, key=common.__getitem__)
+            return f"{largest!r} belongs to no parameter, and is too large for the common state"
+        return ""
+
+    def _in_optimizers(self, probe: bool) -> str:
+        for name, optimizer in self._optimizers.items():
+            if not probe and not stepping.is_ours(optimizer):
+                return f"{_titled(name, optimizer)} was not tried, because of probe=False"
+            try:
+                self._separable.append(separable.probe(optimizer))
+            except Inseparable as error:
+                return f"{_titled(name, optimizer)} {error}"
+        return ""
+
+
+def _titled(name: str, optimizer: Optimizer) -> str:
+    return f"{name!r} ({type(optimizer).__name__})"
+
+
+def _leaders(state: TorchState, objects: Mapping[str, Stateful], flat: Flat) -> list[Tensor]:
+    """The parameters and constant buffers, and those of further modules, such as a teacher."""
+    names = set(state.tensors)
+    for owner, module in objects.items():
+        if isinstance(module, torch.nn.Module) and _loads_in_place(module):
+            named = itertools.chain(
+                module.named_parameters(owner, remove_duplicate=False),
+                module.named_buffers(owner, remove_duplicate=False),
+            )
+            names.update(name for name, _ in named)
+    return [spec for spec in flat.specs if spec.name in names]
+
+
+def _loads_in_place(root: torch.nn.Module) -> bool:
+    """Its load then copies each tensor onto itself, which PyTorch skips."""
+    methods = ("state_dict", "_save_to_state_dict", "load_state_dict")
+    return not any(
+        module._state_dict_hooks
+        or module._load_state_dict_pre_hooks
+        or module._load_state_dict_post_hooks
+        or any(getattr(type(module), m) is not getattr(torch.nn.Module, m) for m in methods)
+        for module in root.modules()
+    )
+
+
+def _followers(state: TorchState, objects: Mapping[str, Stateful]) -> dict[str, list[str]]:
+    """For each parameter, the paths that its optimizer state and its average have, or will."""
+    return {
+        name: [
+            f"{owner}.of.{name}"
+            if isinstance(each, Average)
+            else f"{owner}.state.{name.removeprefix('model.')}"
+            for owner, each in objects.items()
+            if isinstance(each, Average | Optimizer)
+        ]
+        for name in state.tensors
+    }
+
+
+def _gather(
+    leaders: Sequence[Tensor], followers: Mapping[str, Sequence[str]], places: Places
+) -> dict[str, list[str]]:
+    """Each of `leaders` takes the paths that follow it, and any leader that it overlaps.
+
+    It goes by names and sizes alone, so neither training nor freezing changes the result.
+    """
+    target = min(PART_BYTES, sum(spec.nbytes for spec in leaders) // _FEWEST_PARTS)
+    declared: dict[str, list[str]] = {}
+    by_home: dict[str, str] = {}
+    name, filled = "", 0
+    for spec in leaders:
+        home = places[spec.name].home if spec.name in places else spec.name
+        if home not in by_home:
+            if not name or filled + spec.nbytes > target:
+                name, filled = spec.name, 0
+            by_home[home] = name
+            filled += spec.nbytes
+        declared.setdefault(by_home[home], []).extend([spec.name, *followers.get(spec.name, ())])
+    return declared

@@ -1,0 +1,45 @@
+"""Records which non-persistent buffers `Module.to_empty` has left without values.
+
+Unset memory can hold any bytes, and PyTorch keeps no trace of that call and has no hook for it. So
+importing this module wraps the method. A buffer that the record misses counts as one that the
+program has computed. See journal/restore-preferences.md.
+"""
+
+from __future__ import annotations
+
+import functools
+from typing import Any
+
+import torch
+import xxhash
+
+from swarmfill.torch.state import tensors
+
+_MARK = "_swarmfill_emptied"
+"""An attribute of the tensor, since `swap_tensors` refuses one that has a weak reference."""
+
+_plain_to_empty = torch.nn.Module.to_empty
+
+
+def is_emptied(buffer: torch.Tensor) -> bool:
+    """Whether `to_empty` made it, and nothing has written to it since."""
+    return _MARK in vars(buffer) and vars(buffer)[_MARK] == _mark_of(buffer)
+
+
+def _mark_of(buffer: torch.Tensor) -> tuple[int, str]:
+    """A write through `.data` leaves the version as it was, so the bytes count too."""
+    version = 0 if buffer.is_inference() else buffer._version
+    return version, xxhash.xxh3_128_hexdigest(tensors.bytes_of(buffer))
+
+
+@functools.wraps(_plain_to_empty)
+def _to_empty(self: torch.nn.Module, *, recurse: bool = True, **options: Any) -> torch.nn.Module:
+    result = _plain_to_empty(self, recurse=recurse, **options)
+    for module in self.modules() if recurse else [self]:
+        for key in module._non_persistent_buffers_set:
+            if (buffer := module._buffers.get(key)) is not None and tensors.is_dense(buffer):
+                vars(buffer)[_MARK] = _mark_of(buffer)
+    return result
+
+
+torch.nn.Module.to_empty = _to_empty  # type: ignore[method-assign, assignment]

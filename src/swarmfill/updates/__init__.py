@@ -1,0 +1,1 @@
+"""What a program gives to a step, and the update and reports that it gets back."""

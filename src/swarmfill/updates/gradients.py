@@ -1,0 +1,115 @@
+"""Checks what a caller gives to `commit`, and turns it into a contribution."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmfill import _native, headroom, shortage
+from swarmfill.bulk import blocks
+from swarmfill.errors import ConfigError
+from swarmfill.group import events
+from swarmfill.group.allreduce import peaks
+from swarmfill.group.leader.proposer import MAX_MEMBERS
+from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
+
+T = TypeVar("T")
+
+_LARGEST = float(np.finfo(np.float32).max) / MAX_MEMBERS
+"""Weighted values below this cannot overflow, however many members add them up."""
+_COPIES = 5
+"""The gradient's, two updates, one for a plan that fails, and one that a learner needs."""
+Take = Callable[[int], memoryview]
+"""Gives memory that the sidecar can read."""
+
+
+def require_room(update_bytes: int) -> None:
+    """Raises `ConfigError` if steps with so large a sum would not fit this worker's memory."""
+    needed_bytes, free_bytes = _COPIES * update_bytes, headroom.free_memory_bytes()
+    if update_bytes >= events.STRIPED_BYTES and needed_bytes > free_bytes:
+        raise ConfigError(
+            f"Updates of {update_bytes:,} bytes need about {needed_bytes:,} bytes of memory, and "
+            f"{free_bytes:,} are free. Nothing was trained. Compress the updates, sync the model "
+            "in parts with `StreamingDiLoCo`, or give the worker more memory."
+        )
+
+
+def contribution(
+    gradient: Any,
+    weight: float,
+    step: int,
+    reduction: events.Reduction,
+    note: bytes = b"",
+    peak: float = 0.0,
+    take: Take = allocate,
+) -> events.Contribute:
+    """Raises `TypeError` or `ValueError`. A gradient that is not finite is sent without values."""
+    note = memoryview(note).tobytes()
+    if len(note) > events.MAX_NOTE_BYTES:
+        raise ValueError(f"A note has at most {events.MAX_NOTE_BYTES:,} bytes, not {len(note):,}.")
+    if not 0 <= peak < np.inf:
+        raise ValueError(f"A gradient's peak must be finite and not negative, not {peak}.")
+    bare = _without_note(gradient, weight, step, reduction, float(peak), take)
+    return msgspec.structs.replace(bare, note=note)
+
+
+def _without_note(
+    gradient: Any, weight: float, step: int, reduction: events.Reduction, peak: float, take: Take
+) -> events.Contribute:
+    if not 0 < weight < np.inf:
+        raise ValueError(f"A gradient's weight must be positive and finite, not {weight}.")
+    weight = float(weight)
+    if gradient is None:
+        return events.Contribute(step, weight, b"", events.Flaw.DECLARED)
+    view = _floats(gradient).data if reduction == "mean" else memoryview(gradient)
+    if reduction == "gather" and view.nbytes > MAX_PAYLOAD_BYTES:
+        raise ValueError(
+            f"A gathered gradient has at most {MAX_PAYLOAD_BYTES:,} bytes, not {view.nbytes:,}."
+        )
+    # It is written to the sidecar before `commit` returns, so a small one need not be copied.
+    payload = view.cast("B") if view.c_contiguous and view.nbytes else memoryview(view.tobytes())
+    if reduction != "gather":
+        payload, peak = _measured(payload, reduction, take)
+        if not peak < _LARGEST / weight:
+            return events.Contribute(step, weight, b"", events.Flaw.NONFINITE, len(payload))
+    return events.Contribute(step, weight, cast(bytes, payload), peak=peak)
+
+
+def _measured(
+    payload: memoryview, reduction: events.Reduction, take: Take
+) -> tuple[memoryview, float]:
+    """With its peak, and in shared memory if it is large."""
+    shared = take(len(payload)) if len(payload) >= events.STRIPED_BYTES else None
+    if reduction == "mean" and shared:
+        return shared, _copy(shared, payload)
+    peak = peaks.peak(payload, reduction)
+    if shared:
+        np.copyto(np.asarray(shared), np.asarray(payload))
+    return shared or payload, peak
+
+
+def _floats(gradient: Any) -> NDArray[np.float32]:
+    array = np.asarray(gradient)
+    if array.dtype.kind not in "fiu":
+        raise TypeError(f"A gradient for a mean is an array of real numbers, not {array.dtype}.")
+    with np.errstate(over="ignore"):
+        return np.ascontiguousarray(array, np.float32).reshape(-1)
+
+
+def _copy(to: memoryview, source: memoryview) -> float:
+    """Returns the values' peak, so that they are read only once."""
+    return float(np.max(in_pieces(lambda at: _native.copy_floats(to[at], source[at]), len(to), 1)))
+
+
+def in_pieces(work: Callable[[slice], T], count: int, item_bytes: int) -> list[T]:
+    """One pass over so many items, on enough threads to reach the memory's speed."""
+    threads = blocks.thread_count(count * item_bytes // 8)
+    if threads == 1:
+        return [work(slice(count))]
+    size = -(-blocks.block_count(count) // threads) * blocks.BLOCK_BYTES
+    with shortage.Pool(threads) as pool:
+        return [*pool.map(work, (slice(at, at + size) for at in range(0, count, size)))]

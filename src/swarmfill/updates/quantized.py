@@ -1,0 +1,26 @@
+"""Reads the rows of a quantized run. docs/api.md gives their format."""
+
+from __future__ import annotations
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmfill.group.allreduce import peaks
+from swarmfill.group.events import VALUE_BITS, Reduction
+
+
+def decode(payload: bytes | memoryview, reduction: Reduction) -> NDArray[np.float32]:
+    """Each product is exact, so every machine gets the same bits."""
+    rows, bits = peaks.rows(payload, reduction), VALUE_BITS[reduction]
+    top = (1 << bits) - 1
+    codes = np.hstack([rows[:, peaks.SCALE_BYTES :] >> shift & top for shift in range(0, 8, bits)])
+    values: NDArray[np.float32] = (codes - np.float32(top / 2)) * peaks.scales(rows)
+    return values.reshape(-1)
+
+
+def scaled(payload: bytes | memoryview, reduction: Reduction, power: int) -> bytes:
+    """The same rows, with their values multiplied by two to this power."""
+    rows = peaks.rows(payload, reduction).copy()
+    scales = np.ldexp(peaks.scales(rows), power).view(np.uint32) >> 16
+    rows[:, : peaks.SCALE_BYTES] = scales.astype("<u2").view(np.uint8)
+    return rows.tobytes()

@@ -1,0 +1,210 @@
+"""The values that the API hands to its caller."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import itertools
+import math
+import weakref
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import cast
+
+import numpy as np
+from numpy.typing import NDArray
+
+from swarmfill import shortage
+from swarmfill.group.events import STRIPED_BYTES, Contribute, Reduction, Stepped
+from swarmfill.net.frames import allocate
+from swarmfill.transfer import Source
+from swarmfill.updates import quantized
+from swarmfill.updates.gradients import in_pieces
+
+
+class Means:
+    """Gives a large mean memory that has been used before, unless the program has a view of it.
+
+    Fresh pages can cost several times as much as the division. A gradient's memory is idle from
+    the decision of its step until the next `commit`, so a member needs no other.
+    """
+
+    def __init__(self) -> None:
+        self._memory = memoryview(b"")
+        self._last: Callable[[], object] = type(None)
+        self._gradient: Contribute | None = None
+
+    @contextlib.contextmanager
+    def after(self, gradient: Contribute | None) -> Iterator[None]:
+        """Meanwhile, the means of later steps may overwrite it."""
+        self._gradient = gradient
+        try:
+            yield
+        finally:
+            self.clear()
+
+    def clear(self) -> None:
+        self._memory, self._gradient = memoryview(b""), None
+
+    def take(self, size_bytes: int, step: int = 0) -> NDArray[np.float32]:
+        if size_bytes < STRIPED_BYTES:
+            return shortage.patiently(lambda: np.empty(size_bytes // 4, np.float32))
+        if (given := self._gradient) and given.step < step and len(given.payload) == size_bytes:
+            self._memory, self._last = cast(memoryview, given.payload), type(None)
+            self._gradient = None
+        elif len(self._memory) != size_bytes or self._last() is not None:
+            self._memory = allocate(size_bytes)
+        mean = np.frombuffer(self._memory, np.float32)
+        self._last = weakref.ref(mean)  # Each view of it keeps it alive.
+        return mean
+
+
+def _lowered(total: bytes, reduction: Reduction, lift: int) -> bytes:
+    if reduction == "mean":
+        return np.ldexp(np.frombuffer(total, np.float32), -lift).tobytes()
+    return quantized.scaled(total, reduction, -lift)
+
+
+@dataclass(frozen=True)
+class Update:
+    """What the group agreed on for one step. It is the same on every worker."""
+
+    step: int
+    """The step that it leads to."""
+    contributors: tuple[str, ...]
+    weight: float
+    """The sum of the contributors' weights."""
+    payload: bytes | memoryview
+    sizes: tuple[int, ...] = ()
+    ranks: tuple[int, ...] = ()
+    """The contributors' ranks while they computed their gradients, in the same order."""
+    size: int = 0
+    """How many members had a rank then."""
+    nonfinite: tuple[str, ...] = ()
+    """The members whose gradients were left out for not being finite."""
+    nonfinite_ranks: tuple[int, ...] = ()
+    scope: tuple[str, ...] = ()
+    """The parts to advance, in the order of their declaration. The common state always is."""
+    partial: bool = False
+    """Some parts are not in `scope`: a join is still writing them, so they must be left alone."""
+    declared: tuple[str, ...] = ()
+    """Those of `nonfinite` that said so themselves, with `commit(None)`."""
+    notes: Mapping[int, bytes] = field(default_factory=dict)
+    """By rank, what members gave to `commit` as its `note`."""
+    absent: Mapping[str, int] = field(default_factory=dict)
+    """The rank of each member that gave nothing."""
+    departed: tuple[str, ...] = ()
+    """The members that had a rank for this step, and have since left, died or been dropped."""
+    reduction: Reduction = "mean"
+    _means: Means = field(default_factory=Means, repr=False, compare=False)
+    farewells: Mapping[str, int] = field(default_factory=dict, repr=False)
+    """For the `Sampler`: what those of `departed` that were not killed said as they went."""
+    arrived: tuple[str, ...] = field(default=(), repr=False)
+    """For the `Sampler`: the members that get their ranks with this step."""
+
+    _lifted: tuple[bytes, float] | None = field(default=None, repr=False, compare=False)
+    """The sum and the weight times a power of two, if the weights are too small for `payload`."""
+
+    @classmethod
+    def of(cls, stepped: Stepped, scope: tuple[str, ...], partial: bool, means: Means) -> Update:
+        payload, lifted = stepped.payload, None
+        if not stepped.contributors:
+            payload = shortage.patiently(lambda: bytes(stepped.length))
+        if stepped.lift:
+            lifted = payload, math.ldexp(stepped.weight, stepped.lift)
+            with np.errstate(under="ignore"):
+                payload = _lowered(payload, stepped.reduction, stepped.lift)
+        return cls(
+            stepped.step,
+            stepped.contributors,
+            stepped.weight,
+            payload,
+            stepped.sizes,
+            stepped.ranks,
+            stepped.size,
+            tuple(stepped.nonfinite),
+            tuple(stepped.nonfinite.values()),
+            scope,
+            partial,
+            stepped.declared,
+            stepped.notes,
+            stepped.absent,
+            stepped.departed,
+            stepped.reduction,
+            means,
+            stepped.farewells,
+            stepped.arrived,
+            lifted,
+        )
+
+    @functools.cached_property
+    def mean(self) -> NDArray[np.float32]:
+        """The weighted mean of the gradients, flat, and zeros if there is no contributor.
+
+        Division is exact to the bit on any machine.
+        """
+        if self.sizes:
+            raise TypeError("This run gathers its contributions: read `update.contributions`.")
+        payload, divisor = self._lifted or (self.payload, self.weight)
+        if self.reduction not in ("mean", "gather"):
+            return quantized.decode(payload, self.reduction) / np.float32(divisor or 1)
+        total, weight = np.frombuffer(payload, np.float32), np.float32(divisor or 1)
+        mean = self._means.take(len(payload), self.step)
+        in_pieces(lambda at: np.divide(total[at], weight, out=mean[at]), len(total), total.itemsize)
+        return mean
+
+    @property
+    def contributions(self) -> list[memoryview]:
+        """Each contributor's bytes, in the order of `contributors`."""
+        if self.contributors and not self.sizes:
+            raise TypeError("This run averages its gradients: read `update.mean`.")
+        edges = itertools.accumulate(self.sizes, initial=0)
+        return [memoryview(self.payload)[start:end] for start, end in itertools.pairwise(edges)]
+
+    parts = contributions
+    """Its name in programs written for earlier releases."""
+
+
+@dataclass(frozen=True)
+class Commit:
+    """What became of a gradient."""
+
+    step: int
+    """The worker's step now."""
+    used: bool | None
+    """None if it was sent, and the worker then reloaded past the step that would have told, or
+    stopped waiting on a notice of preemption."""
+    contributors: tuple[str, ...]
+    """Of the update that the gradient was meant for. Empty if the worker never saw that one."""
+    reloaded: bool
+    """The state was pulled again, so some steps were never given to `apply`."""
+
+
+@dataclass(frozen=True)
+class JoinReport:
+    """How a join went. Times count from the call; sizes are uncompressed but for `wire_bytes`."""
+
+    snapshot_step: int
+    commit_step: int
+    retries: int
+    state_bytes: int
+    wasted_bytes: int
+    wire_bytes: int
+    bytes_by_source: Mapping[str, int]
+    sources: Mapping[str, Source]
+    transfer_s: float
+    join_s: float
+    phases: Mapping[str, float]
+    """When each phase ended: pin, pull, replay, verify, admit, and confirm."""
+    parts: int = 1
+    """How many parts were rolled. 1 if the whole state was pulled at one step."""
+    fallback: str = ""
+    """Why a state that has parts could not be rolled. Empty if it was, or was too small to gain."""
+
+
+@dataclass(frozen=True)
+class Statistics:
+    max_pause_s: float
+    """The longest that serving one join has blocked the training thread."""
+    reloads: int
+    """How often the state was pulled again since the join."""

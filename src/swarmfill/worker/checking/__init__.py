@@ -1,0 +1,1 @@
+"""How a worker hashes its own state, and compares it with the group's."""

@@ -1,0 +1,183 @@
+"""How far a worker's own state and `apply` can be believed, and what a verdict means for it."""
+
+from __future__ import annotations
+
+import enum
+import logging
+from collections.abc import Sequence
+
+from swarmfill.errors import NotReproducible
+from swarmfill.group.events import Standing, Verdict
+from swarmfill.roots import Lineage
+from swarmfill.worker.checking.self_check import SelfCheck
+
+log = logging.getLogger(__name__)
+
+MAX_STRIKES = 3
+"""One wrong digest may be a flipped bit. This many in a row are `apply`'s doing."""
+_REPRODUCIBLE = (
+    "`apply` must give the same bits on every worker, and nothing else may change the state. "
+    "Look for random numbers, threaded sums, and different CPUs, GPUs or library versions."
+)
+_SOLE_JUROR = (
+    "At step %d, %s held other bytes than %s, the only juror, and will stop. If their `apply` is "
+    "the same as the juror's, a bit has flipped in one of the states, and it may be the run's."
+)
+_OTHER_PROGRAM = "At step %d, %s agreed on other bytes than the run's. They run another program."
+_CHANGED = "At step %d, the state of %s changed outside `apply`, and it will stop."
+
+
+class Remedy(enum.Enum):
+    REPAIR = enum.auto()
+    DISPUTE = enum.auto()
+    """Follow on, and ask for an audit that hears this copy."""
+    WAIT = enum.auto()
+    """It has changed since it gave the root, which perhaps no other holds now. It follows on, and
+    the next audit finds it a donor or stops it."""
+
+
+class Credence:
+    def __init__(self, name: str, check: SelfCheck) -> None:
+        self._name, self._check = name, check
+        self.proven = False
+        """Its own `apply` has given the same bytes as the group's."""
+        self.confirmed = False
+        """An audit has found this copy right. Its witnesses may have run another program."""
+        self.strikes = 0
+        self.disputes = self._lone = False
+        self._since, self._matched, self._donor = 0, 0, ""
+        self._witnesses: set[str] = set()
+
+    @property
+    def lineage(self) -> Lineage:
+        donor = self._donor if self._since else ""
+        compared = self.confirmed or not self._since
+        copied = Lineage(self._since, self._matched, donor, compared, not self.confirmed)
+        return self._check.described(copied)
+
+    @property
+    def unchecked(self) -> bool:
+        """Its gradients may count only on an audited step."""
+        return self.disputes or self._check.changed or not (self.confirmed and self.proven)
+
+    def founded(self, step: int) -> None:
+        """A run starts from this state."""
+        self.proven = self.confirmed = True
+        self.disputes, self._since, self._matched = False, 0, step
+
+    def copied(self, step: int, witnesses: Sequence[str] = (), backed: bool = False) -> None:
+        """It may have had only one witness in a group of many, if the rest are behind NAT.
+
+        `backed`: the bytes came from others than that witness, and so are a second word.
+        """
+        self.disputes = self.confirmed = False
+        self._lone, self._witnesses = len(witnesses) == 1 and not backed, {*witnesses}
+        self._since, self._donor = step + 1, witnesses[0] if self._lone else ""
+
+    def seconded(self, step: int, applied: bool) -> None:
+        """Another juror than its donor has the same root, so it has neither one's flipped bit."""
+        self._lone, self._since = False, 0
+        self.matched(step, applied)
+
+    def note(self, standing: Standing | None) -> None:
+        """A copy that two jurors vouched for has neither one's flipped bit."""
+        if self._lone:
+            return
+        if standing and self._since and (standing.step < self._since or not self._donor):
+            self._since = self._since if standing.sole_juror else 0
+            self._donor = self._donor or standing.sole_juror
+
+    def matched(self, step: int, applied: bool, audit: bool = False) -> None:
+        """A mere copy proves nothing of `apply`."""
+        self.disputes, self._matched = False, step
+        if audit:  # Unlike one juror's word, a verdict is the same for everybody.
+            self._since, self.confirmed = min(self._since, step), True
+        if applied:
+            self.strikes, self.proven = 0, True
+
+    def patrolled(self, step: int) -> None:
+        """From `step` on, spots of what its own `apply` made have matched and covered the state."""
+        self.strikes, self._matched = 0, max(self._matched, step)
+        self.proven = self.confirmed = True
+
+    @property
+    def on_last_copy(self) -> bool:
+        return self.strikes == MAX_STRIKES - 1
+
+    def heard(self, verdict: Verdict) -> None:
+        """Copies on the word of workers that run another program say nothing of `apply`."""
+        if self._witnesses.intersection(verdict.against):
+            self.strikes = min(self.strikes, 1)
+
+    def remedy(self, verdict: Verdict, ranked: bool) -> Remedy:
+        """For a state that differs from it. Raises `NotReproducible` if the copy must be kept."""
+        if self._name in verdict.against:
+            raise _one_against_one(verdict) if verdict.sole else _another_program(verdict.step)
+        if self._check.changed and self._name not in verdict.outvoted:  # It needs no vote.
+            # The others may have changed too. If all withdrew, nobody would be left to say so.
+            return Remedy.REPAIR if {*verdict.by} - {self._name} and not ranked else Remedy.WAIT
+        # Two who have each computed the root since this state was last right cannot share a flip.
+        seconded = verdict.seconded is not None and verdict.seconded <= self._matched
+        return Remedy.REPAIR if seconded or self._name in verdict.outvoted else Remedy.DISPUTE
+
+    def strike(self, what: str, inherited: bool = False) -> None:
+        """Raises `NotReproducible` if another copy would not help.
+
+        An `inherited` state is still just what its donors gave, which says nothing of `apply`.
+        """
+        self.strikes = max(self.strikes, 1) if inherited else self.strikes + 1
+        self.proven = self.disputes = False
+        if self.strikes >= MAX_STRIKES:
+            raise NotReproducible(
+                f"After {MAX_STRIKES} verified copies in a row, {what}. Do not train on this "
+                "state. " + _REPRODUCIBLE
+            )
+
+
+def name_the_stopped(verdict: Verdict) -> None:
+    step, names = verdict.step, ", ".join(verdict.against)
+    if verdict.changed:
+        log.error(_CHANGED, step, names)
+    elif names and verdict.sole:
+        log.error(_SOLE_JUROR, step, names, verdict.sole)
+    elif names:
+        log.error(_OTHER_PROGRAM, step, names)
+
+
+def tie(step: int) -> NotReproducible:
+    return NotReproducible(
+        f"The members' states differ at step {step}, and none has a majority. " + _REPRODUCIBLE
+    )
+
+
+def changed_at_rest(step: int, parts: Sequence[str] = ()) -> NotReproducible:
+    where = f" in {', '.join(parts)}" if parts else ""
+    return NotReproducible(
+        f"This worker's state had changed{where} at step {step} with no update, and no other holds "
+        "it as it was. A bit has flipped, or the program changes the state outside `apply`. It was "
+        "left as it is: found a new run from a checkpoint."
+    )
+
+
+def changed_beside_a_copy(step: int) -> NotReproducible:
+    return NotReproducible(
+        f"This worker's state changed outside `apply` at step {step}, and another worker holds it "
+        "as it was. If the program made the change, move it into `apply`. Otherwise a bit has "
+        "flipped here. Both states were left as they are."
+    )
+
+
+def _one_against_one(verdict: Verdict) -> NotReproducible:
+    return NotReproducible(
+        f"This worker differs at step {verdict.step} from the only juror, {verdict.sole}, and "
+        "nobody can say which is right. Its state was left as it is: save it if the juror's may be "
+        "corrupt. " + _REPRODUCIBLE
+    )
+
+
+def _another_program(step: int) -> NotReproducible:
+    return NotReproducible(
+        f"At step {step}, this worker and others agree on a state that is not the run's, so they "
+        "run another program than its longest-serving members. Its state was left as it is. "
+        + _REPRODUCIBLE
+    )

@@ -1,0 +1,164 @@
+"""Seals a guarded state bundle by bundle, in the trainer's process."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import xxhash
+
+from swarmfill.errors import SwarmfillError
+from swarmfill.roots import Seals
+from swarmfill.roots.table import root_of_parts
+from swarmfill.state.layout import Capture, State, is_swapped
+from swarmfill.transfer.division import COMMON, Hashing
+from swarmfill.transfer.store import store_of
+from swarmfill.worker.effects import Sealed
+from swarmfill.worker.joining.pulls import Pulls
+from swarmfill.worker.joining.versioning import Versioning
+
+
+class Remains(NamedTuple):
+    """A damaged state, as it was last sealed."""
+
+    step: int
+    capture: Capture
+    damaged: Callable[[], dict[str, int]]
+    """Reads it all, and names the tensors that are no longer so, with their versions."""
+
+
+class Sealing:
+    """A guarded state is one that `touches_exactly`. It may bring its own `seals`."""
+
+    def __init__(self, state: State, versioning: Versioning, pulls: Pulls) -> None:
+        self.seals: Seals = getattr(state, "seals", None) or Seals()
+        self._is_own = hasattr(state, "seals")
+        self._bundles = _Bundles(state, versioning, pulls)
+        self._touched: set[int] = set()
+        self._overwritten: Remains | None = None
+        self.seals.bind(self._bundles)
+        self.put_back: Callable[[], None] = self.seals.clear
+        """For when the copy that was taken before a load has been put back."""
+
+    def before_load(self, copied: bool) -> None:
+        if copied:
+            self.put_back = self.seals.set_aside()
+        self._overwritten = self.remains()
+        self.seals.clear()
+
+    def before_apply(self, touched: frozenset[int] | None) -> None:
+        if self.seals.roots:
+            written = range(self._bundles.bundles()) if touched is None else touched
+            self._touched.update(written)
+            if not self.seals.fused:
+                self.seals.verify({*written} - {COMMON})
+
+    def seal(self, step: int) -> Sealed:
+        if not self._bundles.look(step):
+            self.seals.clear()
+        touched, self._touched = self._touched, set()
+        self.seals.seal(touched, step)
+        self._overwritten = None
+        return self._sealed()
+
+    def inspect(self) -> Sealed:
+        self.seals.scrub()
+        return self._sealed()
+
+    def close(self) -> None:
+        """A state's own seals stay bound, so that it can still check what it hands out."""
+        self._overwritten = None
+        if not self._is_own:
+            self.seals.bind(None)
+
+    def require_sound(self) -> None:
+        """Call it after the state has been read for a checkpoint."""
+        if not self.seals.verify():
+            raise SwarmfillError(
+                f"Cannot save: {', '.join(self._sealed().broken)} changed with no update, so a bit "
+                "has flipped in this worker's memory. Take the checkpoint from another worker."
+            )
+
+    def remains(self) -> Remains | None:
+        """Of a damaged state, if there is one. A repair may have overwritten some of it."""
+        if not self.seals.roots:
+            return self._overwritten
+        return self._bundles.remains(self.seals) if self.seals.broken else None
+
+    def _sealed(self) -> Sealed:
+        roots, broken = self.seals.roots, sorted(self.seals.broken)
+        root = root_of_parts({**roots, len(roots): b"broken"} if broken else roots)
+        return Sealed(root, roots, tuple(map(self._bundles.label, broken)))
+
+
+class _Bundles:
+    """The `Source` of the seals. Any thread may scan a part, through the last step's capture."""
+
+    def __init__(self, state: State, versioning: Versioning, pulls: Pulls) -> None:
+        self._state, self._versioning, self._pulls = state, versioning, pulls
+        self._layout = b""
+
+    def look(self, step: int) -> bool:
+        """Takes in the state as it is at this step. False if its layout is new."""
+        capture = self._state.capture()
+        self._division = division = self._versioning.look(step, capture)
+        self._step, self._capture = step, capture
+        self._store, known = store_of(capture), division.shape.layout == self._layout
+        if not known:
+            self._layout = division.shape.layout
+            self._homes = {
+                division.tensors[place].name: (at, at != COMMON and len(bundle.tensors) == 1)
+                for at, bundle in enumerate(division.bundles)
+                for place in bundle.tensors
+            }
+        return known
+
+    def label(self, bundle: int) -> str:
+        names = self._division.bundles[bundle].parts
+        return "the plain values" if bundle == COMMON else f"part {' or '.join(map(repr, names))}"
+
+    def remains(self, seals: Seals) -> Remains:
+        division, store, step = self._division, self._store, self._step
+        sealed, broken, versions = seals.hashes, {*seals.broken}, self._versioning.at(step)
+        salt = self._salt(self._capture)
+
+        def damaged() -> dict[str, int]:
+            found = Hashing(division, store, b"", sorted(sealed)).hashes()
+            found[COMMON] = salt + found[COMMON]
+            broken.update(bundle for bundle in sealed if found[bundle] != sealed[bundle])
+            return {
+                division.tensors[place].name: versions.of(division.shape.layout, bundle, step)
+                for bundle in sorted(broken)
+                for place in division.bundles[bundle].tensors
+            }
+
+        return Remains(step, self._capture, damaged)
+
+    def now(self) -> float:
+        return time.monotonic()
+
+    def bundles(self) -> int:
+        return len(self._division.bundles)
+
+    def home(self, tensor: str) -> tuple[int, bool]:
+        return self._homes[tensor]
+
+    def scan(self, bundles: Sequence[int]) -> dict[int, bytes]:
+        """The common bundle's hashes begin with that of the plain values, as its root has them."""
+        hashes = Hashing(self._division, self._store, b"", bundles).hashes() if bundles else {}
+        if COMMON in hashes:
+            hashes[COMMON] = self._salt(self._state.capture()) + hashes[COMMON]
+        return hashes
+
+    def is_swapped(self) -> bool:
+        return is_swapped(self._capture)
+
+    def root(self, hashes: bytes) -> bytes:
+        return xxhash.xxh3_128_digest(hashes)
+
+    def known(self, bundle: int) -> bytes | None:
+        return self._pulls.hashes.pop(bundle, None)
+
+    def _salt(self, capture: Capture) -> bytes:
+        return xxhash.xxh3_128_digest(self._layout + capture.describe().values)

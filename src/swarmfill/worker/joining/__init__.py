@@ -1,0 +1,1 @@
+"""How a worker prepares, pulls the state and stands by."""

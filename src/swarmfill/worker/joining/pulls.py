@@ -1,0 +1,112 @@
+"""Carries out a life's pulls: in parts if the state has them, and else whole."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable
+
+from swarmfill.state.layout import State
+from swarmfill.state.parts import parts_of
+from swarmfill.transfer import Progress, Puller
+from swarmfill.transfer.fetch.join import Restart
+from swarmfill.transfer.fetch.puller import Drive, OnPinned
+from swarmfill.transfer.fetch.rolling import Rolling
+from swarmfill.transfer.fetch.setbacks import Setbacks
+from swarmfill.worker import effects
+from swarmfill.worker.joining.account import JoinAccount
+from swarmfill.worker.joining.versioning import Versioning
+
+log = logging.getLogger(__name__)
+
+
+class Pulls:
+    def __init__(self, unparted: str, account: JoinAccount, versioning: Versioning) -> None:
+        self._versioning = versioning
+        self._account, self._setbacks = account, Setbacks(unparted)
+        self.parts = 1
+        """How many the last pull rolled."""
+        self.hashes: dict[int, bytes] = {}
+        """By bundle: the block hashes that the last pull verified, so that none is taken twice."""
+        self._rolling: Drive[Rolling] | None = None
+
+    @property
+    def fallback(self) -> str:
+        return self._setbacks.fallback
+
+    def begin(
+        self,
+        puller: Puller,
+        state: State,
+        pull: effects.Pull,
+        reuse: bool,
+        may_roll: bool,
+        on_pinned: OnPinned,
+        on_progress: Callable[[Progress], None],
+    ) -> effects.Loaded:
+        def progressed(progress: Progress) -> None:
+            if progress.verified_bytes == progress.total_bytes:
+                self._account.mark("pull")
+            on_progress(progress)
+
+        parts, self.parts, intact = parts_of(state) if may_roll else None, 1, pull.intact
+        self.hashes = {}
+        own = self._versioning.at(pull.min_step)
+        while parts and (shunned := self._setbacks.begin()) is not None:
+            self._rolling = drive = puller.roll(
+                state,
+                min_step=pull.min_step,
+                shunned=shunned,
+                on_pinned=on_pinned,
+                on_progress=progressed,
+            )
+            drive.join.keeps_roots = self._versioning.exact
+            try:
+                run, step = drive.run(drive.join.begin(reuse, intact, own))
+            except Restart as restart:
+                self._spoiled(restart)
+            else:
+                self.parts = len(parts.names)
+                return effects.Loaded(run, step, None)
+        self._account.pulled = pulled = puller.pull(
+            state,
+            reuse=reuse,
+            min_step=pull.min_step,
+            on_pinned=on_pinned,
+            on_progress=on_progress,
+            recheck=False,  # A life compares the state itself, and mends what differs.
+        )
+        self._versioning.loaded(pulled.step, pulled.versions)
+        return effects.Loaded(pulled.run, pulled.step, pulled.root, pulled.witnesses)
+
+    def perform(self, effect: effects.Rolling, touches: frozenset[str] | None = None) -> object:
+        """For a `Scope`, `touches` names the parts that the next update writes."""
+        if not (drive := self._rolling):
+            return effects.Spoiled("the pull has ended")
+        try:
+            if isinstance(effect, effects.Scope):
+                return drive.run(drive.join.advance(touches))
+            if isinstance(effect, effects.Fetch):
+                drive.run(drive.join.fetch())
+            elif passed := drive.run(drive.join.check(effect.table)):
+                self._account.pulled, self.hashes = passed.pulled, drive.join.hashes
+                self._versioning.loaded(passed.step, passed.pulled.versions)
+                self._setbacks.passed()
+                self.end()
+                witnesses = passed.pulled.witnesses
+                return effects.Checked(passed.applied, witnesses, passed.alone, passed.logged)
+        except Restart as restart:
+            return self._spoiled(restart)
+        return None
+
+    def end(self) -> None:
+        """Once this returns, no rolling pull writes to the state."""
+        drive, self._rolling = self._rolling, None
+        if drive:
+            drive.close()
+
+    def _spoiled(self, restart: Restart) -> effects.Spoiled:
+        self.end()
+        self._setbacks.failed(restart)
+        if self.fallback:
+            log.warning("The state is pulled whole, and not in parts: %s.", restart)
+        return effects.Spoiled(str(restart))

@@ -1,0 +1,251 @@
+"""Writes the state to a rescue file when this worker may be about to lose the run's last copy.
+
+The file is an ordinary checkpoint, in a private folder of its own. See journal/rescue-file.md.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import math
+import os
+import shutil
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
+
+import xxhash
+
+from swarmfill import shortage
+from swarmfill.data.sampler import Sampler
+from swarmfill.errors import SwarmfillError
+from swarmfill.group import events
+from swarmfill.state.layout import Capture
+from swarmfill.worker import notice
+from swarmfill.worker.saving import backup
+from swarmfill.worker.saving.saver import Saver
+
+log = logging.getLogger(__name__)
+
+FOLDER_PREFIX, FILE_NAME = "swarmfill-rescue-", "state.safetensors"
+_RETRY_S = 60.0
+_ALONE = "This worker is the only member left"
+_DAMAGED = "This worker has a damaged state that it could not repair"
+_MENDING = (
+    "If no other worker goes on, `swarmfill.checkpoint.mend` makes a checkpoint of the sound parts "
+    "in their files."
+)
+_NOTICED = "A notice of preemption has come while this worker waits for its data"
+
+
+def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
+    """Logs `reason` with the path. It never raises: with no room it logs that, and gives None.
+
+    Of the files of one `series`, only the first and the latest stay.
+    """
+    if path := _write(saver.state_bytes, saver.save, reason, series):
+        log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
+    return path
+
+
+def write_damaged(
+    saver: Saver,
+    step: int,
+    capture: Capture,
+    damaged: Callable[[], Mapping[str, int]],
+    series: bytes = b"",
+) -> Path | None:
+    """Like `write`, for a state whose other tensors may be the only sound ones in the run."""
+
+    def save(path: Path) -> Path:
+        return saver.save_damaged(path, step, capture, damaged)
+
+    if path := _write(lambda: capture.describe().nbytes, save, _DAMAGED, series):
+        log.warning("%s, so that is saved in %s. %s", _DAMAGED, path, _MENDING)
+    return path
+
+
+def _write(
+    state_bytes: Callable[[], int], save_to: Callable[[Path], Path], reason: str, series: bytes
+) -> Path | None:
+    folder = None
+    prefix = f"{FOLDER_PREFIX}{xxhash.xxh3_64_hexdigest(series)}-" if series else FOLDER_PREFIX
+
+    def save() -> Path:
+        nonlocal folder
+        # The file must leave room for the checkpoint that the program may save beside it.
+        folder = folder or backup.new_folder(2 * state_bytes(), prefix)
+        return save_to(folder / FILE_NAME)
+
+    try:
+        # Memory is not waited for: a worker that can train and not save would then never train.
+        path = shortage.again_with_room(save, shortage.lacks_descriptors)
+    except (OSError, MemoryError, RuntimeError, SwarmfillError) as error:
+        if folder:
+            shutil.rmtree(folder, ignore_errors=True)
+        text = "%s, and no rescue file could be written: %s. Point TMPDIR at a disk with room."
+        log.warning(text, reason, str(error).rstrip("."))
+        return None
+    if series:
+        with contextlib.suppress(OSError):
+            _thin_out(path.parent, prefix)
+    return path
+
+
+def _thin_out(latest: Path, prefix: str) -> None:
+    """The first file shows the dispute as it began, and may hold a state that has since lost."""
+    files = [
+        file
+        for file in latest.parent.glob(f"{prefix}*/{FILE_NAME}")
+        if file.parent != latest and file.parent.lstat().st_uid == os.geteuid()
+    ]
+    for file in sorted(files, key=lambda each: each.stat().st_mtime_ns)[1:]:
+        shutil.rmtree(file.parent, ignore_errors=True)
+        log.info("Deleted the rescue file %s, which an earlier start of this worker left.", file)
+
+
+def _remove(file: Path | None) -> None:
+    if file:
+        shutil.rmtree(file.parent, ignore_errors=True)
+        log.info("Deleted the rescue file %s, which is no longer needed.", file)
+
+
+class Rescue:
+    """Decides when a worker needs a rescue file, and deletes it when the danger has passed."""
+
+    def __init__(
+        self, saver: Saver, heard: notice.Notice, standing: Callable[[], events.Standing | None]
+    ) -> None:
+        self._saver, self._notice, self._standing = saver, heard, standing
+        self._lock = threading.Lock()
+        self._files: dict[str, Path] = {}
+        """By the reason for which each was written."""
+        self._run: bytes | None = None
+        self._has_seen_death = self._closed = False
+        self.samplers: Callable[[], Iterable[Sampler]] = tuple
+        """Gives those that deal this worker's batches."""
+        self._covers_suspects = False
+        """The file was written for the coming batch, or for the first in its row of suspects."""
+        self._retry_at = -math.inf
+        self._ended_well: bool | None = None
+        self._waiting_since: float | None = None
+        self._watching = False
+        self._damaged_file: Path | None = None
+        self._damaged_step: int | None = None
+        """The step of the last attempt to write that file."""
+        heard.on_signal = self._begin_watch
+
+    def note_step(self, stepped: events.Stepped) -> None:
+        if any(stepped.farewells.get(name) != events.IN_ORDER for name in stepped.departed):
+            self._has_seen_death = True
+
+    @property
+    def is_due(self) -> bool:
+        """Whether `review` has a file to write or to delete."""
+        if not (standing := self._standing()):
+            return False
+        # A run is recovered because members were lost, though no step records that.
+        self._has_seen_death |= self._run not in (None, standing.run)
+        self._run = standing.run
+        if not (standing.member and standing.members == 1):
+            self._covers_suspects = False
+            return _ALONE in self._files and standing.members > 1
+        # A suspect waits for the end of its epoch, by when the first file may be days old.
+        faces_suspect = self._faces_suspect()
+        self._covers_suspects &= faces_suspect
+        is_stale = faces_suspect and not self._covers_suspects
+        is_missing = self._has_seen_death and _ALONE not in self._files
+        return (is_stale or is_missing) and time.monotonic() >= self._retry_at
+
+    def review(self) -> None:
+        """Comes before the program gets its next batch, which may be the one that ends it."""
+        with self._lock:
+            if self._closed or not self.is_due:
+                return
+            if (standing := self._standing()) and standing.members > 1:
+                self._delete(_ALONE)
+            elif self._write(_ALONE):
+                self._covers_suspects = self._faces_suspect()
+            else:
+                self._retry_at = time.monotonic() + _RETRY_S
+
+    @contextlib.contextmanager
+    def waiting(self) -> Iterator[None]:
+        """Spans a wait that no notice can end, in which the program therefore cannot save."""
+        self._notice.listen()
+        self._waiting_since = time.monotonic()
+        try:
+            yield
+        finally:
+            self._waiting_since = None
+
+    def note_saved(self) -> None:
+        """The program has answered its notice with a checkpoint of its own."""
+        with self._lock:
+            self._delete(_NOTICED)
+
+    def keep_damaged(
+        self,
+        step: int,
+        capture: Capture,
+        damaged: Callable[[], Mapping[str, int]],
+        series: bytes,
+    ) -> None:
+        """Writes a state with damaged parts, once for each step. Only a repair deletes the file."""
+        if step != self._damaged_step:
+            self._damaged_step = step
+            if path := write_damaged(self._saver, step, capture, damaged, series):
+                _remove(self._damaged_file)
+                self._damaged_file = path
+
+    def note_repaired(self) -> None:
+        _remove(self._damaged_file)
+        self._damaged_file = self._damaged_step = None
+
+    def note_ending(self, well: bool) -> None:
+        """The first call counts, since a sync thread does not see its trainer's exception."""
+        if self._ended_well is None:
+            self._ended_well = well
+
+    def close(self) -> None:
+        with self._lock:
+            self._closed, self.samplers = True, tuple
+            for reason, path in list(self._files.items()):
+                if self._ended_well:
+                    self._delete(reason)
+                else:
+                    log.warning("This worker's rescue file stays: %s.", path)
+
+    def _faces_suspect(self) -> bool:
+        return any(each.faces_suspect() for each in self.samplers())
+
+    def _write(self, reason: str) -> bool:
+        if path := write(self._saver, reason):
+            self._delete(reason)
+            self._files[reason] = path
+        return path is not None
+
+    def _delete(self, reason: str) -> None:
+        _remove(self._files.pop(reason, None))
+
+    def _begin_watch(self) -> None:
+        """Runs in the signal's handler. A thread watches, since a read may block for minutes."""
+        if not self._watching:
+            self._watching = True
+            try:
+                threading.Thread(target=self._watch, name="swarmfill-rescue", daemon=True).start()
+            except RuntimeError:
+                self._watching = False
+
+    def _watch(self) -> None:
+        heard = self._notice
+        while not self._closed and heard.count > heard.answered:
+            since = self._waiting_since
+            if since is not None and heard.presses(since) and self._saver.ready:
+                with self._lock:
+                    if not self._closed:
+                        self._write(_NOTICED)
+                break
+            time.sleep(notice.LOOK_EVERY_S)
+        self._watching = False

@@ -1,0 +1,149 @@
+"""Writes a worker's own copy as a checkpoint, between two steps of whichever thread applies."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import itertools
+import logging
+import os
+import threading
+import time
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+
+from swarmfill.bulk.blocks import thread_count
+from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.draft import Draft
+from swarmfill.checkpoint.file_format import Contents, order
+from swarmfill.errors import CredentialsError, SwarmfillError
+from swarmfill.net.credentials import Credentials
+from swarmfill.state.layout import Capture, Description, is_swapped
+from swarmfill.state.store import Range
+from swarmfill.transfer import root_of
+from swarmfill.transfer.store import store_of
+from swarmfill.worker.saving.custody import Copy
+
+log = logging.getLogger(__name__)
+
+_BUFFER_BYTES = 16 << 20
+_WAIT_S = 60.0
+"""For another thread's `apply` or repair."""
+_REPLACED = "this state is from before a recovery, which may have rejected it"
+_UNCOMPARED = "this state was replayed from before a recovery, and no member has confirmed it yet"
+
+
+class Saver:
+    def __init__(
+        self,
+        credentials: Credentials,
+        unit: str,
+        run: Callable[[], bytes | None],
+        held: Callable[[], Copy | None] = lambda: None,
+        require_sound: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._require_sound = require_sound
+        self._credentials, self._unit, self._run, self._held = credentials, unit, run, held
+        self._changed = threading.Condition()
+        self._whole: tuple[int, Capture] | None = None
+        self._changer: threading.Thread | None = None
+        self._entered: bytes | None = None
+        self.entered_at_s = 0.0
+        """When it first held a state of its present run."""
+        self.contributed_at_s = 0.0
+        """When it gave the last gradient that was used. A pause cannot make this look later."""
+
+    def publish(self, step: int, capture: Capture) -> None:
+        with self._changed:
+            self._whole, present = (step, capture), self._origin()[1] != _REPLACED
+            if present and (not self.entered_at_s or self._run() != self._entered):
+                self._entered, self.entered_at_s = self._run(), time.time()
+            self._changed.notify_all()
+
+    def withdraw(self) -> None:
+        """Returns once nothing is reading the state."""
+        with self._changed:
+            self._whole, self._changer = None, threading.current_thread()
+
+    @property
+    def ready(self) -> bool:
+        return self._whole is not None
+
+    def state_bytes(self) -> int:
+        with self._changed:
+            return self._await_whole()[1].describe().nbytes
+
+    def save(self, path: Path, stalled: bool = False) -> Path:
+        """A run that has `stalled` may have been replaced while it still took steps."""
+        with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
+            with self._changed:
+                step, capture = self._await_whole()
+                run, doubt = self._origin()
+                contents = self._contents(run, step, capture, stalled)
+                contents = draft.write(contents, _tensors(capture, contents.description))
+                self._require_sound()
+            placed = draft.place(contents, doubt)
+        if placed.reason:
+            log.warning("Saved %s, and left %s unchanged: %s.", placed.path, path, placed.reason)
+        return placed.path
+
+    def save_damaged(
+        self, path: Path, step: int, capture: Capture, damaged: Callable[[], Mapping[str, int]]
+    ) -> Path:
+        """Writes a state that is no longer published, and marks the tensors that `damaged` names.
+
+        That is asked again after the write, so no flip goes into the file unmarked.
+        """
+        if is_swapped(capture):
+            raise SwarmfillError("Cannot save while other weights are swapped into the model.")
+        contents = self._contents(self._origin()[0], step, capture, stalled=False)
+        draft, marked = path.with_suffix(".partial"), None
+        while marked != (found := tuple(damaged().items())):
+            marked = found
+            text = form.header(dataclasses.replace(contents, damaged=marked))
+            tail = form.tail(contents.description).values()
+            with draft.open("wb") as file:
+                data = itertools.chain[bytes | memoryview](
+                    _tensors(capture, contents.description), tail
+                )
+                form.write(file, len(text) + -len(text) % form.LENGTH.size, text, data)
+                file.flush()
+                os.fsync(file.fileno())
+        return draft.rename(path)
+
+    def _await_whole(self) -> tuple[int, Capture]:
+        wait_s = 0.0 if self._changer is threading.current_thread() else _WAIT_S
+        if not (whole := self._changed.wait_for(lambda: self._whole, wait_s)):
+            raise SwarmfillError("Cannot save in the middle of a step or a repair.")
+        if is_swapped(whole[1]):
+            raise SwarmfillError("Cannot save while other weights are swapped into the model.")
+        return whole
+
+    def _origin(self) -> tuple[bytes, str]:
+        """The state's run, and why it must go beside the file, if it must.
+
+        News of a recovery changes this with no new state, so it cannot be noted at `publish`.
+        """
+        run, held = self._run() or b"", self._held()
+        if held and held.run and held.run != run:
+            return held.run, _REPLACED
+        return run, _UNCOMPARED if held and not held.compared else ""
+
+    def _contents(self, run: bytes, step: int, capture: Capture, stalled: bool) -> Contents:
+        description = capture.describe()
+        with contextlib.suppress(OSError, CredentialsError):
+            self._credentials.revocations.reread()
+        own = (self._credentials.name,), tuple(self._credentials.revocations.entries)
+        held = step, run, root_of(capture)
+        alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
+        return Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
+
+
+def _tensors(capture: Capture, description: Description) -> Iterator[memoryview]:
+    """Their bytes in the file's order, through one buffer, since they may lie on a GPU."""
+    store, places = store_of(capture), order(description.tensors)
+    buffer = memoryview(bytearray(min(description.nbytes, _BUFFER_BYTES)))
+    for start in range(0, description.nbytes, _BUFFER_BYTES):
+        size = min(description.nbytes - start, _BUFFER_BYTES)
+        store.scan([Range(places, start, size)], [buffer[:size]]).run(thread_count(size))
+        yield buffer[:size]

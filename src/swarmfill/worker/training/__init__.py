@@ -1,0 +1,1 @@
+"""What a worker notes about the steps that it takes part in."""

@@ -1,0 +1,132 @@
+"""Which copies of a stopped group are saved, also when the group changes during the pull."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+import swarmfill
+from swarmfill.checkpoint import salvage, saving
+from swarmfill.group.node.status import GroupStatus, Traffic
+from swarmfill.group.paxos.recovery import Survivor
+from swarmfill.ops import survey as surveying
+from swarmfill.state.tree import Tree
+from swarmfill.transfer import root_of
+from tests.checkpoint.test_checkpoint import donor, noise  # noqa: F401
+from tests.ops.test_trust import run  # noqa: F401
+
+
+@pytest.mark.parametrize(
+    ("held", "saved"),
+    [
+        ("A5x B5x C5y", ["AB"]),
+        ("A5x B4y", ["A"]),
+        ("A5x b4y c4y", ["bc", "A?"]),
+        ("A5x B5y", ["A?", "B?"]),
+        ("A5w B5x C5y D5z", ["A?", "B?", "C?"]),
+        ("A5x B5y C4z D4z E3w", ["CD", "A?", "B?"]),
+        ("A5x b5y c5y d5y e5z f5z", ["bcd?", "ef?", "A?"]),
+        ("A7x B6y C6y d5z e5z f5z", ["BC", "A?"]),
+        ("A7x B6y C6y D6z E6z", ["BC?", "DE?", "A?"]),
+        ("a6x b6x C5y D5y", ["CD", "ab?"]),
+        ("A6x b6x c6x D5y E5y", ["DE", "Abc?"]),
+        ("A7x b6y c6y D5z E5z", ["DE", "A?", "bc?"]),
+        ("A6x b6x C5y d5y", ["Ab"]),
+        ("", []),
+    ],
+)
+def test_what_a_person_might_choose_is_saved(held, saved):
+    """A name, in capitals for a juror, its step and its root. `?` marks a copy that is in doubt."""
+    survivors = [
+        Survivor(name, "run", juror, juror, "majority", int(step), (int(step), root.encode()))
+        for name, step, root in held.split()
+        for juror in [name.isupper()]
+    ]
+    found = salvage._contenders(survivors, None)
+    assert ["".join(each.agreeing) + "?" * bool(doubt) for each, doubt in found] == saved
+
+
+def test_a_survivor_whose_trainer_hangs_is_named_and_left_out(monkeypatch, caplog):
+    found = {
+        name: SimpleNamespace(name=name, held=None, group=GroupStatus(name, Traffic(), run="x"))
+        for name in ("sound", "hung")
+    }
+
+    async def ask_all(addresses, *_):
+        if "hung" in addresses:
+            await asyncio.sleep(60)
+        return {"sound": SimpleNamespace(**vars(found["sound"]) | {"held": (3, b"root")})}, {}
+
+    monkeypatch.setattr(surveying, "ask_all", ask_all)
+    monkeypatch.setattr(surveying, "_LEAST_S", 0.1)
+    assert [each.held for each in asyncio.run(surveying.examine(found, None))] == [
+        (3, b"root"),
+        None,
+    ]
+    assert "of hung is left out" in caplog.text
+
+
+@pytest.mark.parametrize(("name", "run_id"), [("new", "x"), ("b", "y")])
+def test_a_worker_that_is_replaced_during_the_survey_is_not_weighed(monkeypatch, name, run_id):
+    def status(name, run_id, step, held=None):
+        group = GroupStatus(
+            name, Traffic(), run_id.encode().hex(), True, step, stall_cause="majority"
+        )
+        return SimpleNamespace(name=name, unit="step", group=group, trainer={}, held=held)
+
+    first = {"here": status("a", "x", 3), "there": status("b", "x", 3)}
+    then = {"here": status("a", "x", 3, (3, b"a")), "there": status(name, run_id, 3, (3, b"a"))}
+
+    async def ask_all(addresses, _, question, *__):
+        return {at: (then if question.examine else first)[at] for at in addresses}, {}
+
+    async def survey(*_):
+        return first
+
+    monkeypatch.setattr(salvage, "survey", survey)
+    for module in salvage, surveying:
+        monkeypatch.setattr(module, "ask_all", ask_all)
+    plan = asyncio.run(salvage.plan(list(first), SimpleNamespace(name="timer"), first, b"x", None))
+    assert [each.holders for each in plan.copies] == [{"a": "here"}]
+
+
+def plans(monkeypatch, *answers):
+    left = list(answers)
+
+    async def plan(*_):
+        return left.pop(0) if len(left) > 1 else left[0]
+
+    monkeypatch.setattr(salvage, "plan", plan)
+
+
+def holding(address, step, state):
+    held = step, root_of(Tree(state).capture())
+    return salvage.Plan([address], [salvage.Copy(held, {"donor": address, "other": address})])
+
+
+def test_other_bytes_than_were_chosen_are_not_saved(donor, monkeypatch):  # noqa: F811
+    plans(monkeypatch, holding(donor.server.address, 1, noise(2)))
+    with pytest.raises(swarmfill.JoinRefused, match="changed after it was compared"):
+        donor.pull(1, noise(1))
+    assert not donor.path.exists()
+
+
+def test_a_group_that_goes_on_meanwhile_is_saved_as_any_other(donor, monkeypatch):  # noqa: F811
+    address = donor.server.address
+    plans(monkeypatch, holding(address, 1, noise(2)), salvage.Plan([address]))
+    donor.pull(2, noise(1))
+    donor.assert_holds(2, noise(1))
+
+
+def test_one_workers_word_is_weighed_if_the_group_has_stopped_since(donor, monkeypatch):  # noqa: F811
+    address = donor.server.address
+    plans(monkeypatch, salvage.Plan([address]), holding(address, 1, noise(1)))
+    assert donor.pull(1, noise(1))[0].witnesses == ("donor", "other")
+
+
+@pytest.mark.parametrize(
+    ("witnesses", "outvoted", "doubted"), [("a", "s", True), ("a", "", False), ("ab", "s", False)]
+)
+def test_one_word_that_another_contradicts_is_in_doubt(witnesses, outvoted, doubted):
+    pulled = SimpleNamespace(witnesses=tuple(witnesses), outvoted=tuple(outvoted))
+    assert bool(saving._doubt(pulled)) == doubted

@@ -1,0 +1,243 @@
+"""Under streaming each sample reaches each part once an epoch, whatever happens to the leases."""
+
+import collections
+import copy
+import itertools
+import json
+import random
+from pathlib import Path
+
+import pytest
+
+from swarmfill import Sampler, Update
+from swarmfill.data import shuffle, spans
+from swarmfill.data.leases import Lease
+from swarmfill.data.lending import Borrower, Lender
+from swarmfill.data.spans import Span
+from swarmfill.group.events import IN_ORDER
+from swarmfill.outer.dealer import Dealer
+from swarmfill.outer.header import Header
+from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.schedule import Schedule
+from swarmfill.state import codec
+from tests.data.test_sampler_faults import restored
+
+STORED = json.loads((Path(__file__).parents[1] / "stored/core/samplers-3bb0b7c.json").read_text())
+
+
+class Trainer:
+    def __init__(self, shared, parts):
+        self.sampler = copy.copy(shared)
+        self.borrower, self.unsent = Borrower(self.sampler), [[] for _ in range(parts)]
+        self.borrower.take(Lease())
+
+    def take(self, lease):
+        if not self.borrower.holds(lease):
+            self.unsent = [[] for _ in self.unsent]
+        self.borrower.take(lease)
+
+    @property
+    def batch(self):
+        return self.sampler.batch(0, 1)
+
+    def train(self, fails):
+        if (batch := self.batch) and fails(batch):
+            self.borrower.put_back(faulty=True)
+        elif batch:
+            mask = self.borrower.in_hand.mask
+            for part, unsent in enumerate(self.unsent):
+                unsent += [] if mask >> part & 1 else [(batch.epoch, index) for index in batch]
+        self.borrower.step()
+
+
+class Stream:
+    """Plays headers to a dealer, and counts what each part has got without asking the sampler."""
+
+    def __init__(self, sampler, names, parts=4, stride=1, lead=6):
+        self.parts, self.stride, self.lead = parts, stride, lead
+        self.counts, self.syncs = collections.Counter(), 0
+        self.start(sampler, names)
+
+    def start(self, sampler, names):
+        self.sampler, self.trainers = sampler, {}
+        self.dealer = Dealer(sampler, Lender(sampler), Schedule(self.parts * 4, self.parts, 1))
+        self.join(*names)
+
+    def join(self, *names):
+        self.trainers |= {name: Trainer(self.sampler, self.parts) for name in names}
+
+    def sync(self, going=None, late=(), void=(), fails=lambda batch: False):
+        """`going` has each farewell, or None for a death. Gives those that offered something."""
+        going, part, size = going or {}, self.syncs % self.parts, len(self.trainers)
+        self.trainers = {name: each for name, each in self.trainers.items() if name not in going}
+        headers = {}
+        for name, trainer in self.trainers.items():
+            for _ in range(self.stride):
+                trainer.train(fails)
+            report, offer = trainer.borrower.report(), []
+            if name not in late and name not in void:
+                offer, trainer.unsent[part] = trainer.unsent[part], []
+                self.counts.update((part, *each) for each in offer)
+            terms = {"report": report, "lead": self.lead, "offered": report.reached * bool(offer)}
+            given_up = report.lease if name in void else None
+            headers[name] = Header(float(bool(offer)), due=True, void=given_up, **terms)
+        said = {name: each for name, each in going.items() if each is not None}
+        terms = {"size": size, "departed": (*going,), "farewells": said}
+        self.dealer.deal(
+            Update(self.syncs, (*headers,), 1, b"", **terms), Outcome(self.syncs, headers)
+        )
+        self.syncs += 1
+        for name, trainer in self.trainers.items():
+            trainer.take(self.dealer.hand(name).lease)
+        return {name for name, header in headers.items() if header.weight}
+
+    def lacking(self, epochs):
+        wanted = {*itertools.product(range(self.parts), range(epochs), range(self.sampler.length))}
+        assert set(self.counts.values()) <= {1}
+        return {(epoch, index) for _, epoch, index in wanted - self.counts.keys()}
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_each_sample_reaches_each_part_once(seed):
+    dice, names = random.Random(seed), (f"w{number}" for number in itertools.count())
+    length, epochs, size = dice.randint(30, 400), dice.randint(1, 3), dice.randint(2, 6)
+    terms = {"parts": dice.randint(1, 7), "stride": dice.randint(1, 3), "lead": dice.randint(4, 12)}
+
+    def sampler():
+        return Sampler(length, dice.randint(1, 5), epochs=epochs, seed=seed)
+
+    def some(share):
+        return [name for name in group.trainers if dice.random() < share]
+
+    group, dying = Stream(sampler(), itertools.islice(names, size), **terms), dice.random() * 0.04
+    while not group.sampler.done or group.sampler.owed:
+        going = {
+            name: dice.choice([None, None, IN_ORDER]) for name in some(dying)[:-1] + some(0.01)
+        }
+        going.pop(next(iter(group.trainers)), None)
+        epoch = group.sampler.epoch
+        group.sync(going, some(0.15), some(0.01), lambda _: dice.random() < 0.005)
+        assert group.sampler.epoch >= epoch and group.syncs < 5000
+        if group.sampler.epoch > epoch and not group.sampler.owed:
+            assert not group.lacking(group.sampler.epoch)
+        if len(group.trainers) < size and dice.random() < 0.3:
+            group.join(next(names))
+        if dice.random() < 0.01:
+            group.start(
+                restored(group.sampler.state_dict(), sampler()), itertools.islice(names, size)
+            )
+    assert not group.lacking(epochs) and not group.sampler.skipped
+
+
+def test_a_span_that_is_longer_than_a_byte_can_count_keeps_its_parts():
+    group = Stream(Sampler(3000), "ab", parts=2, stride=1, lead=600)
+    group.dealer._schedule = Schedule(1000, 2, 1)
+    group.stride = 280
+    for step in range(40):
+        group.sync({"b": None} if step == 2 else None)
+    assert group.sampler.done and not group.lacking(1)
+
+
+def test_a_sample_that_is_banned_while_a_part_lacks_it_is_counted_once():
+    group = Stream(Sampler(16, 4, shuffle=False), "a")
+    for _ in range(3):
+        group.sync()
+    group.sampler.state["fatal"] = [5]
+    for _ in range(2):
+        group.start(restored(group.sampler.state_dict(), Sampler(16, 4, shuffle=False)), "a")
+        group.sync(), group.sync(), group.sync()
+    while not group.sampler.done:
+        group.sync()
+    assert (group.lacking(1), group.sampler.skipped) == ({(0, 5)}, 1)
+
+
+def test_a_batch_that_a_new_size_has_left_with_no_sample_holds_up_no_end():
+    sampler = Sampler(4, 4, shuffle=False)
+    for _ in range(3):
+        sampler.advance(
+            Update(0, ("a",), 1, b"", (), (0,), 1, notes={0: sampler.put_back(samples=[3])})
+        )
+    group = Stream(restored(sampler.state, Sampler(4, 1, shuffle=False)), "a")
+    for _ in range(20):
+        group.sync()
+    assert (group.sampler.done, group.lacking(1)) == (True, {(0, 3)})
+
+
+def test_a_replacement_offers_to_every_part_although_it_is_dealt_what_others_have_half_sent():
+    group = Stream(Sampler(10**6, 4), "abcd", parts=50, lead=12)
+    for step in range(70):
+        group.sync({"c": None, "d": IN_ORDER} if step == 69 else None)
+    group.join("e")
+    group.sync()
+    assert any(span.carried for span in Lender(group.sampler).lease("e").spans)
+    assert all("e" in group.sync() for _ in range(50))
+
+
+def test_a_sync_visits_spans_and_not_batches_also_after_deaths_at_an_epochs_end(monkeypatch):
+    group = Stream(Sampler(64_000, 32, epochs=None), "abcdefgh", parts=4, stride=25, lead=100)
+    visits, cut, deal = [], Span.cut, group.dealer.deal
+
+    def counting(*arguments):
+        with monkeypatch.context() as patch:
+            patch.setattr(shuffle, "shuffled", None)
+            patch.setattr(Span, "cut", lambda *given: visits.append(None) or cut(*given))
+            deal(*arguments)
+
+    group.dealer.deal = counting
+    for step in range(30):
+        visits.clear()
+        group.sync({"g": None, "h": None} if step == 8 else None)
+        assert len(visits) < 150 and len(codec.encode(group.sampler.state_dict())) < 8000
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_sample_is_found_in_the_batch_that_holds_it(seed):
+    dice = random.Random(seed)
+    sampler = Sampler(length := dice.randint(40, 5000), shuffle=seed % 5 > 0, seed=seed)
+    span = Span(dice.randrange(3) * length + dice.randrange(length - 39), 4, 10)
+    samples = frozenset(dice.sample(range(length), length // 3))
+    held = ([i for i in sampler.order.samples(each) if i in samples] for each in span.batches())
+    assert sampler.order.find(span, samples) == {at: each for at, each in enumerate(held) if each}
+    assert spans.from_text(spans.to_text(span)) == span
+
+
+@pytest.mark.parametrize("name", STORED)
+def test_a_state_of_3bb0b7c_gives_each_part_exactly_what_it_lacked(name):
+    """`counts` has, for each part, how often each sample had reached it when that was stored."""
+    saved, counts = STORED[name]["state"], STORED[name]["counts"]
+    epochs = saved["epochs"]
+    sampler = restored(saved, Sampler(160, 4, epochs=epochs, seed=saved["seed"]))
+    group = Stream(sampler, "xy")
+    while not sampler.done:
+        group.sync()
+    reached = collections.Counter((part, index) for part, _, index in group.counts.elements())
+    missed = {
+        index: {epochs - row[index] - reached[part, index] for part, row in enumerate(counts)}
+        for index in range(160)
+    }
+    bad = {index: max(each) for index, each in missed.items() if each != {0}}
+    assert bad.keys() == {*saved["fatal"]} and sum(bad.values()) == sampler.skipped
+    assert not sampler.owed and min(map(min, missed.values())) == 0
+
+
+def test_samples_that_3bb0b7c_had_spared_are_still_kept_from_a_lone_worker():
+    saved = STORED["spared samples"]["state"]
+    group = Stream(restored(saved, Sampler(160, 4, epochs=3, seed=saved["seed"])), "x")
+    while not group.sampler.done:
+        group.sync()
+    assert {*saved["spared"]}.isdisjoint(index for _, _, index in group.counts)
+    assert (group.sampler.skipped, group.sampler.owed) == (0, 12)
+
+
+def test_a_suspect_that_028297a_saved_is_still_one():
+    saved = copy.deepcopy(STORED["leases, suspects and masks"]["state"])
+    suspects = [each for each in saved["returned"] if isinstance(each, dict) and each["lost"]]
+    for each in suspects:
+        del each["among"], each["raised"]
+    sampler = restored(saved, Sampler(160, 4, epochs=3, seed=saved["seed"]))
+    found = {each.start for each in sampler.returned() if each.record.lost}
+    assert suspects and found >= {each["start"] for each in suspects}
+    group = Stream(sampler, "xy")
+    for step in range(200):
+        group.sync({"y": IN_ORDER} if step == 50 else None)
+    assert sampler.done

@@ -1,0 +1,62 @@
+"""What the members say while a run gathers its founders."""
+
+import pytest
+
+from swarmfill.group.node.stalls import Stalls
+from swarmfill.lab.simulator.model import Host, Job
+from swarmfill.lab.simulator.violation import Violation
+from swarmfill.lab.simulator.worker import Worker
+from swarmfill.lab.simulator.world import World
+from tests.lab.simulator.staging import group, run_briskly_until, take_steps, view
+
+
+def test_a_long_founding_is_reported_now_and_then_and_is_no_overdue_step(monkeypatch):
+    said, poll = {}, Stalls.poll
+
+    def record(stalls, *arguments):
+        before = stalls.current
+        poll(stalls, *arguments)
+        if stalls.current != before and stalls.current.reason:
+            said.setdefault(stalls, []).append(stalls.current.cause)
+
+    monkeypatch.setattr(Stalls, "poll", record)
+    world = World(0, Job())
+    founder, *others = (Host(f"w{number}") for number in range(13))
+    world.network.hosts[founder.name] = founder
+    world.workers[founder.name] = Worker(world, founder, (), founding_size=13)
+    world.timeline.run(11)
+    for host in others:
+        world.join(host, (founder.name,))
+        world.timeline.run(0.5)
+    world.run_until(lambda: len(world.checker.step_times) > 3, "the run did not start")
+    assert {cause for causes in said.values() for cause in causes} == {"founding"}
+    assert max(map(len, said.values())) <= 3
+
+
+@pytest.mark.parametrize("rejects", [False, True])
+def test_the_founder_may_die_before_two_other_founders_are_found_hidden(rejects):
+    hidden = [Host(name, name, nat=name, rejects=rejects) for name in "hi"]
+    world = group([Host("w0"), Host("w1"), *hidden])
+    world.kill("w0")
+    step = view(world).step
+    world.timeline.run(10)
+    assert view(world).step > step + 3
+
+
+MOSTLY_HIDDEN = pytest.mark.xfail(reason="The untried get seats.", raises=Violation, strict=True)
+
+
+@pytest.mark.parametrize("hidden", ["h", "hi", pytest.param("hijklmnop", marks=MOSTLY_HIDDEN)])
+def test_the_founder_may_die_while_the_last_founders_are_being_tried(hidden):
+    world, size = World(0, Job()), 3 + len(hidden)
+    world.network.hosts["w0"] = Host("w0")
+    world.workers["w0"] = Worker(world, Host("w0"), (), founding_size=size)
+    for name in ("w1", "w2"):
+        world.join(Host(name), ("w0",))
+    world.timeline.run(6)
+    for name in hidden:
+        world.join(Host(name, name, nat=name), ("w0",))
+    run_briskly_until(world, lambda: len(view(world).members) == size)
+    world.timeline.run(0.7)
+    world.kill("w0")
+    take_steps(world, 5)

@@ -1,0 +1,114 @@
+"""What a streaming worker's join asks of the members, and what a damaged member may give it."""
+
+import dataclasses
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+import swarmfill
+from swarmfill import checkpoint
+from swarmfill.roots import Seals
+from swarmfill.transfer.store import HostStore
+from swarmfill.worker.saving import backup
+from tests.torch.schemes.test_streaming import Run, Trainer, assert_equal_states, counts
+
+PARTS = 6
+
+
+class Wide(Trainer):
+    """Each of its parts is a bundle of its own, and its first layer is frozen."""
+
+    def __init__(self, seed=0):
+        torch.manual_seed(seed)
+        model = nn.Sequential(*(nn.Linear(384, 384) for _ in range(5)))
+        model[0].requires_grad_(False)
+        super().__init__(model, inner_steps=PARTS)
+
+    def step(self, worker, factor=1.0):
+        self.model(torch.ones(1, 384)).square().mean().backward()
+        return worker.commit()
+
+    def part(self, number):
+        return self.replica.state.tensors[f"synced.{number}"]
+
+
+@pytest.fixture
+def hashed(monkeypatch):
+    """Gives the bytes of each hash that was taken of a trainer's state, but not of a copy."""
+    scans, scan = [], HostStore.scan
+
+    def noted(store, ranges, copies=None):
+        if copies is None and (size := sum(each.size for each in ranges)):
+            buffers = store.memory(range(len(store._buffers)))
+            scans.append(({np.frombuffer(each, np.uint8).ctypes.data for each in buffers}, size))
+        return scan(store, ranges, copies)
+
+    monkeypatch.setattr(HostStore, "scan", noted)
+    # Frozen weights are hashed in turn at every step, with or without a joiner.
+    monkeypatch.setattr(Seals, "_due", lambda *_: [])
+    return lambda trainer: [size for held, size in scans if trainer.part(0).data_ptr() in held]
+
+
+def test_a_join_makes_no_member_hash_anything(configs, hashed):
+    first, second, third = trainers = [Wide(seed) for seed in range(3)]
+    with first.replica.found(configs[0]):
+        founded = len(hashed(first))
+        assert founded, "a founder seals its state"
+        with second.replica.join(configs[1]):
+            joined = len(hashed(second))
+            with third.replica.join(configs[2]) as worker:
+                assert hashed(first)[founded:] == hashed(second)[joined:] == []
+                assert sum(hashed(third)) == worker.report.state_bytes
+                assert_equal_states(*trainers)
+
+
+def test_nor_does_the_joiners_first_offer(configs, hashed):
+    founder, joiner = Wide(), Wide(1)
+    with Run() as run:
+        run.start(founder, founder.replica.found(configs[0]))
+        founded = len(hashed(founder))
+        worker = run.join(joiner, configs[1])
+        joiner.until(worker, counts("w1"))
+        run.start(joiner, worker)
+    assert max(hashed(founder)[founded:], default=0) <= founder.part(0).nbytes + 4
+    assert_equal_states(founder, joiner)
+
+
+def flip(trainer):
+    trainer.part(3).view(torch.int16)[1, 70_000] ^= 0x2000  # A low bit may be rounded away.
+
+
+def test_a_bit_that_has_flipped_in_a_donor_does_not_reach_a_joiner(configs):
+    first, second, third = (Wide(seed) for seed in range(3))
+    with first.replica.found(configs[0]), second.replica.join(configs[1]):
+        flip(first)
+        with third.replica.join(configs[2]):
+            assert_equal_states(second, third)
+
+
+def test_nor_a_checkpoint(configs, tmp_path):
+    first, second, restored = (Wide(seed) for seed in range(3))
+    with first.replica.found(configs[0]), second.replica.join(configs[1]) as worker:
+        flip(first)
+        neighbors = [*configs[2].neighbors, worker.address]
+        checkpoint.pull(dataclasses.replace(configs[2], neighbors=neighbors), tmp_path / "file")
+        swarmfill.restore(restored.replica.state, tmp_path / "file")
+        assert_equal_states(second, restored)
+
+
+def test_a_repair_fetches_the_flipped_part_and_sets_no_copy_aside(configs, monkeypatch):
+    monkeypatch.setattr(backup, "_Copy", None)
+    founder, damaged = Wide(), Wide(1)
+    with Run() as run:
+        run.start(founder, founder.replica.found(configs[0]))
+        worker = run.join(damaged, configs[1])
+        damaged.until(worker, counts("w1"))
+        with damaged.replica._synced.lock:
+            flip(damaged)
+        damaged.until(worker, lambda commit: commit.reloaded)
+        pulled = damaged.replica._core._engine._account.pulled
+        assert 0 < sum(pulled.bytes_by_source.values()) <= damaged.part(3).nbytes + 4
+        run.start(damaged, worker)
+    assert_equal_states(founder, damaged)

@@ -1,0 +1,100 @@
+"""Streaming DiLoCo on real groups whose timing has no say, against the rule written out."""
+
+import statistics
+
+import pytest
+import torch
+
+from swarmfill.torch.schemes.local.live import Live
+from swarmfill.torch.schemes.streaming import syncer
+from swarmfill.torch.schemes.streaming.pace import Pace
+from swarmfill.torch.schemes.streaming.rule import Rule, shift
+from tests.torch.schemes.test_streaming import PATIENCE_S, Trainer, assert_equal_states
+from tests.torch.support import Net, bits, loss_of, sum_of_rows, together
+
+STEPS, INNER_STEPS, MOMENTUM = 90, 6, 0.9
+
+
+class Patient(Pace):
+    may_overrun = False
+
+    def send_at(self, now, steps_left, prepared):
+        return now + PATIENCE_S
+
+    def syncs_ahead(self, now, steps_left):
+        return 0
+
+
+def keep_in_lockstep(monkeypatch, overlap):
+    """Every trainer is waited for, and every sync comes as late as the overlap allows."""
+    steps_left = syncer.Syncer._steps_left
+    monkeypatch.setattr(syncer, "Pace", Patient)
+    monkeypatch.setattr(
+        syncer.Syncer, "_steps_left", lambda self: steps_left(self) + overlap * (not self._leaving)
+    )
+
+
+def by_the_rule(width, parts, overlap):
+    """Three models, the group's weights by part, and the mean loss of each step."""
+    trainers, rule = [Trainer(Net(0)) for _ in range(3)], Rule(width, 1.0, MOMENTUM)
+    lives = [Live((p for p in t.model.parameters() if p.requires_grad), parts) for t in trainers]
+
+    def read(live, part):
+        live.read(part, values := torch.empty(live.lengths[part]))
+        return values
+
+    synced = [read(lives[0], part).bfloat16() for part in range(parts)]
+    momenta, stride, bases, losses = (
+        list(map(torch.zeros_like, synced)),
+        INNER_STEPS // parts,
+        {},
+        [],
+    )
+    for live in lives:
+        for part in range(parts):
+            live.write(part, synced[part])
+    for step in range(1, STEPS + overlap + 1):
+        if step <= STEPS:
+            losses.append(0)
+            for index, trainer in enumerate(trainers):
+                (loss := loss_of(trainer.model, step - 1, index)).backward()
+                trainer.optimizer.step()
+                trainer.optimizer.zero_grad()
+                trainer.scheduler.step()
+                losses[-1] += loss.item() / 3
+            if step % stride == 0:
+                bases[step] = [read(live, (step // stride - 1) % parts) for live in lives]
+        if copies := bases.pop(due := step - overlap, None):
+            turn, part = divmod(due // stride - 1, parts)
+            offers = [rule.offer(synced[part], base) for base in copies]
+            total = sum_of_rows(offers, [weight := min(due, INNER_STEPS)] * 3)
+            rule.apply(synced[part], momenta[part], total, 3 * weight, turn)
+            for live, base in zip(lives, copies, strict=True):
+                if step <= STEPS:
+                    live.add(part, shift(synced[part], base))
+    return [trainer.model for trainer in trainers], synced, losses
+
+
+@pytest.mark.parametrize(("width", "parts", "overlap"), [(4, 6, 2), (2, 2, 3)])
+def test_three_workers_follow_the_rule_exactly(configs, monkeypatch, width, parts, overlap):
+    keep_in_lockstep(monkeypatch, overlap)
+    options = {"bits": width, "parts": parts, "overlap": overlap, "outer_momentum": MOMENTUM}
+    trainers = [Trainer(Net(seed), inner_steps=INNER_STEPS, **options) for seed in range(3)]
+
+    def loop(index, worker):
+        commits = []
+        for step in range(STEPS):
+            (loss := loss_of(trainers[index].model, step, index)).backward()
+            commits.append(worker.commit(loss))
+        return commits, worker.loss
+
+    results = together(configs, [trainer.replica for trainer in trainers], loop)
+    models, synced, losses = by_the_rule(width, parts, overlap)
+    assert statistics.mean(losses[STEPS // 2 :]) < losses[0] / 4  # Over several of its swings.
+    assert_equal_states(*trainers)
+    assert bits(map(trainers[0].replica._synced.weights, range(parts))) == bits(synced)
+    for trainer, model, (commits, loss) in zip(trainers, models, results, strict=True):
+        assert bits(trainer.model.parameters()) == bits(model.parameters())
+        assert loss == pytest.approx(losses[-1])
+        merged = [sorted(commit.contributors) for commit in commits if commit.contributors]
+        assert merged == [["w0", "w1", "w2"]] * ((STEPS - overlap) * parts // INNER_STEPS)
