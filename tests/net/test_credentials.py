@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.x509.oid import NameOID
 
 from swarmfill.errors import CredentialsError
-from swarmfill.net import authority
+from swarmfill.net import authority, signatures
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.revocation import Revocations
@@ -81,7 +81,7 @@ def test_strangers_and_old_protocols_are_refused(run):
 def test_a_lab_cannot_sign_for_a_name_outside_its_own(run, subject):
     """Even with a tool that, unlike ours, signs whatever it is asked."""
     folder = run.worker(run.oslo, "forged")
-    key = authority.read_chain(folder / "worker.pem")[0].public_key()
+    key = signatures.read_chain(folder / "worker.pem")[0].public_key()
     oids = {"O": NameOID.ORGANIZATION_NAME, "CN": NameOID.COMMON_NAME}
     parts = (part.split("=") for part in subject.split())
     name = x509.Name([x509.NameAttribute(oids[kind], text) for kind, text in parts])
@@ -103,8 +103,8 @@ def test_a_request_is_signed_only_for_its_name_and_installed_only_by_its_key(run
     answer.write_bytes(run.oslo.sign(request, "new", days=5000))
     assert b"PRIVATE" not in request.read_bytes() + answer.read_bytes()
     with pytest.raises(CredentialsError, match="not for a key in"):
-        authority.install(run.worker(run.oslo, "other"), authority.read_chain(answer))
-    authority.install(folder, authority.read_chain(answer))
+        authority.install(run.worker(run.oslo, "other"), signatures.read_chain(answer))
+    authority.install(folder, signatures.read_chain(answer))
     lab_ends_at_s = run.oslo.certificate.not_valid_after_utc.timestamp()
     assert Credentials.load(folder).identity.expires_at_s == lab_ends_at_s
 
@@ -147,7 +147,7 @@ def test_an_expired_certificate_is_refused_at_both_ends(run):
 
 def test_only_the_run_or_a_workers_own_lab_can_revoke_it(run):
     for entry in (run.root.revoke("oslo/"), run.root.revoke("oslo/a"), run.oslo.revoke("a")):
-        authority.verify(run.root.run, entry)
+        signatures.verify_revocation(run.root.run, entry.name, entry.signature, entry.signer)
     # This signs as lima with no regard for whose name it is.
     lima_unchecked = Authority(run.root.run, run.root.run, run.lima.key)
     lima_pem, replace = run.lima.revoke("b").signer, msgspec.structs.replace
@@ -159,7 +159,7 @@ def test_only_the_run_or_a_workers_own_lab_can_revoke_it(run):
         Run(run.folder / "other").oslo.revoke("a"),
     ]:
         with pytest.raises(CredentialsError, match="not signed by this run"):
-            authority.verify(run.root.run, entry)
+            signatures.verify_revocation(run.root.run, entry.name, entry.signature, entry.signer)
 
 
 def test_a_revocation_saved_by_another_process_takes_effect(run):

@@ -19,7 +19,7 @@ import swarmfill
 from swarmfill import checkpoint
 from swarmfill.cli import main as command
 from swarmfill.group.node.status import GroupStatus, Traffic
-from swarmfill.net import authority, revocation
+from swarmfill.net import authority, revocation, signatures
 from swarmfill.net.authority import Authority, throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
@@ -227,7 +227,7 @@ def test_a_run_that_has_expired_is_saved_once_its_certificate_is_renewed(run):
             checkpoint.pull(run.config("timer", brief), run.file)
         answer = run.file.with_name("answer.pem")
         answer.write_bytes(run.authority.sign(authority.request(folder, "brief"), "brief"))
-        authority.install(folder, authority.read_chain(answer))
+        authority.install(folder, signatures.read_chain(answer))
         timer = Credentials.load(run.keys["timer"])
         wait_until(lambda: asyncio.run(trust.exchange([brief.address], timer)))
         assert brief.commit(np.ones(4)).used

@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 
 from swarmfill.errors import CredentialsError
-from swarmfill.net import authority
+from swarmfill.net import authority, signatures
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
@@ -48,7 +48,7 @@ def cert() -> None:
 def init(folder: Path, days: int) -> None:
     """Make a new run's authority in FOLDER."""
     made = Authority.create(folder, days)
-    click.echo(f"Made the authority of run {authority.fingerprint(made.run)} in {folder}.")
+    click.echo(f"Made the authority of run {signatures.fingerprint(made.run)} in {folder}.")
 
 
 @cert.command()
@@ -90,7 +90,7 @@ def sign(name: str, request_path: Path, signer: Path, days: int) -> None:
 
 
 def _require_unrevoked(issuer: Authority, revoked: Revocations, name: str) -> None:
-    if revoked.covers(full := str(issuer.adopt(authority.Subject.parse(name)))):
+    if revoked.covers(full := str(issuer.adopt(signatures.Subject.parse(name)))):
         raise CredentialsError(f"{full} has been revoked for good. Choose another name.")
 
 
@@ -99,9 +99,11 @@ def _require_unrevoked(issuer: Authority, revoked: Revocations, name: str) -> No
 @click.argument("folder", type=FOLDER)
 def install(answer: Path, folder: Path) -> None:
     """Put the signer's ANSWER beside its key in FOLDER."""
-    chain = authority.read_chain(answer)
+    chain = signatures.read_chain(answer)
     subject = authority.install(folder, chain)
-    click.echo(f"Installed the certificate of {subject} in run {authority.fingerprint(chain[-1])}.")
+    click.echo(
+        f"Installed the certificate of {subject} in run {signatures.fingerprint(chain[-1])}."
+    )
 
 
 @cert.command()
@@ -118,7 +120,7 @@ def show(folder: Path) -> None:
         role, expires_at_s = identity.name, identity.expires_at_s
     run_path = folder / RUN_FILE
     click.echo(f"name     {role}")
-    click.echo(f"run      {authority.fingerprint(authority.read_chain(run_path)[0])}")
+    click.echo(f"run      {signatures.fingerprint(signatures.read_chain(run_path)[0])}")
     click.echo(f"expires  {time.strftime('%Y-%m-%d %H:%M UTC', time.gmtime(expires_at_s))}")
     for entry in Revocations(run_path).entries:
         click.echo(f"revoked  {entry.name}")

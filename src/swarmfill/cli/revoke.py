@@ -11,9 +11,10 @@ import click
 from swarmfill.cli.options import plain, talks_to_group
 from swarmfill.config import Config
 from swarmfill.errors import CredentialsError
-from swarmfill.net.authority import Authority, read_chain
+from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import RUN_FILE, Credentials
 from swarmfill.net.revocation import Revocations
+from swarmfill.net.signatures import read_chain
 from swarmfill.ops import revoking
 
 

@@ -9,7 +9,6 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import NameOID
@@ -19,12 +18,11 @@ from swarmfill.net import files
 from swarmfill.net.credentials import (
     CERTIFICATE_FILE,
     KEY_FILE,
-    LAB_NAME,
     RUN_FILE,
-    WORKER_NAME,
     require_private,
 )
 from swarmfill.net.revocation import Revocation
+from swarmfill.net.signatures import ALGORITHM, Subject, read_chain, signed_by, statement
 
 RUN_KEY_FILE = "run.key"
 LAB_FILE = "lab.pem"
@@ -35,42 +33,6 @@ RUN_DAYS = 3650
 SIGNED_DAYS = 365
 _CLOCK_SKEW = timedelta(days=1)
 _PEM = serialization.Encoding.PEM
-_SIGNATURE = ec.ECDSA(hashes.SHA256())
-
-
-@dataclass(frozen=True)
-class Subject:
-    """A worker, a lab (no worker), or a worker of a lab."""
-
-    lab: str = ""
-    worker: str = ""
-
-    def __post_init__(self) -> None:
-        if self.lab and not LAB_NAME.fullmatch(self.lab):
-            raise CredentialsError(
-                f"{self.lab!r} cannot name a lab. Use up to 32 of a-z, 0-9 and '-'."
-            )
-        if (self.worker or not self.lab) and not WORKER_NAME.fullmatch(self.worker):
-            raise CredentialsError(
-                f"{self.worker!r} cannot name a worker. Use up to 64 of A-Z, a-z, 0-9 and '_.@:-'."
-            )
-
-    @classmethod
-    def parse(cls, name: str) -> Subject:
-        lab, _, worker = name.rpartition("/")
-        return cls(lab, worker)
-
-    @classmethod
-    def of(cls, name: x509.Name) -> Subject:
-        fields = {attribute.oid: str(attribute.value) for attribute in name}
-        return cls(fields.get(NameOID.ORGANIZATION_NAME, ""), fields.get(NameOID.COMMON_NAME, ""))
-
-    def __str__(self) -> str:
-        return f"{self.lab}/{self.worker}" if self.lab else self.worker
-
-    def x509_name(self) -> x509.Name:
-        fields = {NameOID.ORGANIZATION_NAME: self.lab, NameOID.COMMON_NAME: self.worker}
-        return x509.Name([x509.NameAttribute(oid, text) for oid, text in fields.items() if text])
 
 
 @dataclass(frozen=True)
@@ -140,7 +102,7 @@ class Authority:
 
     def revoke(self, name: str) -> Revocation:
         subject = str(self.adopt(Subject.parse(name)))
-        signature = self.key.sign(_statement(self.run, subject), _SIGNATURE)
+        signature = self.key.sign(statement(self.run, subject), ALGORITHM)
         signer = self.certificate.public_bytes(_PEM).decode() if self.lab else ""
         return Revocation(subject, signature, signer)
 
@@ -188,7 +150,7 @@ def request(folder: Path, name: str) -> Path:
 def install(folder: Path, chain: list[x509.Certificate]) -> Subject:
     """Puts a signed chain beside the key that it was requested for."""
     *own, run = chain
-    if not own or not all(map(_signed_by, chain, [*chain[1:], run])):
+    if not own or not all(map(signed_by, chain, [*chain[1:], run])):
         raise CredentialsError("The file is not an answer from `swarmfill cert sign`.")
     subject = Subject.of(own[0].subject)
     certificate_path, key_path = (folder / name for name in _file_names(subject))
@@ -201,24 +163,6 @@ def install(folder: Path, chain: list[x509.Certificate]) -> Subject:
     return subject
 
 
-def verify(run: x509.Certificate, entry: Revocation) -> None:
-    """Raises unless the run's authority signed the entry, or the worker's own lab did."""
-    try:
-        signer = x509.load_pem_x509_certificate(entry.signer.encode()) if entry.signer else run
-        if entry.signer:
-            lab, target = Subject.of(signer.subject), Subject.parse(entry.name)
-            if not (target.worker and lab == Subject(target.lab) and _signed_by(signer, run)):
-                raise InvalidSignature
-        key = signer.public_key()
-        if not isinstance(key, ec.EllipticCurvePublicKey):
-            raise InvalidSignature
-        key.verify(entry.signature, _statement(run, entry.name), _SIGNATURE)
-    except (InvalidSignature, ValueError, CredentialsError):
-        raise CredentialsError(
-            f"The revocation of {entry.name[:100]!r} is not signed by this run or by its own lab."
-        ) from None
-
-
 def throwaway_run(folder: Path, names: Iterable[str]) -> dict[str, Path]:
     """A new run in `folder/authority`, and a folder of credentials for each name."""
     authority = Authority.create(folder / "authority")
@@ -226,19 +170,6 @@ def throwaway_run(folder: Path, names: Iterable[str]) -> dict[str, Path]:
     for name, own in folders.items():
         authority.issue(own, name)
     return folders
-
-
-def read_chain(path: Path) -> list[x509.Certificate]:
-    try:
-        return x509.load_pem_x509_certificates(path.read_bytes())
-    except ValueError:
-        raise CredentialsError(f"{path} is not a PEM certificate.") from None
-    except FileNotFoundError:
-        raise CredentialsError(f"There is no {path}: see `swarmfill cert --help`.") from None
-
-
-def fingerprint(run: x509.Certificate) -> str:
-    return run.fingerprint(hashes.SHA256()).hex()[:32]
 
 
 def _draft(
@@ -258,18 +189,6 @@ def _draft(
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key), critical=False)
         .add_extension(signer_id, critical=False)
     )
-
-
-def _signed_by(certificate: x509.Certificate, signer: x509.Certificate) -> bool:
-    try:
-        certificate.verify_directly_issued_by(signer)
-    except (ValueError, TypeError, InvalidSignature):
-        return False
-    return True
-
-
-def _statement(run: x509.Certificate, name: str) -> bytes:
-    return f"swarmfill revocation 1\n{fingerprint(run)}\n{name}".encode()
 
 
 def _bundle(chain: list[x509.Certificate]) -> bytes:

@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 import functools
 import logging
-import re
 import ssl
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -18,6 +17,7 @@ from typing import Any
 
 from swarmfill import shortage
 from swarmfill.errors import CredentialsError
+from swarmfill.net.name_rules import LAB_NAME, WORKER_NAME
 from swarmfill.net.revocation import Revocations, Revoked
 
 log = logging.getLogger(__name__)
@@ -28,10 +28,6 @@ _CONTEXT_BYTES = 1 << 20
 RUN_FILE = "run.pem"
 CERTIFICATE_FILE = "worker.pem"
 KEY_FILE = "worker.key"
-
-WORKER_NAME = re.compile(r"\w[\w.@:-]{0,63}", re.ASCII)
-LAB_NAME = re.compile(r"[a-z0-9][a-z0-9-]{0,31}")
-"""Lower case only, because X.509 name constraints ignore case."""
 
 _NOT_YET_VALID, EXPIRED = 9, 10  # OpenSSL's X509_V_ERR_CERT_*
 _LOOK_EVERY_S = 0.5

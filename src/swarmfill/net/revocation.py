@@ -126,12 +126,12 @@ class Revocations:
         """Those that this run has signed. Each stands alone, so a foreign one spoils no other."""
         if not entries:
             return []
-        from swarmfill.net import authority  # Slow to import, and most workers never need it.
+        from swarmfill.net import signatures  # Slow to import, and most workers never need it.
 
-        run, found = authority.read_chain(self._run_path)[0], []
+        run, found = signatures.read_chain(self._run_path)[0], []
         for entry in entries:
             try:
-                authority.verify(run, entry)
+                signatures.verify_revocation(run, entry.name, entry.signature, entry.signer)
                 found.append(entry)
             except CredentialsError as error:
                 log.info("%s", error)
