@@ -1,7 +1,6 @@
 """Earlier checkpoints are kept, and neither they nor another user's files stop the next one."""
 
 import contextlib
-import errno
 import fcntl
 import io
 import math
@@ -9,18 +8,16 @@ import os
 import random
 import shutil
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from click.testing import CliRunner
 
 import swarmfill
-from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import history
 from swarmfill.cli import main
 from swarmfill.state.tree import Tree
-from tests.checkpoint.test_checkpoint import Donor, noise
-from tests.checkpoint.test_retention import Shelf
+from tests.checkpoint.donors import Donor, noise
+from tests.checkpoint.folders import Shelf, limit, refuse, steps_in
 
 HOUR_S = 3600
 
@@ -40,14 +37,6 @@ def donor(tmp_path):
 def wait(folder, seconds):
     for path in folder.iterdir():
         os.utime(path, (then := path.stat().st_mtime - seconds, then))
-
-
-def steps_in(folder):
-    return sorted(form.check(form.open_file(path)).step for path in folder.iterdir())
-
-
-def refuse(*_, **__):
-    raise PermissionError(errno.EPERM, "Operation not permitted")
 
 
 @pytest.mark.parametrize("ruin", [math.nan, 1e38])
@@ -97,25 +86,6 @@ def test_an_earlier_file_that_was_renamed_is_never_deleted(shelf):
     shelf.keep = 0
     shelf.save("x", 3)
     assert set(shelf.folder.iterdir()) == {shelf.file, mine}
-
-
-def limit(monkeypatch, folder, megabytes, quota=False):
-    """A quota does not show in the free space."""
-    allocate = os.posix_fallocate
-
-    def free_bytes():
-        while True:
-            with contextlib.suppress(FileNotFoundError):  # Another writer has renamed one.
-                return int(megabytes * 2**20) - sum(p.stat().st_size for p in folder.iterdir())
-
-    def limited(descriptor, start, size):
-        if size - os.fstat(descriptor).st_size > free_bytes():
-            raise OSError(errno.EDQUOT if quota else errno.ENOSPC, "No space")
-        allocate(descriptor, start, size)
-
-    monkeypatch.setattr(os, "posix_fallocate", limited)
-    if not quota:
-        monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=free_bytes()))
 
 
 @pytest.mark.parametrize("quota", [False, True])

@@ -15,51 +15,8 @@ from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import retention
 from swarmfill.checkpoint.copies import Copy
 from swarmfill.checkpoint.finite import Worst, seeded_state, worst, worst_values
-from swarmfill.checkpoint.retention import place
 from swarmfill.errors import SwarmfillError
-from swarmfill.state.tree import Tree
-from swarmfill.transfer import root_of
-
-THREE, ALONE = ("a", "b", "c"), ("a",)
-
-
-def run_id(letter):
-    """Runs with small letters are related. Each with a capital is a family of its own."""
-    return letter.encode() * 16 if letter.isupper() else letter.encode() * 8 + b"relative"
-
-
-class Shelf:
-    """It keeps no history unless told to, since no rule here may depend on that."""
-
-    def __init__(self, folder, keep=0):
-        self.keep = keep
-        self.folder, self.file = folder, folder / "check[point].safetensors"
-
-    def save(self, run, step, value=1.0, witnesses=THREE, **more):
-        state = {"w": np.full(3, value, np.float32), "mask": np.array([0, -np.inf]), **more}
-        capture = Tree(state).capture()
-        description = capture.describe()
-        contents = form.Contents(description, step, run_id(run), root_of(capture), witnesses)
-        text = form.header(contents)
-        file = memoryview(bytearray(form.LENGTH.pack(len(text)) + text + bytes(description.nbytes)))
-        for view, data in zip(
-            form.views(file, description.tensors), capture.buffers(), strict=True
-        ):
-            view[:] = data
-        form.seal(file, text)
-        (self.folder / "draft").write_bytes(file)
-        return place(self.folder / "draft", self.file, self.keep)
-
-    def read(self, path):
-        contents = form.check(file := form.open_file(path))
-        values = np.frombuffer(form.views(file, contents.description.tensors)[-1], np.float32)
-        return contents.run[:1].decode(), contents.step, str(values[0]), len(contents.witnesses)
-
-    @property
-    def holds(self):
-        """The run and step of the named file, and then of those beside it."""
-        others = sorted(self.read(each)[:2] for each in self.folder.iterdir() if each != self.file)
-        return [self.read(self.file)[:2], *others]
+from tests.checkpoint.folders import ALONE, THREE, Shelf, run_id
 
 
 @pytest.fixture
@@ -186,7 +143,9 @@ def test_a_file_that_cannot_be_restored_gives_way_and_is_kept(shelf, spoil):
 
 def test_a_version_1_file_is_defended_too(shelf, monkeypatch):
     shutil.copy(old := Path(__file__).parents[1] / "stored/core/version-1.safetensors", shelf.file)
-    monkeypatch.setitem(globals(), "run_id", lambda _: b"x" * 8 + Copy(old).contents.run[8:])
+    monkeypatch.setattr(
+        "tests.checkpoint.folders.run_id", lambda _: b"x" * 8 + Copy(old).contents.run[8:]
+    )
     assert "later step, 41" in shelf.save("x", 40).reason
     assert shelf.save("x", 42).kept.read_bytes() == old.read_bytes()
 

@@ -17,8 +17,8 @@ from swarmfill import checkpoint
 from swarmfill.checkpoint import runs, salvage, saving
 from swarmfill.cli import main
 from swarmfill.group.node.status import GroupStatus, Traffic
-from tests.checkpoint.test_history import limit
-from tests.ops.test_trust import run  # noqa: F401
+from tests.checkpoint.folders import limit
+from tests.ops.runs import run  # noqa: F401
 
 _CAUSES = {"+": "", "w": "waiting", "m": "majority", "e": "ended", "s": "stranded"}
 

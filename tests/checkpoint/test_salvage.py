@@ -12,8 +12,8 @@ from swarmfill.group.paxos.recovery import Survivor
 from swarmfill.ops import survey as surveying
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
-from tests.checkpoint.test_checkpoint import donor, noise  # noqa: F401
-from tests.ops.test_trust import run  # noqa: F401
+from tests.checkpoint.donors import donor, noise  # noqa: F401
+from tests.ops.runs import run  # noqa: F401
 
 
 @pytest.mark.parametrize(

@@ -31,9 +31,8 @@ from swarmfill.state import restoring
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving import saver
 from swarmfill.worker.saving.saver import Saver
-from tests.checkpoint.test_checkpoint import contents, donor, noise, sample  # noqa: F401
-from tests.checkpoint.test_history import limit, refuse, steps_in
-from tests.checkpoint.test_retention import run_id
+from tests.checkpoint.donors import contents, donor, noise, sample  # noqa: F401
+from tests.checkpoint.folders import limit, refuse, run_id, steps_in
 from tests.ports import free_address
 
 

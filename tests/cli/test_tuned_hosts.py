@@ -10,8 +10,7 @@ from swarmfill.bulk.streams import stream_count
 from swarmfill.net import tuning
 from swarmfill.net.authority import throwaway_run
 from tests.cli.site import ROOT
-from tests.lab.test_commands import SCENARIO
-from tests.lab.test_network import rig
+from tests.lab.scenarios import SCENARIO, rig
 
 COMMAND = [sys.executable, "-m", "swarmfill"]
 

@@ -20,7 +20,7 @@ from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
 from swarmfill.state import codec
-from tests.data.test_sampler_faults import restored
+from tests.data.updates import restored
 
 STORED = json.loads((Path(__file__).parents[1] / "stored/core/samplers-3bb0b7c.json").read_text())
 

@@ -4,7 +4,7 @@ from swarmfill import Sampler
 from swarmfill.data import quarantine
 from swarmfill.data.hands import Checkers
 from swarmfill.data.lending import Lender, Report
-from tests.data.test_lending import step_of
+from tests.data.updates import step_of
 
 
 def held_from_a(length, step=1, lender=None):

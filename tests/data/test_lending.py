@@ -8,12 +8,7 @@ import pytest
 from swarmfill import Sampler
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Borrower, Lender, Report
-from swarmfill.updates.results import Update
-
-
-def step_of(step, names, departed=()):
-    ranks = tuple(range(len(names)))
-    return Update(step, tuple(names), 1.0, b"", ranks=ranks, size=len(names), departed=departed)
+from tests.data.updates import step_of
 
 
 class Worker:

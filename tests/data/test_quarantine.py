@@ -15,8 +15,7 @@ from swarmfill.data import shuffle, spans
 from swarmfill.data.lending import Lender, Report
 from swarmfill.group.events import IN_ORDER
 from swarmfill.net.authority import throwaway_run
-from tests.data.test_sampler import pulled, update
-from tests.data.test_sampler_faults import restored
+from tests.data.updates import pulled, restored, update
 
 
 class Leases:

@@ -13,28 +13,15 @@ import numpy as np
 import pytest
 
 import swarmfill
-from swarmfill import ConfigError, Sampler, Update
+from swarmfill import ConfigError, Sampler
 from swarmfill.net.authority import throwaway_run
-from swarmfill.state.tree import Tree
+from tests.data.updates import pulled, update
 from tests.ports import free_address
-
-
-def update(size, used, failed=()):
-    names = [tuple(f"w{rank}" for rank in ranks) for ranks in (used, failed)]
-    return Update(0, names[0], len(used), b"", (), tuple(used), size, names[1], tuple(failed))
 
 
 def share(sampler, rank, size):
     steps = range(sampler.state["inner_steps"])
     return [index for step in steps for index in sampler.batch(rank, size, step)]
-
-
-def pulled(sampler):
-    """A worker with other settings, after a join."""
-    fresh = Sampler(sampler.length, 99, seed=99)
-    description = Tree({"data": sampler.state}).capture().describe()
-    Tree({"data": fresh.state}).load(description).finish(description)
-    return fresh
 
 
 @pytest.mark.parametrize("seed", range(100))

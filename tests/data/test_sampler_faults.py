@@ -8,9 +8,7 @@ import numpy as np
 import pytest
 
 from swarmfill import ConfigError, Sampler, Update
-from swarmfill.state import restoring
-from swarmfill.state.tree import Tree
-from tests.data.test_sampler import pulled
+from tests.data.updates import pulled, restored
 
 
 class Group:
@@ -76,12 +74,6 @@ class Group:
         assert set(self.seen.values()) <= {1} and self.seen.keys() <= wanted
         assert len(wanted) - len(self.seen) == sampler.skipped + sampler.owed
         return sorted(wanted - self.seen.keys())
-
-
-def restored(saved, sampler):
-    capture = Tree({"data": saved}).capture()
-    restoring.restore(Tree({"data": sampler.state}), restoring.Saved(capture.describe(), [], 0))
-    return sampler
 
 
 @pytest.mark.parametrize("seed", range(120))

@@ -11,10 +11,10 @@ from swarmfill.torch import Quantized, optim
 from swarmfill.torch.state.stream import TensorCapture, TensorLoad
 from swarmfill.transfer import root_of
 from tests.device.support import DEVICE
-from tests.torch import test_rolling as rolling
-from tests.torch.schemes import test_streaming as streaming
+from tests.torch import rolling
+from tests.torch.rolling import ROOMY_BYTES, assert_rolled, group  # noqa: F401
+from tests.torch.schemes import streaming
 from tests.torch.support import bits, loss_of
-from tests.torch.test_rolling import ROOMY_BYTES, assert_rolled, group  # noqa: F401
 
 PAIRS = [("cpu", DEVICE), (DEVICE, "cpu")]
 _reached = {}

@@ -7,7 +7,7 @@ from swarmfill.torch import Quantized, Replica, optim
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.worker.saving.backup import Backup
 from tests.device.support import DEVICE, cuda_only
-from tests.torch.state.test_places import Rotated
+from tests.torch.state.models import Rotated
 from tests.torch.support import Net, bits, loss_of, optimizer_bits, replicated, send, train
 
 STEPS = 100 if DEVICE == "cuda" else 10

@@ -3,6 +3,8 @@
 import asyncio
 
 import numpy as np
+import pytest
+import uvloop
 
 from swarmfill.group import events
 from swarmfill.group.io.service import GroupService
@@ -96,3 +98,24 @@ class Group:
             worker.service.submit(events.Admit())
         await self.train(self.workers)
         return list(self.workers)
+
+
+@pytest.fixture
+def play(tmp_path):
+    def run(story):
+        async def main():
+            group = Group(tmp_path)
+            try:
+                await story(group)
+            finally:
+                for worker in group.workers:
+                    worker.kill()
+            history = {}
+            for worker in group.workers:
+                for step, stepped in worker.steps.items():
+                    update = (stepped.contributors, stepped.payload)
+                    assert history.setdefault(step, update) == update
+
+        uvloop.run(main())
+
+    return run

@@ -15,7 +15,7 @@ from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.link import Service
-from tests.group.test_links import End, numbered, until
+from tests.group.link_ends import End, numbered, until
 
 
 class Known(End):

@@ -5,7 +5,7 @@ import pytest
 
 from swarmfill.group import events
 from swarmfill.group.messages import Petition, Send
-from tests.group.test_fetching import Group
+from tests.group.modelled_links import Group
 
 
 @pytest.fixture

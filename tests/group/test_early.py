@@ -8,7 +8,7 @@ from swarmfill.errors import CredentialsError
 from swarmfill.group.io import dialing, early
 from swarmfill.net import tcp
 from swarmfill.net.link import Link
-from tests.group.test_service import play  # noqa: F401
+from tests.group.rig import play  # noqa: F401
 
 
 async def opened(group, joiner, *members):

@@ -21,6 +21,7 @@ from swarmfill.group.messages import StripePlan
 from swarmfill.group.node.status import Traffic
 from swarmfill.net.frames import allocate
 from swarmfill.updates import quantized
+from tests.group.encoding import encoded
 from tests.group.rig import Group
 
 VALUES = 300_001
@@ -75,18 +76,6 @@ def test_traffic_follows_the_rates():
         layout((6,), {f"r0w{n}": rate for n, rate in enumerate((1, 16, 25, 25, 25))})
     )
     assert sent["r0w0"] == 1 and sent["r0w5"] < sent["r0w1"] < sent["r0w2"]
-
-
-def encoded(values, width):
-    """As docs/api.md describes it."""
-    top, blocks = (1 << width) - 1, values.reshape(-1, 64)
-    halves = ((np.abs(blocks).max(1) * np.float32(2 / top)).view(np.uint32) + 0x8000) >> 16
-    scales = (halves << 16).view(np.float32)[:, None]
-    with np.errstate(invalid="ignore"):
-        codes = np.nan_to_num(blocks / scales + (top + 1) / 2).clip(0, top).astype(np.uint8)
-    lanes = codes.reshape(len(blocks), 8 // width, -1)
-    packed = sum(lanes[:, lane] << lane * width for lane in range(8 // width))
-    return np.hstack([halves.astype("<u2")[:, None].view(np.uint8), packed]).tobytes()
 
 
 @pytest.mark.parametrize("width", [4, 2])

@@ -5,7 +5,6 @@ import time
 
 import numpy as np
 import pytest
-import uvloop
 
 from swarmfill.group import events
 from swarmfill.group.io import dialing
@@ -13,28 +12,7 @@ from swarmfill.group.io.dialing import NEAR_SOURCES
 from swarmfill.group.io.links import Hello
 from swarmfill.net.link import Service, connect
 from swarmfill.roots import Lineage
-from tests.group.rig import Group
-
-
-@pytest.fixture
-def play(tmp_path):
-    def run(story):
-        async def main():
-            group = Group(tmp_path)
-            try:
-                await story(group)
-            finally:
-                for worker in group.workers:
-                    worker.kill()
-            history = {}
-            for worker in group.workers:
-                for step, stepped in worker.steps.items():
-                    update = (stepped.contributors, stepped.payload)
-                    assert history.setdefault(step, update) == update
-
-        uvloop.run(main())
-
-    return run
+from tests.group.rig import play as play
 
 
 @pytest.mark.parametrize("size", [1, 2, 3, 15])

@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill import Sampler
-from tests.data.test_sampler import update
+from tests.data.updates import update
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Their workers look broken.")

@@ -4,7 +4,7 @@ import pytest
 
 from swarmfill import NotReproducible
 from tests.outer.flipping import LARGE, MOMENTUM, PARTS
-from tests.outer.test_flips import entered
+from tests.outer.workers import entered
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 
 

@@ -3,9 +3,9 @@
 import pytest
 
 from swarmfill.group import events
-from tests.group.test_jury import ruled, with_length
-from tests.lab.simulator.test_nat import one_open
-from tests.worker.test_life import member, standing, stepped
+from tests.group.rulings import ruled, with_length
+from tests.lab.simulator.nats import one_open
+from tests.worker.world import member, standing, stepped
 
 
 def known(reason):

@@ -3,7 +3,7 @@
 import pytest
 
 from swarmfill import checkpoint
-from tests.ops.test_trust import run  # noqa: F401
+from tests.ops.runs import run  # noqa: F401
 
 
 @pytest.mark.xfail(reason="Nothing there has the list.", raises=AssertionError, strict=True)

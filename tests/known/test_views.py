@@ -16,12 +16,12 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch.wall import Wall
 from tests.faults.playing import Played
-from tests.net.test_tuning import eventually, followers, host  # noqa: F401
-from tests.transfer import test_stays as stays
+from tests.net.hosts import eventually, followers, host  # noqa: F401
+from tests.transfer import saving
 from tests.transfer.conftest import rig  # noqa: F401
 from tests.transfer.links import Donor, Run, lognormal
 from tests.transfer.rig import blank, training
-from tests.worker.test_api import Trainer, group  # noqa: F401
+from tests.worker.groups import Trainer, group  # noqa: F401
 
 
 def known(reason, strict=True):
@@ -90,9 +90,9 @@ def test_a_transposed_state_is_hashed_about_as_fast_as_any_other():
 
 @known("the donors stay at the step when their budgets cannot hold it", strict=False)
 def test_training_does_not_wait_for_a_checkpoint_under_a_small_budget(rig, caplog):  # noqa: F811
-    members = rig.start(stays.STATE, budget_bytes=stays.SIZE // 10)
+    members = rig.start(saving.STATE, budget_bytes=saving.SIZE // 10)
     with training(members, 0.05):
-        stays.save(rig, members, blank(stays.STATE))
+        saving.save(rig, members, blank(saving.STATE))
     assert "waits" not in caplog.text
 
 

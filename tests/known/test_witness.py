@@ -11,7 +11,7 @@ from tests.lab.simulator.staging import (
     take_steps,
     tight_group,
 )
-from tests.lab.simulator.test_striped_sums import GAP_S, slow_down, striped
+from tests.lab.simulator.stripes import GAP_S, slow_down, striped
 
 
 def known(reason):

@@ -13,25 +13,8 @@ from swarmfill.errors import ConfigError
 from swarmfill.lab import demo, history, machine, scenario
 from swarmfill.lab.cast import spare_count
 from swarmfill.net.authority import throwaway_run
+from tests.lab.scenarios import ODD_NAME, SCENARIO
 from tests.ports import free_address
-
-ODD_NAME = "../j <b>&é"
-SCENARIO = {
-    "state_bytes": 2_000_000,
-    "tensors": 20,
-    "update_bytes": 1000,
-    "step_ms": 100,
-    "duration_ms": 6000,
-    "hosts": [
-        {"name": name, "region": "r", "nic_gbps": 1, "member": name in ("w0", "w1")}
-        for name in ("w0", "w1", ODD_NAME, "late")
-    ],
-    "regions": [{"a": "r", "b": "r", "gbps": 1, "rtt_ms": 2}],
-    "events": [
-        {"at_ms": 1e6, "do": "join", "host": "late", "neighbors": ["w0"]},
-        {"at_ms": 0, "do": "join", "host": ODD_NAME, "neighbors": ["w0", "w1"]},
-    ],
-}
 
 
 def start(folder, *arguments):

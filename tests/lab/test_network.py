@@ -15,10 +15,10 @@ from swarmfill.errors import ConfigError
 from swarmfill.lab import _forwarder
 from swarmfill.lab.network import NetworkError, Stats, open_network
 from swarmfill.lab.network.load import LoadMeter, Sample
-from swarmfill.lab.scenario import Host, Link, Scenario, dump
+from swarmfill.lab.scenario import dump
+from tests.lab.scenarios import PIPES, rig, scenario
 
 PROBE = [sys.executable, "-S", str(Path(__file__).with_name("network_probe.py"))]
-PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
 DRIVER = """
 import sys, time
 from swarmfill.lab import network, scenario
@@ -26,27 +26,6 @@ net = network.open_network(scenario.load(sys.argv[1]), sys.argv[2] or None)
 net.popen("h0", ["sh", "-c", "setsid env -i sleep 600 & echo $$ $!; wait"])
 time.sleep(600)
 """
-
-
-def scenario(hosts=3):
-    return Scenario(
-        state_bytes=4,
-        tensors=1,
-        update_bytes=4,
-        step_ms=1,
-        duration_ms=1,
-        hosts=tuple(Host(f"h{n}", "r", 10, member=True) for n in range(hosts)),
-        regions=(Link("r", "r", 1, 2),),
-    )
-
-
-def rig(shaping, hosts=3, congestion=None, tuned="stock"):
-    try:
-        return open_network(scenario(hosts), shaping, congestion, tuned)
-    except NetworkError as error:
-        if error.args[0].endswith(("not permitted.", "not supported.", "denied.", "no more.")):
-            pytest.skip(str(error))
-        raise
 
 
 @pytest.fixture(params=["packet", "relay"])

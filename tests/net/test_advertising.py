@@ -8,7 +8,7 @@ import pytest
 
 from swarmfill.net import address, advertising
 from swarmfill.net.authority import throwaway_run
-from tests.lab.test_network import PIPES, rig
+from tests.lab.scenarios import PIPES, rig
 
 IP = shutil.which("ip") or "/usr/sbin/ip"
 SECOND_NETWORK = """

@@ -6,7 +6,6 @@ import socket
 import time
 import types
 
-import msgspec
 import psutil
 import pytest
 import uvloop
@@ -14,21 +13,12 @@ import uvloop
 from swarmfill.errors import ConfigError, CredentialsError
 from swarmfill.net import link as linking
 from swarmfill.net import listener as listening
-from swarmfill.net.authority import throwaway_run
-from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, TurnedAway, connect
 from swarmfill.net.revocation import Revocation
 from swarmfill.transfer.background import Background
+from tests.net.keys import TEXT
+from tests.net.keys import keys as keys
 from tests.ports import free_port
-
-TEXT = msgspec.msgpack.Decoder(str)
-
-
-@pytest.fixture
-def keys(tmp_path):
-    folders = throwaway_run(tmp_path / "ours", ["a", "b"])
-    folders |= throwaway_run(tmp_path / "theirs", ["stranger"])
-    return {name: Credentials.load(folder) for name, folder in folders.items()}
 
 
 @contextlib.asynccontextmanager

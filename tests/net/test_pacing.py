@@ -8,7 +8,7 @@ import pytest
 from swarmfill.net import listener, tcp
 from swarmfill.net.link import Service, connect
 from swarmfill.net.pacing import Limit, Pacer
-from tests.net.test_link import TEXT, keys  # noqa: F401
+from tests.net.keys import TEXT, keys  # noqa: F401
 
 RTT_S, TICK_S = 0.08, 0.01
 

@@ -9,8 +9,6 @@ import pytest
 import safetensors.torch
 import torch
 import torch.distributed as dist
-import xxhash
-from torch.distributed.fsdp import fully_shard
 
 from swarmfill import NotReproducible, SwarmfillError, checkpoint, restore
 from swarmfill.outer.passes import Passes
@@ -27,51 +25,15 @@ from tests.outer.flipping import (
     assert_sound,
     received_bytes,
 )
+from tests.outer.workers import bystander, digest, entered, finish, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell, told
-from tests.torch.schemes.test_streaming import wait_for
+from tests.torch.schemes.streaming import wait_for
 
 SPREAD_OUT = {"inner_steps": 3 * PARTS, "parts": PARTS}
 """The model takes a few steps between two syncs."""
 rows = pytest.mark.parametrize("row", [WEIGHTS, MOMENTUM], ids=["weights", "momentum"])
 sizes = pytest.mark.parametrize("length", [LARGE, SMALL], ids=["large", "small"])
-
-
-def entered(config, length, size, **options):
-    model = Model(length)
-    if dist.get_world_size() > 1:
-        fully_shard(model, mesh=dist.init_device_mesh("cpu", (dist.get_world_size(),)))
-    trainer = Trainer(model, **options)
-    replica = trainer.replica
-    worker = replica.join(config) if config.neighbors else replica.found(config, size=size)
-    return trainer, trainer.watch(worker)
-
-
-def finish(trainer, worker):
-    """All stop at one step, once the victim has named it."""
-    trainer.until(worker, lambda _: told("end"))
-    trainer.run(worker, int(Path("end").read_text()) - worker.step)
-
-
-def name_the_end(worker):
-    if not dist.get_rank():
-        Path("draft").write_text(str(worker.step + 60))
-        Path("draft").rename("end")
-
-
-def digest(trainer):
-    if dist.get_rank():
-        return None
-    trainer.assert_untouched()
-    return trainer.synced.syncs, [xxhash.xxh3_64_digest(each) for each in trainer.synced.arrays]
-
-
-def bystander(config, length, size):
-    trainer, worker = entered(config, length, size)
-    with worker:
-        finish(trainer, worker)
-    assert not trainer.reloads
-    return digest(trainer)
 
 
 def victim(config, length, size, row, how="at its turn"):

@@ -9,12 +9,11 @@ import torch
 
 from swarmfill import NotReproducible, SwarmfillError, checkpoint
 from tests.outer.flipping import LARGE, PARTS, Model, Trainer
-from tests.outer.test_flips import finish, name_the_end
-from tests.outer.test_mending import keep_files_here
+from tests.outer.workers import finish, keep_files_here, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell
-from tests.torch.schemes.test_streaming import wait_for
-from tests.worker.test_rescue import rescue_files
+from tests.torch.schemes.streaming import wait_for
+from tests.worker.rescue_files import rescue_files
 
 
 def holding_a_step(config, flips):

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import signal
-import tempfile
 import threading
 from pathlib import Path
 
@@ -13,15 +12,11 @@ import torch.distributed as dist
 from swarmfill import ConfigError, JoinRefused, NotReproducible, SwarmfillError, checkpoint, restore
 from swarmfill.checkpoint import file_format as form
 from tests.outer.flipping import LARGE, MOMENTUM, PARTS, PATIENCE_S, WEIGHTS, Model, Trainer
-from tests.outer.test_flips import bystander, entered, finish, name_the_end
+from tests.outer.workers import bystander, entered, finish, keep_files_here, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell
-from tests.torch.schemes.test_streaming import wait_for
-from tests.worker.test_rescue import rescue_files
-
-
-def keep_files_here():
-    os.environ["TMPDIR"], tempfile.tempdir = str(Path.cwd()), None
+from tests.torch.schemes.streaming import wait_for
+from tests.worker.rescue_files import rescue_files
 
 
 def damaged(config, row, ahead):

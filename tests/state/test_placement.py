@@ -9,13 +9,8 @@ from swarmfill.errors import LayoutMismatch, ProtocolError
 from swarmfill.state import codec
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.state.tree import Tree
+from tests.state.loading import begun
 from tests.state.support import copy, root
-
-
-def begun(state, seeded=None):
-    tree = Tree(state, seeded)
-    tree.prepare()
-    return tree
 
 
 def start():

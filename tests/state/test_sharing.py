@@ -14,8 +14,8 @@ from swarmfill.state import codec, restoring
 from swarmfill.state.placement import Placement
 from swarmfill.state.tree import Tree
 from swarmfill.worker.saving.backup import Backup
+from tests.state.loading import begun
 from tests.state.support import copy, root
-from tests.state.test_placement import begun
 
 
 def restore(source, target, described=lambda description: description):

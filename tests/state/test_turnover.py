@@ -8,7 +8,7 @@ import pytest
 from swarmfill.state import collector, turnover
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch.target import StateTarget
-from tests.worker.test_rolling import Trainer, group  # noqa: F401
+from tests.worker.rolling import Trainer, group  # noqa: F401
 
 
 @pytest.fixture(autouse=True)
@@ -30,7 +30,7 @@ class Replacing(Trainer):
 
 
 def test_neither_a_member_nor_a_rolling_joiner_keeps_what_apply_has_replaced(group, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("tests.worker.test_rolling.Trainer", Replacing)
+    monkeypatch.setattr("tests.worker.rolling.Trainer", Replacing)
     group.start("a")
     joiner = Replacing(seed=9)
     group.assert_trains_alike(group.enter("x", joiner, on_progress=group.slowly), joiner)

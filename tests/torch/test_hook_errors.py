@@ -5,7 +5,7 @@ import torch
 
 import swarmfill
 from swarmfill.torch import Replica
-from tests.torch.state.test_restore import Box
+from tests.torch.state.components import Box
 from tests.torch.support import Net, loss_of, together
 
 

@@ -18,7 +18,7 @@ from swarmfill.torch.data import loader
 from swarmfill.worker import notice
 from swarmfill.worker.saving import saver
 from tests.torch.nodes import SCHEMES, Job, die, hear, tell
-from tests.worker.test_rescue import rescue_files
+from tests.worker.rescue_files import rescue_files
 
 
 def listen():

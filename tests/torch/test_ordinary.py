@@ -20,8 +20,8 @@ from swarmfill.group.events import Verdict
 from swarmfill.state import restoring
 from swarmfill.torch import DiLoCo, Quantized, Replica, optim
 from swarmfill.worker.checking.differences import Differences
-from tests.torch.schemes.test_inner import CallsBack, Job
-from tests.torch.state.test_restore import Box
+from tests.torch.schemes.jobs import CallsBack, Job
+from tests.torch.state.components import Box
 from tests.torch.support import Net, bits, loss_of, replicated, send, together, train, update_from
 
 

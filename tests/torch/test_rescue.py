@@ -9,7 +9,7 @@ import swarmfill
 from swarmfill.data import spans
 from swarmfill.data.spans import Span
 from tests.torch.nodes import KILLED, SCHEMES, Job, die, tell
-from tests.worker.test_rescue import rescue_files
+from tests.worker.rescue_files import rescue_files
 
 
 def last_worker(config, scheme, layout, folder):

@@ -4,7 +4,7 @@ import pytest
 import torch
 from torch import nn
 
-from tests.torch.schemes.test_inner import SCHEMES, every_scheme
+from tests.torch.schemes.jobs import SCHEMES, every_scheme
 from tests.torch.support import together
 
 

@@ -9,7 +9,7 @@ import torch
 
 from swarmfill import shortage
 from swarmfill.net.authority import throwaway_run
-from tests.worker.test_shortage import unprivileged
+from tests.worker.users import unprivileged
 
 PROGRAM = """
 import resource, sys

@@ -9,9 +9,9 @@ import pytest
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper
 from swarmfill.transfer.serve import ipc, shared
+from tests.transfer.modelled_donor import Donor, joiner
 from tests.transfer.rig import make_state
 from tests.transfer.streams import wait_until
-from tests.transfer.test_orders import Donor, joiner
 
 
 class Bench:

@@ -7,7 +7,7 @@ import pytest
 
 from swarmfill.bulk.flow import JUMP_RATE, Flow, Intake, Reading
 from tests.transfer.links import Donor, Run, lognormal
-from tests.transfer.test_planner import hosts
+from tests.transfer.planning import hosts
 
 SMALL_BYTES, FAR_BYTES = 30_000_000, 300_000_000
 

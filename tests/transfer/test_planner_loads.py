@@ -9,7 +9,7 @@ import pytest
 from swarmfill.transfer.division import shard_bytes
 from tests.transfer import links
 from tests.transfer.links import GBPS, TICK_S, Donor, Run
-from tests.transfer.test_planner import STATE_BYTES, draw, hosts
+from tests.transfer.planning import STATE_BYTES, draw, hosts
 
 LARGE_BYTES, POOL_BYTES = 3 << 30, 256 << 20
 

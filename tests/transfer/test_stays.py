@@ -26,18 +26,10 @@ from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.agenda import Agenda, Window
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, resident_bytes, same, stamp, training
+from tests.transfer.saving import SIZE, STATE, save
 from tests.transfer.streams import wait_until
 
-SIZE = 24_000_000
-STATE = stamp(make_state(5, SIZE))
 PARTS = {str(n): f"arrays.{n}" for n in range(len(STATE["arrays"]))}
-
-
-def save(rig, members, ours, **options):
-    with rig.puller(members[:1], salvage=True) as puller:
-        pulled = puller.pull(Tree(ours), **options)
-    assert same(ours, stamp(make_state(5, SIZE) | {"step": pulled.step}))
-    return pulled
 
 
 @pytest.mark.parametrize(("count", "waits"), [(1, True), (3, True), (7, False)])

@@ -4,14 +4,14 @@ import subprocess
 import sys
 from pathlib import Path
 
-from tests.worker.test_rolling import group  # noqa: F401
+from tests.worker.rolling import group  # noqa: F401
 
 PROGRAM = """
 import mmap, resource, sys, time
 import swarmfill
 from swarmfill.worker import effects
 from swarmfill import headroom
-from tests.worker.test_rolling import Trainer
+from tests.worker.rolling import Trainer
 
 swarmfill.shortage.PATIENCE_S = 1.0  # The limit is never lifted.
 keys, neighbor, spare_bytes = sys.argv[1:]

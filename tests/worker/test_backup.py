@@ -15,8 +15,8 @@ from swarmfill.state.tree import Tree
 from swarmfill.worker import effects
 from swarmfill.worker.saving import backup
 from swarmfill.worker.saving.backup import Backup
-from tests.checkpoint.test_checkpoint import contents, sample
-from tests.worker.test_rolling import Trainer, group  # noqa: F401
+from tests.checkpoint.donors import contents, sample
+from tests.worker.rolling import Trainer, group  # noqa: F401
 
 
 @pytest.fixture

@@ -13,7 +13,7 @@ from swarmfill.group.events import STRIPED_BYTES, Contribute
 from swarmfill.net.authority import throwaway_run
 from swarmfill.updates import gradients, quantized
 from swarmfill.updates.results import Means, Update
-from tests.group.test_exchange import encoded
+from tests.group.encoding import encoded
 
 WEIGHTS = {"a": 1.0, "b": 2.0, "c": 4.0}
 

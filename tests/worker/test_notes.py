@@ -7,7 +7,7 @@ import pytest
 
 import swarmfill
 from swarmfill.net.authority import throwaway_run
-from tests.worker.test_life import member, standing
+from tests.worker.world import member, standing
 
 
 def test_notes_and_departures_reach_every_apply(tmp_path):

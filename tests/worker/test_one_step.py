@@ -10,7 +10,7 @@ from swarmfill.errors import JoinRefused
 from swarmfill.state.tree import Tree
 from tests.transfer.rig import resident_bytes
 from tests.transfer.streams import wait_until
-from tests.worker.test_rolling import Trainer, group  # noqa: F401
+from tests.worker.rolling import Trainer, group  # noqa: F401
 
 BUDGET_BYTES = 9 << 20
 

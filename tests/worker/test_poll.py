@@ -7,7 +7,7 @@ import pytest
 
 import swarmfill
 from swarmfill.group import events
-from tests.worker.test_api import Trainer, commit_until_used, group  # noqa: F401
+from tests.worker.groups import Trainer, commit_until_used, group  # noqa: F401
 
 
 @pytest.fixture

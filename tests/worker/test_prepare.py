@@ -18,7 +18,7 @@ from swarmfill.transfer.fetch import dialer, peer
 from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.sidecar.relay import Relay
 from tests.ports import free_address
-from tests.worker.test_api import Trainer, group  # noqa: F401
+from tests.worker.groups import Trainer, group  # noqa: F401
 
 FORGETS_IT = """
 import os, sys, swarmfill

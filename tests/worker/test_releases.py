@@ -6,7 +6,7 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.transfer import wire
-from tests.ops.test_trust import run  # noqa: F401
+from tests.ops.runs import run  # noqa: F401
 from tests.ports import free_address
 
 pytestmark = pytest.mark.timeout(120)

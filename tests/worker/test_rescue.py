@@ -13,10 +13,7 @@ from swarmfill import Sampler, headroom
 from swarmfill.net.authority import throwaway_run
 from swarmfill.worker.saving import backup, rescue
 from tests.ports import free_address
-
-
-def rescue_files(folder):
-    return list(folder.glob(f"{rescue.FOLDER_PREFIX}*/{rescue.FILE_NAME}"))
+from tests.worker.rescue_files import rescue_files
 
 
 class Run:

@@ -16,7 +16,7 @@ from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
 from swarmfill.worker import notice
 from tests.transfer.proxy import Proxy
-from tests.worker.test_rolling import Trainer, group  # noqa: F401
+from tests.worker.rolling import Trainer, group  # noqa: F401
 
 
 @pytest.fixture

@@ -9,8 +9,8 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.worker.checking import hasher
-from tests.worker.test_audits import Run, run  # noqa: F401
-from tests.worker.test_rescue import rescue_files
+from tests.worker.flipping import Run, run  # noqa: F401
+from tests.worker.rescue_files import rescue_files
 
 pytestmark = pytest.mark.timeout(120)
 

@@ -23,6 +23,7 @@ from swarmfill.net import names
 from swarmfill.net.authority import throwaway_run
 from swarmfill.state import pages
 from swarmfill.transfer import Puller
+from tests.worker.users import unprivileged
 
 pytestmark = pytest.mark.timeout(180)
 
@@ -71,17 +72,6 @@ while True:
         said = print("trains", flush=True) or True
     time.sleep(0.02)
 """
-
-
-def unprivileged(number):
-    """Root is exempt from the limit on threads. This other user may still read any file."""
-    if os.geteuid():
-        return []
-    rights = "--inh-caps=+dac_override", "--ambient-caps=+dac_override"
-    words = ["setpriv", f"--reuid={54000 + number}", *rights]
-    if not shutil.which("setpriv") or subprocess.run([*words, "true"]).returncode:
-        pytest.skip("root cannot become another user here")
-    return words
 
 
 def next_line(process):

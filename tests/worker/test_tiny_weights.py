@@ -9,7 +9,7 @@ import swarmfill
 from swarmfill.group.events import STRIPED_BYTES
 from swarmfill.net.authority import throwaway_run
 from swarmfill.updates import quantized
-from tests.group.test_exchange import encoded
+from tests.group.encoding import encoded
 
 WEIGHTS = [1e-25, 1e-25, 1.0, 1e-30, 1e20, 1e-25]
 

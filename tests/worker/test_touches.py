@@ -8,8 +8,8 @@ import pytest
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.state.tree import Tree
-from tests.worker import test_rolling
-from tests.worker.test_rolling import Group, Trainer
+from tests.worker import rolling
+from tests.worker.rolling import Group, Trainer
 from tests.worker.trickle import one_bundle_at_a_time
 
 
@@ -40,7 +40,7 @@ class Touching(Group):
 
 @pytest.fixture
 def group(tmp_path, monkeypatch):
-    monkeypatch.setattr(test_rolling, "Trainer", Turns)
+    monkeypatch.setattr(rolling, "Trainer", Turns)
     one_bundle_at_a_time(monkeypatch)
     yield (group := Touching(tmp_path / "keys"))
     group.stop()

@@ -21,7 +21,7 @@ from swarmfill.transfer.fetch import join
 from swarmfill.worker.sidecar import launcher
 from tests.ports import free_port
 from tests.worker.firewall import Firewall
-from tests.worker.test_rolling import Trainer, group  # noqa: F401
+from tests.worker.rolling import Trainer, group  # noqa: F401
 
 
 @pytest.fixture

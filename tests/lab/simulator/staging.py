@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.world import World
@@ -116,3 +117,34 @@ def assert_needs_its_rule(story, owner, name, mutant):
         patch.setattr(owner, name, mutant, raising=not isinstance(mutant, property))
         with pytest.raises((Violation, AssertionError)):
             story()
+
+
+def slow_down(world, names, gbps):
+    for name in names:
+        sidecar = world.workers[name].sidecar
+        sidecar.host = replace(sidecar.host, gbps=gbps)
+
+
+def stable_standbys(world, names):
+    for name in names:
+        world.join(Host(name, stable=True), standby=True)
+    world.timeline.run(7)
+
+
+LAB = [Host("w0", nat="A", forwarded=True), Host("w1", nat="A"), Host("w2", nat="A")]
+
+
+def between_audits(hosts, **job):
+    world = group(hosts, hash_s=4.0, transfer_s=0.05, **job)
+    world.timeline.run(8)
+    run_briskly_until(world, lambda: not view(world).audited)
+    return world
+
+
+def keeps_its_first_state(world):
+    """Every live worker holds the founder's state with the updates applied."""
+    payloads = world.checker.runs[view(world).run].payloads
+    states = [world.job.first_state]
+    for step in sorted(payloads):
+        states.append(model.applied(world.job, states[-1], payloads[step]))
+    return all(each.state == states[each.step] for each in world.live())

@@ -5,8 +5,7 @@ from collections import Counter
 import pytest
 
 from swarmfill.group.messages import Aside, Envelope, Part
-from tests.lab.simulator.staging import group, next_step, take_steps, view, watch
-from tests.lab.simulator.test_last_step import slow_down
+from tests.lab.simulator.staging import group, next_step, slow_down, take_steps, view, watch
 
 
 def with_full_uplinks(regions):

@@ -6,7 +6,15 @@ import pytest
 
 from swarmfill.group.node.lifecycle import LEAVE_S
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, hosts, next_step, run_briskly_until, take_steps, view
+from tests.lab.simulator.staging import (
+    group,
+    hosts,
+    next_step,
+    run_briskly_until,
+    slow_down,
+    take_steps,
+    view,
+)
 
 
 def leave_after_a_step(world, names):
@@ -87,12 +95,6 @@ def test_a_leaver_that_was_once_evicted_stays_for_the_last_update_too():
     leave_after_a_step(world, ["w0"])
     world.timeline.run(LEAVE_S + 1)
     assert not world.workers["w0"].sidecar.lane.dead
-
-
-def slow_down(world, names, gbps):
-    for name in names:
-        sidecar = world.workers[name].sidecar
-        sidecar.host = replace(sidecar.host, gbps=gbps)
 
 
 @pytest.mark.parametrize("live_gbps", [None, 0.02, 0.003])

@@ -15,6 +15,7 @@ from swarmfill.lab.simulator.world import World
 from swarmfill.transfer.fetch.roster import Roster
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.worker.checking.credence import Credence
+from tests.lab.simulator.nats import labs, one_open, unheard_standby
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
     contributors,
@@ -28,18 +29,6 @@ from tests.lab.simulator.staging import (
     take_steps,
     view,
 )
-
-
-def labs(regions, rejects=False, **job):
-    """A capital letter is a host behind that region's NAT."""
-    placed = [
-        replace(each, region=each.region.lower(), nat=each.region * each.region.isupper())
-        for each in hosts(regions)
-    ]
-    placed = [replace(each, rejects=rejects, forwarded=each.name == "w0") for each in placed]
-    world = group(placed, **job)
-    world.timeline.run(8)
-    return world
 
 
 def assert_all_train(world):
@@ -313,14 +302,6 @@ def test_an_evicted_worker_is_called_again_after_its_firewall_has_refused():
     assert "h" in view(world).ranked
 
 
-def one_open(nats, open_count=1, **job):
-    hidden = [Host(f"h{n}", nat, nat=nat) for n, nat in enumerate(nats)]
-    world = group([*hosts("a" * open_count), *hidden], **job)
-    world.timeline.run(8)
-    assert len(view(world).hidden) == len(nats)
-    return world
-
-
 @pytest.mark.parametrize("job", [{}, {"striped": True}])
 @pytest.mark.parametrize(("nats", "open_count"), [("x", 1), ("xxx", 1), ("xyz", 1), ("xyz", 2)])
 def test_the_last_member_that_can_be_dialled_stays_while_its_trainer_is_busy(nats, open_count, job):
@@ -454,17 +435,6 @@ def test_the_first_joiner_from_another_hidden_lab_is_not_taken_for_a_slow_link(l
 
 def test_a_joiner_whose_dispute_never_reaches_the_proposer_is_refused():
     play(910013958)
-
-
-def unheard_standby(**host):
-    """It follows through the one forwarded port, which is not the proposer's."""
-    placed = [replace(each, nat="A", forwarded=each.name == "w1") for each in hosts("aaa")]
-    world = group(placed, hash_s=0.25)
-    world.timeline.run(8)
-    spare = world.join(Host("spare", "b", nat="B", **host), ("w1",), standby=True)
-    world.timeline.run(15)
-    assert view(world).proposer != "w1" and spare.life.pulls == 1
-    return world, spare
 
 
 def test_a_standby_whose_dispute_never_reaches_the_proposer_pulls_again():

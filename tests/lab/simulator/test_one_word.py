@@ -12,10 +12,13 @@ from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.world import World
 from tests.lab.simulator.staging import (
+    LAB,
+    between_audits,
     flip,
     group,
     hosts,
     joined,
+    keeps_its_first_state,
     listen,
     next_step,
     run_briskly_until,
@@ -23,15 +26,6 @@ from tests.lab.simulator.staging import (
     unsealed,
     view,
 )
-
-LAB = [Host("w0", nat="A", forwarded=True), Host("w1", nat="A"), Host("w2", nat="A")]
-
-
-def between_audits(hosts, **job):
-    world = group(hosts, hash_s=4.0, transfer_s=0.05, **job)
-    world.timeline.run(8)
-    run_briskly_until(world, lambda: not view(world).audited)
-    return world
 
 
 def outsider_copies_the_seniors_flip(place, standby, **job):
@@ -97,15 +91,6 @@ def test_a_copy_does_not_decide_a_recovery():
     ]
     with pytest.raises(recovery.SwarmfillError, match="--from"):
         recovery.choose(survivors)
-
-
-def keeps_its_first_state(world):
-    """Every live worker holds the founder's state with the updates applied."""
-    payloads = world.checker.runs[view(world).run].payloads
-    states = [world.job.first_state]
-    for step in sorted(payloads):
-        states.append(model.applied(world.job, states[-1], payloads[step]))
-    return all(each.state == states[each.step] for each in world.live())
 
 
 def juror_flips_after_giving_its_root(copies):

@@ -15,6 +15,7 @@ from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.setbacks import Setbacks
 from swarmfill.transfer.serve.orders import Orders
+from tests.lab.simulator.rolling import PARTS, get_in, rolling_group
 from tests.lab.simulator.staging import (
     gaps_s,
     group,
@@ -23,29 +24,6 @@ from tests.lab.simulator.staging import (
     tight_group,
     view,
 )
-
-PARTS = tuple(size << 14 for size in (14, 2, 8, 8, 4, 12, 8, 6, 10, 3))
-
-
-def rolling_group(regions="aab", part_bytes=PARTS, **job):
-    """Audits are rare in it, so none finds a wrong bit first."""
-    world = group(
-        regions,
-        part_bytes=part_bytes,
-        transfer_s=2.5,
-        hash_s=1.0,
-        usual_shards=2,
-        discovery=False,
-        **job,
-    )
-    take_steps(world, 3)
-    return world
-
-
-def get_in(world, joiner):
-    run_briskly_until(world, lambda: joiner.name in view(world).members)
-    assert not joiner.corrupt
-    world.settle()
 
 
 def steps_overtake_a_join(standby=False, **job):

@@ -1,9 +1,15 @@
 """Faults after which a run must stop. It says so, and `recover` brings it back."""
 
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, next_step, run_briskly_until, take_steps, view
-from tests.lab.simulator.test_last_step import slow_down
-from tests.lab.simulator.test_nat import one_open
+from tests.lab.simulator.nats import one_open
+from tests.lab.simulator.staging import (
+    group,
+    next_step,
+    run_briskly_until,
+    slow_down,
+    take_steps,
+    view,
+)
 
 
 def assert_stops_until_recovered(world, least_step):

@@ -10,13 +10,7 @@ from swarmfill.group import events
 from swarmfill.group.leader import voters
 from swarmfill.group.log.records import Member
 from swarmfill.lab.simulator.model import Host
-from tests.lab.simulator.staging import group, hosts, next_step, take_steps, view
-
-
-def stable_standbys(world, names):
-    for name in names:
-        world.join(Host(name, stable=True), standby=True)
-    world.timeline.run(7)
+from tests.lab.simulator.staging import group, hosts, next_step, stable_standbys, take_steps, view
 
 
 def goes_on(world):

@@ -18,22 +18,24 @@ from swarmfill.lab.simulator.violation import Violation
 from swarmfill.roots import Seals, rule
 from swarmfill.worker.checking.self_check import SelfCheck
 from swarmfill.worker.life import Life
+from tests.lab.simulator.nats import unheard_standby
 from tests.lab.simulator.staging import (
+    LAB,
     assert_needs_its_rule,
+    between_audits,
     contributors,
     flip,
     flip_in_apply,
     gaps_s,
     group,
     joined,
+    keeps_its_first_state,
     listen,
     next_step,
     run_briskly_until,
     take_steps,
     view,
 )
-from tests.lab.simulator.test_nat import unheard_standby
-from tests.lab.simulator.test_one_word import LAB, between_audits, keeps_its_first_state
 
 GUARDED = {"claim": "exact", "part_bytes": (1 << 17,) * 8, "hash_s": 4.0}
 JOBS = {"small": {}, "guarded": GUARDED}

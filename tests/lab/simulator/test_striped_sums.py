@@ -26,17 +26,10 @@ from tests.lab.simulator.staging import (
     view,
     watch,
 )
+from tests.lab.simulator.stripes import GAP_S, REGIONS, slow_down, striped
 
-GAP_S = 3.0
 COPIES = Offer | Decided
-REGIONS = "aaabbbc"
 EVERYBODY = {f"w{number}" for number in range(len(REGIONS))}
-
-
-def striped(update_bytes=100 << 20):
-    world = group(REGIONS, striped=True, update_bytes=update_bytes)
-    take_steps(world, 8)
-    return world
 
 
 def until_under_way(world, name):
@@ -45,12 +38,6 @@ def until_under_way(world, name):
     run_briskly_until(world, lambda: node.exchange is None)
     run_briskly_until(world, lambda: node.exchange is not None)
     return view(world).step + 1
-
-
-def slow_down(world, name, gbps):
-    world.fault(name, "has a slow link")
-    sidecar = world.workers[name].sidecar
-    world.network.hosts[name] = sidecar.host = dataclasses.replace(sidecar.host, gbps=gbps)
 
 
 def test_no_message_carries_values():

@@ -4,8 +4,7 @@ import pytest
 
 from swarmfill.lab.simulator.model import Host
 from swarmfill.worker.life import Life
-from tests.lab.simulator.staging import group, next_step, take_steps, view
-from tests.lab.simulator.test_seats import stable_standbys
+from tests.lab.simulator.staging import group, next_step, stable_standbys, take_steps, view
 
 
 @pytest.mark.parametrize("stable", [False, True])

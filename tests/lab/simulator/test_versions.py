@@ -13,6 +13,8 @@ from swarmfill.transfer.fetch.logged import LogCheck
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.vote import Vote
 from swarmfill.transfer.versions import Versions
+from tests.lab.simulator.nats import labs
+from tests.lab.simulator.rolling import PARTS, get_in, rolling_group
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
     group,
@@ -20,8 +22,6 @@ from tests.lab.simulator.staging import (
     run_briskly_until,
     take_steps,
 )
-from tests.lab.simulator.test_nat import labs
-from tests.lab.simulator.test_rolling_rules import PARTS, get_in, rolling_group
 
 
 def steps_overtake_a_join(claim="exact"):

@@ -4,10 +4,8 @@ import collections
 import contextlib
 import itertools
 import math
-import os
 import random
 import re
-import signal
 import time
 from pathlib import Path
 from types import SimpleNamespace
@@ -24,11 +22,11 @@ from swarmfill.torch import DiLoCo, Replica
 from swarmfill.torch.data import loader
 from swarmfill.torch.data.loader import Loader, Unreadable
 from swarmfill.torch.member import Worker
-from tests.data.test_sampler import update
+from tests.data.updates import update
+from tests.torch.data.samples import LENGTH, Samples
 from tests.torch.support import together
 
 pytestmark = pytest.mark.usefixtures("unhurried")
-LENGTH = 61
 schemes = pytest.mark.parametrize("inner_steps", [None, 3], ids=["replica", "diloco"])
 
 
@@ -59,21 +57,6 @@ def run(configs, members, dataset, factor=lambda batch: 1):
     assert set(counts.values()) == {1} and counts.keys() == set(range(LENGTH)) - set(missed)
     assert {each[1].sampler.skipped for each in members} == {len(missed)}
     return missed
-
-
-class Samples:
-    def __init__(self, bad=(), fatal=()):
-        self.bad, self.fatal, self.epoch = bad, fatal, None
-
-    def __len__(self):
-        return LENGTH
-
-    def __getitem__(self, index):
-        if index in self.fatal:
-            os.kill(os.getpid(), signal.SIGKILL)
-        if index in self.bad:
-            raise OSError(f"sample {index} cannot be decoded")
-        return index
 
 
 @schemes

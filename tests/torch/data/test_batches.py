@@ -14,8 +14,8 @@ import swarmfill
 from swarmfill import ConfigError, LayoutMismatch, Sampler
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.data.loader import Loader
-from tests.data.test_sampler import update
-from tests.torch.schemes.test_streaming import PATIENCE_S, wait_for
+from tests.data.updates import update
+from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import send, together
 
 LENGTH = 203

@@ -24,7 +24,24 @@ from swarmfill.net import revocation
 from swarmfill.net.authority import Authority
 from swarmfill.torch.integrations import folders, in_place, passing, stages
 from tests.torch import job
-from tests.torch.integrations.test_integrations import (
+from tests.torch.integrations.programs import (
+    Averaged,
+    Judged,
+    Loop,
+    Steps,
+    callbacks,
+    clips_by_value,
+    fill,
+    fit,
+    gated,
+    lightning_trainer,
+    numbering,
+    saves,
+    saving_with,
+    write_beside,
+)
+from tests.torch.integrations.programs import group as group
+from tests.torch.integrations.tools import (
     DATA,
     Accelerator,
     Group,
@@ -37,7 +54,6 @@ from tests.torch.integrations.test_integrations import (
     assert_near,
     assert_same,
     fitted,
-    lightning,
     loader_of,
     trainer_of,
     transformers,
@@ -45,16 +61,7 @@ from tests.torch.integrations.test_integrations import (
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 
-callbacks = lightning.pytorch.callbacks
 RELEASED = Path(__file__).parents[2] / "stored/torch/028297a"
-
-
-@pytest.fixture
-def group(alone):  # noqa: F811
-    made = []
-    yield lambda **options: made.append(alone(**options)) or made[-1]
-    for each in made:
-        each.close()
 
 
 class Unreadable(list):
@@ -197,13 +204,6 @@ def test_the_folder_around_a_save_ends_as_it_would_alone(group, monkeypatch, see
     assert content(ours) == content(plain)
 
 
-def write_beside(folder, step):
-    (home := Path(folder).parent / "heads").mkdir(exist_ok=True)
-    (home / str(step)).touch()
-    with (home.parent / "log").open("a") as file:
-        file.write(str(step))
-
-
 def test_what_a_subclass_writes_beside_its_checkpoint_is_kept(group):
     class WithHead(Trainer):
         def _save(self, output_dir, state_dict=None):
@@ -231,25 +231,6 @@ def test_what_a_hook_writes_beside_a_checkpoint_is_kept(group, name):
     loop.run(turn)
     assert sorted(os.listdir("checkpoints/heads")) == [*"123"]
     assert Path("checkpoints/log").read_text() == "123"
-
-
-def saving_with(own, hook, name="step{}"):
-    def turn(loop, batch):
-        loop.usual(batch)
-        if own.step <= 3:
-            loop.accelerator.save_state(name and f"checkpoints/{name.format(own.step)}")
-
-    loop = Loop(own)
-    loop.accelerator.project_configuration.set_directories(".")
-    loop.accelerator.project_configuration.automatic_checkpoint_naming = not name
-    loop.accelerator.register_save_state_pre_hook(lambda _, __, folder: hook(Path(folder)))
-    loop.run(turn)
-
-
-def fill(folder, count):
-    Path(folder).mkdir(parents=True, exist_ok=True)
-    for at in range(count):
-        Path(folder, str(at)).touch()
 
 
 @pytest.mark.parametrize("name", ["step{}", "last", None])
@@ -686,7 +667,7 @@ def test_a_sampler_that_only_passes_its_shuffle_on_trains(group):
 
 def test_a_loaders_own_iter_is_left_out_as_accelerate_leaves_it_out(group, monkeypatch):
     doubling = functools.partial(subclassed, lambda batches: (2 * each for each in batches))
-    monkeypatch.setitem(globals(), "loader_of", doubling)
+    monkeypatch.setattr("tests.torch.integrations.programs.loader_of", doubling)
     assert_near(Loop(group()).run(), Loop(None).run())
 
 
@@ -699,19 +680,6 @@ def test_a_tools_checkpoint_carries_the_revocations(group, configs, tmp_path, mo
     listed.unlink()
     trainer_of(group(), max_steps=2).train("out/checkpoint-1")
     assert revocation.read(listed) == [entry]
-
-
-class Steps:
-    count = 0
-
-    def state_dict(self):
-        return {"count": self.count}
-
-    def load_state_dict(self, state):
-        self.count = state["count"]
-
-    def step(self, _):
-        self.count += 1
 
 
 @pytest.mark.parametrize("tool", job.TOOLS)
@@ -755,43 +723,6 @@ def test_a_tool_that_lacks_an_overridden_name_is_refused(monkeypatch):
 # Accelerate.
 
 
-class Loop:
-    """Two models, each with an optimizer. `turn` is the body of the loop."""
-
-    def __init__(self, group, data=None, loading=(), **options):
-        make = functools.partial(Accelerator, group=group) if group else accelerate.Accelerator
-        self.group, self.accelerator = group, make(cpu=True, **options)
-        accelerate.utils.set_seed(0)
-        self.models = torch.nn.ModuleList(torch.nn.Linear(2, 2) for _ in range(2))
-        optimizers = [torch.optim.SGD(each.parameters(), 0.1, 0.5) for each in self.models]
-        scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizers[0], 0.9)
-        loader = loader_of(data or list(torch.randn(13, 2)), **dict(loading))
-        *_, self.first, self.second, self.loader, self.scheduler = self.accelerator.prepare(
-            *self.models, *optimizers, loader, scheduler
-        )
-
-    def backward(self, batch):
-        self.accelerator.backward(self.models[1](self.models[0](batch)).square().mean())
-
-    def step(self):
-        for each in (self.first, self.second, self.scheduler):
-            each.step()
-        for each in (self.first, self.second):
-            each.zero_grad()
-
-    def usual(self, batch):
-        self.backward(batch)
-        self.step()
-
-    def run(self, turn=usual, epochs=2):
-        for _ in self.accelerator.epochs(epochs) if self.group else range(epochs):
-            for index, batch in enumerate(self.loader):
-                self.index = index
-                if turn(self, batch) == "break":
-                    break
-        return self.models
-
-
 def zeroes_between_two_passes(loop, batch):
     loop.backward(batch)
     loop.second.zero_grad()
@@ -803,12 +734,6 @@ def skips_batches(loop, batch):
         loop.scheduler.step()
     else:
         loop.usual(batch)
-
-
-def clips_by_value(loop, batch):
-    loop.backward(batch)
-    loop.accelerator.clip_grad_value_(loop.models.parameters(), 0.01)
-    loop.step()
 
 
 def drops_a_spike(loop, batch):
@@ -1250,16 +1175,6 @@ def test_the_loop_sees_the_step_that_it_led_before_it_sits_one_out(group):
     assert seen[:2] == [(1, True), (2, True)]
 
 
-def saves(loop, batch):
-    loop.usual(batch)
-    loop.accelerator.save_state()
-
-
-def numbering(limit):
-    project = accelerate.utils.ProjectConfiguration
-    return {"project_config": project("out", automatic_checkpoint_naming=True, total_limit=limit)}
-
-
 @pytest.mark.parametrize(("limit", "kept"), [(None, range(14)), (2, (12, 13))])
 def test_checkpoints_numbers_go_on_under_another_writer(group, limit, kept):
     Loop(group(), **numbering(limit)).run(saves, epochs=1)
@@ -1283,42 +1198,6 @@ def test_skip_first_batches_goes_on_with_the_samples_that_are_left(group):
 
 
 # Lightning.
-
-
-class Judged(Module):
-    def validation_step(self, batch):
-        super().validation_step(batch)
-        self.log("loss", loss := self.model(**batch).loss)
-        self.seen.append(round(loss.item(), 2))
-
-    def on_train_epoch_start(self):
-        self.seen.append(len(self.trainer.train_dataloader.dataset))
-
-
-def lightning_trainer(group, **options):
-    usual = {"max_epochs": 3, "accumulate_grad_batches": 2, "enable_checkpointing": False}
-    quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
-    strategy = Strategy(group) if group else "auto"
-    return lightning.Trainer(accelerator="cpu", strategy=strategy, **quiet | usual | options)
-
-
-def fit(group, module=Judged, loader=None, resume=None, callback=None, **options):
-    trainer = lightning_trainer(group, callbacks=callback and callback(), **options)
-    trainer.fit(module := module(), loader or loader_of(), loader_of(DATA[:2]), ckpt_path=resume)
-    return module
-
-
-def gated(kind, hook, first):
-    def late(self, trainer, *rest):
-        if trainer.current_epoch >= first:
-            getattr(kind, hook)(self, trainer, *rest)
-
-    return type("Late", (kind,), {hook: late})
-
-
-class Averaged(callbacks.WeightAveraging):
-    def should_update(self, step_idx=None, epoch_idx=None):
-        return epoch_idx is not None
 
 
 @pytest.mark.parametrize(

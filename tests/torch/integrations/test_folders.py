@@ -14,14 +14,15 @@ import torch
 
 from swarmfill import ConfigError
 from swarmfill.torch.integrations import spares
-from tests.torch.integrations.test_alone import (
+from tests.torch.integrations.kills import Killed, dead_writer_of, kill
+from tests.torch.integrations.programs import (
     Loop,
     group,  # noqa: F401
     numbering,
     saves,
+    with_weights_by_hooks,
 )
-from tests.torch.integrations.test_in_place import with_weights_by_hooks
-from tests.torch.integrations.test_integrations import (
+from tests.torch.integrations.tools import (
     Trainer,
     alone,  # noqa: F401
     assert_near,
@@ -29,7 +30,6 @@ from tests.torch.integrations.test_integrations import (
     trainer_of,
     transformers,
 )
-from tests.torch.integrations.test_writers import Killed, dead_writer_of, kill
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

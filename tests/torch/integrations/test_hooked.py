@@ -10,8 +10,9 @@ import torch
 from swarmfill.state import codec
 from swarmfill.torch.integrations.hooked import Hooked, Kept, choose
 from swarmfill.torch.integrations.missed import Missed, Telling
-from tests.torch.integrations.test_alone import Loop, Steps, fit
-from tests.torch.integrations.test_integrations import (
+from tests.torch.integrations.pairs import hear, hooks, tell, together  # noqa: F401
+from tests.torch.integrations.programs import Loop, Steps, fit
+from tests.torch.integrations.tools import (
     DATA,
     alone,  # noqa: F401
     lightning,
@@ -19,7 +20,6 @@ from tests.torch.integrations.test_integrations import (
     trainer_of,
     transformers,
 )
-from tests.torch.integrations.test_together import hear, hooks, tell, together  # noqa: F401
 
 pytestmark = pytest.mark.filterwarnings("ignore")
 

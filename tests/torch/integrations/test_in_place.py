@@ -12,16 +12,17 @@ import torch
 
 from swarmfill import ConfigError
 from swarmfill.torch.integrations import folders, in_place, spares
-from tests.torch.integrations.test_alone import (
+from tests.torch.integrations.programs import (
     Loop,
     fill,
     group,  # noqa: F401
     numbering,
     saves,
     saving_with,
+    with_weights_by_hooks,
     write_beside,
 )
-from tests.torch.integrations.test_integrations import (
+from tests.torch.integrations.tools import (
     Trainer,
     alone,  # noqa: F401
     assert_same,
@@ -169,20 +170,6 @@ def test_a_checkpoint_that_a_subclass_numbers_anew_is_rotated_like_any(make):
     trainer.train()
     kept = {each.parent.name for each in Path("out").glob("*/model.safetensors")}
     assert kept == {"checkpoint-002", "checkpoint-003"}
-
-
-def with_weights_by_hooks(loop, then=lambda: None):
-    def save(models, weights, folder):
-        torch.save([weights.pop(0) for _ in models], Path(folder, "own.pt"))
-        then()
-
-    def load(models, folder):
-        for state in torch.load(Path(folder, "own.pt")):
-            models.pop(0).load_state_dict(state)
-
-    loop.accelerator.register_save_state_pre_hook(save)
-    loop.accelerator.register_load_state_pre_hook(load)
-    return loop
 
 
 @pytest.mark.parametrize("name", ["latest", None], ids=["one name", "automatic"])

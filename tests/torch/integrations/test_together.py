@@ -3,7 +3,6 @@
 import copy
 import functools
 import json
-import multiprocessing
 import os
 import random
 import re
@@ -18,7 +17,9 @@ import torch
 from swarmfill import ConfigError
 from swarmfill.torch.state.sentinel import Sentinel
 from swarmfill.updates.results import Update
-from tests.torch.integrations.test_alone import (
+from tests.torch.integrations.pairs import hear, hooks, tell
+from tests.torch.integrations.pairs import together as together
+from tests.torch.integrations.programs import (
     Averaged,
     Judged,
     Loop,
@@ -27,9 +28,8 @@ from tests.torch.integrations.test_alone import (
     gated,
     numbering,
 )
-from tests.torch.integrations.test_integrations import (
+from tests.torch.integrations.tools import (
     DATA,
-    Group,
     Trainer,
     alone,  # noqa: F401
     assert_same,
@@ -41,56 +41,6 @@ from tests.torch.integrations.test_integrations import (
 )
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-PATIENCE_S = 120
-
-
-def tell(event):
-    Path(f"{event}.event").touch()
-
-
-def hear(event):
-    give_up_at = time.monotonic() + PATIENCE_S
-    while not Path(f"{event}.event").exists():
-        assert time.monotonic() < give_up_at, event
-        time.sleep(0.01)
-
-
-def hooks(**methods):
-    """A `Trainer`'s callback, whose methods take the step and the control."""
-
-    def hook(method):
-        return lambda _, args, state, control, **__: (method(state.global_step, control), None)[1]
-
-    named = {name: hook(method) for name, method in methods.items()}
-    return type("Hooks", (transformers.TrainerCallback,), named)()
-
-
-@pytest.fixture
-def together(configs, tmp_path, monkeypatch):
-    """Gives what `work(make_group, index)` returns on each worker, or None if that was killed."""
-    monkeypatch.chdir(tmp_path)
-    processes = []
-
-    def body(work, index, size):
-        result = work(lambda: Group(size, found=not index, config=configs[index]), index)
-        torch.save(result, f"{index}.pt")
-        tell(f"{index} done")
-
-    def run(work, size=2):
-        fork = multiprocessing.get_context("fork")
-        processes.extend(fork.Process(target=body, args=(work, at, size)) for at in range(2))
-        for each in processes:
-            each.start()
-        for each in processes:
-            each.join(PATIENCE_S)
-            assert each.exitcode in (0, -signal.SIGKILL)
-        return [None if p.exitcode else torch.load(f"{at}.pt") for at, p in enumerate(processes)]
-
-    yield run
-    for each in processes:
-        each.kill()
-        each.join()
 
 
 def test_one_worker_writes_a_checkpoint_that_is_asked_for_after_an_evaluation(together):

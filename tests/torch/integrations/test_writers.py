@@ -15,8 +15,9 @@ import pytest
 from swarmfill import ConfigError
 from swarmfill.checkpoint.writers import beating
 from swarmfill.torch.integrations import folders, in_place, rotation, spares
-from tests.torch.integrations.test_alone import group  # noqa: F401
-from tests.torch.integrations.test_integrations import (
+from tests.torch.integrations.kills import Killed, dead_writer_of, kill
+from tests.torch.integrations.programs import group  # noqa: F401
+from tests.torch.integrations.tools import (
     Trainer,
     alone,  # noqa: F401
     trainer_of,
@@ -24,14 +25,6 @@ from tests.torch.integrations.test_integrations import (
 )
 
 pytestmark = pytest.mark.filterwarnings("ignore")
-
-
-class Killed(BaseException):
-    pass
-
-
-def kill():
-    raise Killed
 
 
 @pytest.fixture
@@ -65,12 +58,6 @@ def save(target, step, writer, *acts, run=1):
 
 def read(target):
     return [(spares.require_whole(target) / name).read_text() for name in "xy"]
-
-
-def dead_writer_of(target):
-    """Leaves the mark of a former run's writer, which was killed before its first write."""
-    (own := spares.path_for(target, target.parent, f"{spares.WRITER}1-a")).mkdir(parents=True)
-    (own / spares.MARK).touch()
 
 
 def hidden_beside(target):

@@ -13,7 +13,7 @@ import swarmfill
 from swarmfill.torch import DiLoCo, optim
 from swarmfill.torch.schemes.diloco.roll_call import Timetable
 from swarmfill.torch.schemes.local import delegate
-from tests.torch.schemes.test_streaming import PATIENCE_S, wait_for
+from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import replicated, together
 
 pytestmark = pytest.mark.usefixtures("unhurried")

@@ -9,19 +9,11 @@ import torch
 from torch import nn
 
 import swarmfill
-from swarmfill.torch import DiLoCo, StreamingDiLoCo
+from swarmfill.torch import StreamingDiLoCo
 from tests.torch import nodes
-from tests.torch.schemes.test_inner import SCHEMES
-from tests.torch.schemes.test_streaming_lockstep import keep_in_lockstep
+from tests.torch.schemes.dilocos import MAKERS, each_scheme
+from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.support import replicated, together
-
-OPTIONS = {"inner_steps": 4, "outer_momentum": 0, "precision": torch.float32, "overlap": 0}
-MAKERS = {
-    "diloco": lambda *built, **more: DiLoCo(*built, **SCHEMES["diloco"][1], **more),
-    "1 part": lambda *built, **more: StreamingDiLoCo(*built, parts=1, **OPTIONS, **more),
-    "4 parts": lambda *built, **more: StreamingDiLoCo(*built, parts=4, **OPTIONS, **more),
-}
-each_scheme = pytest.mark.parametrize("scheme", MAKERS)
 
 
 def sgd(rate):

@@ -1,7 +1,6 @@
 """Streaming DiLoCo on real groups, with a thread for each trainer."""
 
 import asyncio
-import copy
 import dataclasses
 import itertools
 import math
@@ -31,96 +30,16 @@ from swarmfill.torch.schemes.streaming import scheme as diloco
 from swarmfill.torch.schemes.streaming import syncer
 from swarmfill.torch.schemes.streaming.pace import Pace
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
-from tests.torch.support import Net, bits, loss_of, replicated, sum_of_rows, together
-
-PATIENCE_S = 120
-
-
-class Trainer:
-    def __init__(self, model=None, **options):
-        self.model = model or Net(0)
-        self.optimizer = torch.optim.AdamW(self.model.parameters(), lr=0.01)
-        self.scheduler = torch.optim.lr_scheduler.LambdaLR(self.optimizer, lambda n: 0.999**n)
-        # Over rounds this short a momentum of 0.9 makes the loss swing, and timing picks where
-        # in a swing a run ends. With this one it falls steadily, whenever the syncs come.
-        options = {"inner_steps": 6, "outer_momentum": 0.5, **options}
-        self.replica = StreamingDiLoCo(self.model, self.optimizer, self.scheduler, **options)
-
-    def step(self, worker, factor=1.0):
-        loss = loss_of(self.model, worker.step, worker.rank) * factor
-        loss.backward()
-        return worker.commit(loss)
-
-    def run(self, worker, total):
-        commits = []
-        while worker.step < total:
-            commits.append(self.step(worker))
-        return commits
-
-    def until(self, worker, done):
-        deadline = time.monotonic() + PATIENCE_S
-        while not done(commit := self.step(worker)):
-            assert time.monotonic() < deadline
-        return commit
-
-    def synced_loss(self):
-        model = copy.deepcopy(self.model)
-        model.load_state_dict(self.replica.synced(), strict=False)
-        return loss_of(model, 0, 0).item()
-
-
-class Run:
-    """Trainers that go on in the background until the block ends, and then stop at one step."""
-
-    def __init__(self):
-        self._pool, self._futures, self._workers = ThreadPoolExecutor(3), [], []
-        self.total, self._joining = math.inf, False
-
-    def join(self, trainer, config):
-        """The others rest between steps meanwhile. They share its interpreter, and at full speed
-        they would leave its replay too little of that to gain on them."""
-        self._joining = True
-        try:
-            return trainer.replica.join(config)
-        finally:
-            self._joining = False
-
-    def start(self, trainer, worker):
-        def loop():
-            with worker:
-                while worker.step < self.total:
-                    began = time.monotonic()
-                    trainer.step(worker)
-                    if self._joining:
-                        time.sleep(min(3 * (time.monotonic() - began), 0.05))
-
-        self._workers.append(worker)
-        self._futures.append(self._pool.submit(loop))
-        return worker
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, kind, *_):
-        self.total = 0 if kind else max(worker.step for worker in self._workers) + 60
-        for future in self._futures:
-            future.result()
-
-
-def wait_for(condition):
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
-
-
-def assert_equal_states(*trainers):
-    first, *others = (replicated(trainer.replica.state) for trainer in trainers)
-    assert all(other == first for other in others)
-
-
-def counts(name):
-    return lambda commit: name in commit.contributors
+from tests.torch.schemes.streaming import (
+    PATIENCE_S,
+    Rotary,
+    Run,
+    Trainer,
+    assert_equal_states,
+    counts,
+    wait_for,
+)
+from tests.torch.support import Net, bits, loss_of, sum_of_rows, together
 
 
 @pytest.mark.parametrize(("width", "parts"), [(4, 6), (2, 2), (4, 1)])
@@ -216,15 +135,6 @@ def test_a_trainer_that_mostly_waits_for_syncs_is_told_the_remedy(configs, monke
     with trainer.replica.found(configs[0]) as worker:
         trainer.run(worker, 12)
     assert "raise inner_steps" in caplog.text
-
-
-class Rotary(Net):
-    def __init__(self, seed):
-        super().__init__(seed, width=64)
-        self.register_buffer("inv_freq", 100 ** -torch.linspace(0, 1, 11), persistent=False)
-
-    def forward(self, tokens):
-        return super().forward(tokens) * self.inv_freq
 
 
 @pytest.mark.parametrize("shards", [8, None], ids=["whole", "in parts"])

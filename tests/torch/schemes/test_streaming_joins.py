@@ -12,7 +12,7 @@ from swarmfill import checkpoint
 from swarmfill.roots import Seals
 from swarmfill.transfer.store import HostStore
 from swarmfill.worker.saving import backup
-from tests.torch.schemes.test_streaming import Run, Trainer, assert_equal_states, counts
+from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts
 
 PARTS = 6
 

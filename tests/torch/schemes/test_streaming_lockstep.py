@@ -6,32 +6,12 @@ import pytest
 import torch
 
 from swarmfill.torch.schemes.local.live import Live
-from swarmfill.torch.schemes.streaming import syncer
-from swarmfill.torch.schemes.streaming.pace import Pace
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
-from tests.torch.schemes.test_streaming import PATIENCE_S, Trainer, assert_equal_states
+from tests.torch.schemes.lockstep import keep_in_lockstep
+from tests.torch.schemes.streaming import Trainer, assert_equal_states
 from tests.torch.support import Net, bits, loss_of, sum_of_rows, together
 
 STEPS, INNER_STEPS, MOMENTUM = 90, 6, 0.9
-
-
-class Patient(Pace):
-    may_overrun = False
-
-    def send_at(self, now, steps_left, prepared):
-        return now + PATIENCE_S
-
-    def syncs_ahead(self, now, steps_left):
-        return 0
-
-
-def keep_in_lockstep(monkeypatch, overlap):
-    """Every trainer is waited for, and every sync comes as late as the overlap allows."""
-    steps_left = syncer.Syncer._steps_left
-    monkeypatch.setattr(syncer, "Pace", Patient)
-    monkeypatch.setattr(
-        syncer.Syncer, "_steps_left", lambda self: steps_left(self) + overlap * (not self._leaving)
-    )
 
 
 def by_the_rule(width, parts, overlap):

@@ -18,8 +18,8 @@ from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.schemes.local import checksum
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.synced import Synced
-from tests.torch.data.test_bad_data import LENGTH, Samples
-from tests.torch.schemes.test_streaming import PATIENCE_S, wait_for
+from tests.torch.data.samples import LENGTH, Samples
+from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import replicated, together
 
 

@@ -12,8 +12,8 @@ from torch.distributed.fsdp import fully_shard
 import swarmfill
 from swarmfill.torch import StreamingDiLoCo
 from swarmfill.torch.export import export
-from tests.torch.schemes.test_rates import MAKERS, each_scheme
-from tests.torch.schemes.test_streaming_lockstep import keep_in_lockstep
+from tests.torch.schemes.dilocos import MAKERS, each_scheme
+from tests.torch.schemes.lockstep import keep_in_lockstep
 from tests.torch.support import bits, together
 
 

@@ -13,7 +13,7 @@ from swarmfill.errors import ConfigError, LayoutMismatch, UnsupportedValue
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
 from swarmfill.torch.schemes.local import likeness
 from swarmfill.torch.schemes.local.optimizer import InnerOptimizer
-from tests.torch.schemes.test_inner import (
+from tests.torch.schemes.jobs import (
     Anchored,
     Averaging,
     CallsBack,

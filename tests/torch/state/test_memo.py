@@ -6,7 +6,7 @@ from torch import nn
 
 from swarmfill.errors import UnsupportedValue
 from swarmfill.torch import TorchState
-from tests.torch.state.test_state import Box
+from tests.torch.state.boxes import Box
 
 
 def set_data(change):

@@ -18,7 +18,7 @@ from swarmfill.torch import DiLoCo, Quantized, Replica, optim
 from swarmfill.torch.state import separable
 from tests.torch import optimizers
 from tests.torch.optimizers import SEPARABLE
-from tests.torch.state.test_state import Box
+from tests.torch.state.boxes import Box
 from tests.torch.support import Net, adamw, bits, loss_of, replicated, send, update_from
 
 

@@ -14,7 +14,8 @@ import swarmfill
 from swarmfill.errors import LayoutMismatch, NotReproducible
 from swarmfill.torch import Replica, TorchState, optim
 from swarmfill.torch.device import devices
-from tests.torch.state.test_state import Box, refused
+from tests.torch.state.boxes import Box, refused
+from tests.torch.state.models import Rotated
 from tests.torch.support import Net, adamw, bits, replicated, send, train
 
 
@@ -80,23 +81,6 @@ def test_a_load_gives_the_groups_strides_alignment_and_overlaps(device, holder, 
         send(source, target)
     assert ours() == theirs()
     assert replicated(target) == replicated(source)
-
-
-class Rotated(torch.optim.Optimizer):
-    """Keeps a column-major basis, as SOAP does, and sums it in the order of its memory."""
-
-    def __init__(self, params):
-        super().__init__(params, {"lr": 0.01})
-
-    @torch.no_grad()
-    def step(self):
-        for param in self.param_groups[0]["params"]:
-            if param.grad is not None and param.ndim == 2:
-                state, grad = self.state[param], param.grad
-                square = grad @ grad.T + torch.eye(len(grad), device=grad.device)
-                (basis,) = state.get("bases", [square])
-                param.sub_(basis.sum(0)[:, None] * (basis.T @ grad).tanh(), alpha=0.01)
-                state["bases"] = [torch.linalg.qr(square @ basis).Q]
 
 
 def test_a_joiner_stays_bit_equal_under_an_optimizer_with_a_column_major_basis():

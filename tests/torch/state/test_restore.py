@@ -1,7 +1,6 @@
 """A restore takes the checkpoint's state, and the program's settings where it has changed them."""
 
 import copy
-import dataclasses
 
 import pytest
 import safetensors.torch
@@ -18,6 +17,7 @@ from swarmfill.torch.state.restoring import values_of
 from tests.torch import programs
 from tests.torch.programs import SAMPLES, Rotary, by_hand, rounds, sampled, scheduled
 from tests.torch.runs import DATA, Run, plain, with_scheduler
+from tests.torch.state.components import Box
 from tests.torch.support import bits, replicated, send
 
 STORED = ["sampled-2", *(f"{n}-{v}" for n in ("scheduled", "by_hand", "rounds") for v in (1, 2))]
@@ -277,17 +277,6 @@ def test_a_scaler_keeps_its_scale_under_a_new_interval():
     capture = source.capture()
     target.restore(restoring.Saved(capture.describe(), capture.buffers(), 1))
     assert (new.get_scale(), new.get_growth_interval()) == (8, 7)
-
-
-@dataclasses.dataclass
-class Box:
-    decay: float = 0.5
-
-    def state_dict(self):
-        return dataclasses.asdict(self)
-
-    def load_state_dict(self, state):
-        vars(self).update(state)
 
 
 def test_an_extra_objects_values_are_state_and_one_that_was_built_otherwise_is_named(caplog):

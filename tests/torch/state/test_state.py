@@ -17,31 +17,14 @@ from swarmfill.errors import ConfigError, LayoutMismatch, ProtocolError, Unsuppo
 from swarmfill.state.layout import Description
 from swarmfill.state.tree import Tree
 from swarmfill.torch import Replica, TorchState
+from tests.torch.state.boxes import Box, refused
 from tests.torch.support import Net, adamw, bits, loss_of, optimizer_bits, replicated, send, train
-
-
-class Box:
-    def __init__(self, **content):
-        self.content = content
-
-    def state_dict(self):
-        return dict(self.content)
-
-    def load_state_dict(self, content):
-        self.content = content
 
 
 def trained(make=adamw, steps=3):
     donor = make(0)
     train([donor], range(steps))
     return donor
-
-
-def refused(error, match, donor, joiner):
-    before = replicated(joiner)
-    with pytest.raises(error, match=match):
-        joiner.load(donor.capture().describe())
-    assert replicated(joiner) == before
 
 
 def test_an_empty_optimizer_is_allocated_from_the_manifest_and_never_stepped():

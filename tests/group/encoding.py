@@ -1,0 +1,15 @@
+"""Gradients in the wire formats of the reductions."""
+
+import numpy as np
+
+
+def encoded(values, width):
+    """As docs/api.md describes it."""
+    top, blocks = (1 << width) - 1, values.reshape(-1, 64)
+    halves = ((np.abs(blocks).max(1) * np.float32(2 / top)).view(np.uint32) + 0x8000) >> 16
+    scales = (halves << 16).view(np.float32)[:, None]
+    with np.errstate(invalid="ignore"):
+        codes = np.nan_to_num(blocks / scales + (top + 1) / 2).clip(0, top).astype(np.uint8)
+    lanes = codes.reshape(len(blocks), 8 // width, -1)
+    packed = sum(lanes[:, lane] << lane * width for lane in range(8 // width))
+    return np.hstack([halves.astype("<u2")[:, None].view(np.uint8), packed]).tobytes()

@@ -1,0 +1,24 @@
+"""Makes a streaming group's result independent of its timing."""
+
+from swarmfill.torch.schemes.streaming import syncer
+from swarmfill.torch.schemes.streaming.pace import Pace
+from tests.torch.schemes.streaming import PATIENCE_S
+
+
+class Patient(Pace):
+    may_overrun = False
+
+    def send_at(self, now, steps_left, prepared):
+        return now + PATIENCE_S
+
+    def syncs_ahead(self, now, steps_left):
+        return 0
+
+
+def keep_in_lockstep(monkeypatch, overlap):
+    """Every trainer is waited for, and every sync comes as late as the overlap allows."""
+    steps_left = syncer.Syncer._steps_left
+    monkeypatch.setattr(syncer, "Pace", Patient)
+    monkeypatch.setattr(
+        syncer.Syncer, "_steps_left", lambda self: steps_left(self) + overlap * (not self._leaving)
+    )
