@@ -1,16 +1,16 @@
-# Two juniors of another program outvote the senior while a right copy lags
+# Two juniors of another program outvoted the senior while a right copy lagged
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Fixed.
 
 **Found by** a run of fresh seeds, by a model. Seed 1100041175 fails at cf18f49.
 
-**How it shows.** Two members of three have an `apply` that matched at first, and differs from step 10 on. The state is large, and the audit that finds this comes at step 24.
-A joiner holds the right state of step 9, and has just woken from a pause of 8 s. The audit waits for its root for 2.4 s and three hashes, by when it has reached only step 10.
-The two then outvote the longest-serving juror, and the run goes on with their program.
+**How it showed.** Two members of three have an `apply` that differs from step 10 on, and the audit that finds this comes at step 24.
+A joiner with the right state had just woken from a pause. The audit waited 2.4 s and three hashes for its root, and the two then outvoted the longest-serving juror.
 
-**Cause.** Two voices against one look like a flipped bit in the one. A second right voice would show two programs, and the senior's would win. The wait for a worker with no rank is bounded,
-so that a slow standby cannot hold up the repair of an ordinary flip. Why this joiner gained only one step in that time was not traced.
+**Cause.** The wait had a fixed length, whatever the lagging copy was doing.
 
-**What would fix it.** An outvoted senior could keep its state until a lagging copy has been heard. A longer wait would only move the bound. Neither was tried.
+**Fix.** The leader sees from a worker's heartbeats that it still lacks records, and the wait begins only once it has them. That takes at most 60 s more, and only in an audit that is in doubt.
+In the seed itself nobody kept the updates after step 10, so the joiner could never have answered. It now learns that first. The senior is then one voice against two,
+and keeps its old state until its `apply` has matched again.
 
-**Test.** `tests/known/test_stories.py::test_two_juniors_of_another_program_do_not_outvote_the_senior_beside_a_lagging_copy`
+**Test.** The story `an_audit_waits_for_a_copy_that_is_catching_up` in `tests/lab/simulator/test_seniors.py`.

@@ -1,26 +1,29 @@
-# Another program's gradients count while the two longest-serving jurors are silent
+# Juniors of another program took the run while the two longest-serving jurors were silent
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Limit.
 
-**Found by** a run of fresh seeds, by a model. Seed 910007516 fails, at 01f64e6 too.
+**Found by** runs of fresh seeds, by a model: 910007516 at 01f64e6, and 1100049327 at 8c04624.
 
-**How it shows.** Three members have an `apply` that matched at first, and differs from some step on. At that very step the two longest-serving jurors are cut off, or hang.
-The three agree, so the step is taken from their gradients, with no verdict. If the two are heard before they are dropped, a later audit stops the three, and those steps stay.
+**How it showed.** Three members have an `apply` that matched at first, and differs from some step on. At that very step the two longest-serving jurors are cut off, or hang.
+The three agreed, so the step was taken from their gradients. Once the two had been dropped they had no seniority, and the run went on with the other program.
+Their rescue files already held the juniors' gradients.
 
-**Cause.** A step waits for absent jurors only if those who have answered differ, or are a single voice.
+**Why the step cannot always be decided.** The leader sees three equal roots and two silent jurors, just as when the founder and one more have died.
+A wait in that case failed twenty stories of two faults and the loss of a region. It would not outlast the eviction a second later either.
 
-Seed 1100049327 takes the same step although the proposer differs from the two juniors. It has just been repaired, so its `apply` counts as unproven, and it has no say.
-Its test is `tests/known/test_stories.py::test_juniors_give_no_gradient_against_a_repaired_proposer_that_is_cut_off_from_the_seniors`.
+**Where the fact can be had, the step waits for it.**
 
-**Tried.** The step waited whenever two jurors were unheard and the longest-serving was not in the winning camp. The seed and a staged story then pass. But that is also what
-the death of a founding proposer and any other member looks like. Twenty of the stories in `tests/lab/simulator/test_two_faults.py` failed, as did `test_a_region_vanishes_in_one_gap` and
-`test_every_founder_leaves_with_no_timeout`. It was undone.
+- The two trainers are late and their sidecars are alive. The step waits until they answer or are dropped, which doubles the usual 2.4 s. Waiting for 30 s, or again in later steps, was tried, and let two busy trainers stall the run.
+- Anybody contradicts the juniors, even a worker whose `apply` has not matched. That was seed 1100049327. It costs a wait only if a misbuilt newcomer meets the senior's death.
 
-**Why no rule serves both.** In one run the three have another program, and in another everybody has the same one. The leader sees three equal roots and two silent jurors in both.
-Waiting would not save the seed's run either, if the cut lasted: the two are evicted a second later, and the three are then the only jurors.
+**Otherwise the wrong guess is undone.**
 
-**Since then** the sidecar of a trainer that hangs sends that trainer's seal with its skip ([logged roots](../logged-roots.md)), so the seniors' roots count without their gradients. If they are cut off, or hang inside `apply`, or the state is large, no right root can arrive in time. The juniors then go on, and the seniors stop with their own states in rescue files.
+- An audited update names the root that its gradients came from. A trainer that holds another writes a rescue file before it applies that update. The file is the last state that the other program had no part in.
+- The log remembers the seniors that it has dropped. Their old states keep their seniority until they are compared again, so the juniors stop, each with a rescue file.
 
-**Why it stays open.** The step cannot be decided, but the end is not safe. Once two seniors dispute a logged root, every worker should stop and keep its state. Today the run trains on with the other program, and its checkpoints hold that state. The simulator's judge calls this a violation, so a rare random seed fails.
+The seniors train on, with the few updates that the juniors gave. Their log names the file from which to undo those. Stopping them too would keep no more than that file does.
 
-**Tests.** `tests/known/test_stories.py::test_juniors_of_another_program_give_no_gradient_while_two_seniors_hang` is expected to fail. What holds today is shown by the story "a hung trainer's seal votes" and `test_seniors_that_wake_beside_another_program_stop_with_their_own_states`, in `tests/lab/simulator/test_self_check.py`.
+**What remains.** One senior that comes back alone is outvoted, and keeps its file. One that is too far behind to replay pulls, as if it had died.
+The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail.
+
+**Tests.** `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_keep_their_states_and_the_run_when_juniors_step_without_them`.

@@ -1,6 +1,6 @@
 # A misbuilt newcomer sets the gradients' length while the founder has yet to give any
 
-Subject: Group. Rank 2. Open.
+Subject: Group. Rank 2. Limit.
 
 **Found by** an independent test of [the fix that caused it](founder-without-gradient-silences-all.md), by a
 model. The founder gave `None` for its first 30 steps. The only other member gave a wrong length, which became
@@ -16,11 +16,13 @@ every gradient of the first run away for ever.
 | --- | --- |
 | Ask for two that agree | A pair never trains, and two copies of one misbuilt program agree. |
 | Accept only a length that some of the state's arrays add up to | It refuses compressed gradients, and passes the likeliest mistake, which is a missing array. |
-| Let the founder declare the length | It is a new option. A founder can do so already, with a first gradient of zeros. |
+| Refuse every gradient until the founder has declared or given a length | It breaks the documented founder that only coordinates. |
 
 The PyTorch adapter takes its length from the replicated state, so this needs a program that calls the core itself.
 
-**The end is safe only if `apply` raises.** One that broadcasts or slices would train on the wrong gradient, so this stays open.
+**Fix.** `found(length=...)` puts the length in the run's first view, and any other is then refused from the start.
 
-**Tests.** `tests/known/test_group.py::test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient` is expected
-to fail. `tests/worker/test_first_length.py` shows the usual end.
+**Without it the end is safe.** An `apply` that needs the whole length raises on the first update. One that slices trains on the newcomer's gradients, until the founder's
+first gradient raises a `ValueError` that names the cause and the remedy. No right gradient has been used in either case, so founding the run again loses no work.
+
+**Tests.** `tests/worker/test_first_length.py`

@@ -205,6 +205,10 @@ def test_newcomers_change_nothing_that_a_sound_jury_decides(seed):
     round = jurors + "".join(chance.choices("bc", k=chance.randint(1, 12)))
     for contribution, audited in ((with_root, True), (with_length, False)):
         ruling = ruled(round, contribution, audited=audited, length=8)
+        if audited and round[0] == ".":
+            # The newcomers may have the longest-serving juror's state, until that is dropped.
+            assert not ruling.contested and {*letters(round, ruling.awaited)} == {"."}
+            ruling = ruled(round.replace(".", "-"), contribution, audited=True, length=8)
         assert letters(round, ruling.used) == jurors.replace(".", "") and ruling.length == 8
         assert not letters(round, ruling.outvoted | ruling.rejected).strip("bc")
 

@@ -3,7 +3,6 @@
 import pytest
 
 from swarmfill.group import events
-from tests.group.rulings import ruled, with_length
 from tests.lab.simulator.nats import one_open
 from tests.worker.world import member, standing, stepped
 
@@ -22,11 +21,6 @@ def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_
     world.pause("w0", pause_s)
     world.timeline.run(80)
     assert world.whole()
-
-
-@known("nobody has shown the right length yet")
-def test_a_misbuilt_newcomer_does_not_set_the_length_before_the_founder_has_a_gradient():
-    assert not ruled("Db", with_length, audited=True).used
 
 
 @known("nothing is sent for a step that has passed")

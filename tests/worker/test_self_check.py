@@ -8,6 +8,7 @@ import pytest
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.net.authority import throwaway_run
 from swarmfill.worker.checking import hasher
 from tests.worker.flipping import Run, run  # noqa: F401
 from tests.worker.rescue_files import rescue_files
@@ -130,3 +131,43 @@ def test_a_last_standby_that_has_flipped_keeps_a_marked_copy(run, folder, monkey
         swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, file)
     swarmfill.restore(state, checkpoint.mend([file], folder / "kept", keep_damage=True))
     assert (state["w"] == run.states["b"]["w"]).all()
+
+
+def test_seniors_keep_their_states_and_the_run_when_juniors_step_without_them(tmp_path, folder):
+    """Both hang inside the `apply` at which the juniors begin to differ, and are dropped."""
+    keys, workers, errors = throwaway_run(tmp_path / "keys", [*"abxyz"]), {}, {}
+    states = {name: {"w": np.full(1000, 0.5, np.float32)} for name in keys}
+    dropped, resumed, parting = threading.Event(), threading.Event(), []
+
+    def apply(name, update):
+        if name == "a" and not parting and len(update.contributors) == 5:
+            parting.append(update.step + 10)
+        if name in "ab" and [update.step] == parting:
+            dropped.wait()
+        if name in "xyz" and parting and update.step >= parting[0]:
+            states[name]["w"][:7] += 1
+        states[name]["w"] -= update.mean
+
+    def train(name):
+        try:
+            with workers[name] as worker:
+                while not resumed.wait(0.02):
+                    commit = worker.commit((states[name]["w"] - 0.5) / 8)
+                    if parting and worker.size == 3:
+                        dropped.set()
+                    if len(errors) == 3 and {*commit.contributors} == {*"ab"}:
+                        resumed.set()
+        except swarmfill.SwarmfillError as error:
+            errors[name] = str(error)
+
+    threads = [threading.Thread(target=train, args=[name], daemon=True) for name in "abxyz"]
+    for name, thread in zip("abxyz", threads, strict=True):
+        near = [each.address for each in workers.values()]
+        config = swarmfill.Config(credentials=keys[name], listen="127.0.0.1:0", neighbors=near)
+        enter = swarmfill.join if near else swarmfill.found
+        workers[name] = enter(states[name], functools.partial(apply, name), config)
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert {*errors} == {*"xyz"} and all("another program" in each for each in errors.values())
+    assert rescued(folder) == [0, 0, 7, 7, 7]

@@ -49,7 +49,7 @@ class Claim(NamedTuple):
     parts: Mapping[int, bytes] = MappingProxyType({})
     """The roots of its parts that differ from the logged ones."""
     seniority: float = math.inf
-    """A juror's place, with 0 for the longest-serving."""
+    """A juror's place, with 0 for the longest-serving. A dropped senior's is below that."""
     member: bool = False
     trains: bool = False
     """It has given a gradient on this step, so its program has run since the last update."""

@@ -143,7 +143,7 @@ def _count(step: int, votes: Sequence[Claim]) -> Finding:
     finding = Finding(
         None,
         lead=best.say - (rivals[0].say if rivals else 0),
-        senior=best.seniority == 0,
+        senior=best.seniority <= 0,
         contested=bool(rivals),
         opposed=any(camp.say for camp in rivals),
     )

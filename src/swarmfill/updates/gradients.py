@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from swarmfill import _native, headroom, shortage
 from swarmfill.bulk import blocks
+from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
 from swarmfill.group import events
 from swarmfill.group.allreduce import peaks
@@ -36,6 +37,15 @@ def require_room(update_bytes: int) -> None:
             f"{free_bytes:,} are free. Nothing was trained. Compress the updates, sync the model "
             "in parts with `StreamingDiLoCo`, or give the worker more memory."
         )
+
+
+def declared_bytes(length: int, reduction: events.Reduction) -> int:
+    """The size of a gradient of `length` values. Raises `ConfigError`."""
+    if reduction == "gather":
+        raise ConfigError("A gather has no `length`, since each member may give any size.")
+    values = require_whole("length", length, 1, 1 << 56)
+    units = values if reduction == "mean" else -(-values // events.ROW_VALUES)
+    return units * events.UNIT_BYTES[reduction]
 
 
 def contribution(

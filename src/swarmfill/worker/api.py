@@ -277,6 +277,7 @@ def found(
     size: int = 1,
     reduction: events.Reduction = "mean",
     step: int = 0,
+    length: int | None = None,
     seeded: Any = None,
     parts: Declaration | None = None,
     touches: Touches | None = None,
@@ -285,6 +286,7 @@ def found(
     """Starts a new run from `state`, and returns once it has `size` members, this one included.
 
     Call it on one worker, once. Every other worker, and this one after a restart, calls `join`.
+    `length` is the number of values in a gradient. Without it, the first gradient sets that.
     """
     if reduction not in tuple(events.UNIT_BYTES):
         raise ConfigError(
@@ -296,13 +298,15 @@ def found(
             f"Cannot found a run of {size!r} members at step {step!r}. Both are whole numbers, and "
             f"a group has 1 to {MAX_MEMBERS:,} members."
         )
+    length_bytes = None if length is None else gradients.declared_bytes(length, reduction)
     source = _as_state(state, seeded, parts, touches)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()
     state_bytes = source.capture().describe().nbytes
     engine = _start(Engine(source, _announced(source, apply), config), on_start)
     terms = int(step), reduction, int(size), state_bytes
-    engine.run(engine.life.found(events.Found(*terms, ancestor=ancestry.ancestor_at(int(step)))))
+    ancestor = ancestry.ancestor_at(int(step))
+    engine.run(engine.life.found(events.Found(*terms, ancestor=ancestor, length=length_bytes)))
     ancestry.note_founded()
     return Worker(engine, state)
 

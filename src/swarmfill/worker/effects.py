@@ -61,6 +61,13 @@ class Discard:
 
 
 @dataclass(frozen=True)
+class Rescue:
+    """Writes the published state to a rescue file that stays, and logs `reason` with its path."""
+
+    reason: str
+
+
+@dataclass(frozen=True)
 class Rejoin:
     """Follows a recovered run from the trainer's own step, dropping all earlier news."""
 
@@ -204,7 +211,7 @@ class Promoted:
 
 
 Rolling = Fetch | Scope | Check
-Keeping = Keep | Revert | Discard
+Keeping = Keep | Revert | Discard | Rescue
 Effect = (
     Tell
     | Receive

@@ -358,6 +358,8 @@ class Engine:
             case effects.Discard():
                 self._kept_run = None
                 self._backup.discard()
+            case effects.Rescue(reason=reason):
+                self.write_rescue_file(reason)
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
                 self._follow(run, step, sources, self._state.capture().describe().nbytes)

@@ -11,7 +11,6 @@ from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Inquire
 from swarmfill.lab.simulator import model
-from swarmfill.lab.simulator.checker import Checker
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -127,6 +126,7 @@ def juniors_run_another_program_while_two_seniors_hang():
         world.pause(name, 4.0, trainer_only=True)
     said = listen(world)
     world.timeline.run(10)
+    assert not said("whether their program")  # The seals have told the leader that.
     assert contributors(world, 13) <= {"w0", "w1"}
     assert sorted(said("another program")) == ["j0", "j1", "j2"]
 
@@ -322,28 +322,6 @@ def test_a_flip_inside_the_only_jurors_apply_overwrites_no_newcomer():
     run = world.checker.runs[view(world).run]
     assert said("from the only juror, w0") == ["w1"] and newcomer.life.held
     assert run.lost_first(newcomer.step, newcomer.state) and newcomer.life.pulls == 1
-
-
-def test_seniors_that_wake_beside_another_program_stop_with_their_own_states(monkeypatch):
-    """They hang inside `apply`, so the right root does not exist until they have been dropped."""
-    hosts = [Host("w0"), Host("w1"), *(Host(f"j{n}", differs_at=12) for n in range(3))]
-    world = group(hosts)
-    seniors = [world.workers[name] for name in ("w0", "w1")]
-    run_briskly_until(world, lambda: all(each.step == 12 for each in seniors))
-    for each in seniors:
-        world.pause(each.name, 10.0, trainer_only=True)
-    right = world.checker.runs[view(world).run].states[12]
-    # The judge would call the juniors' steps a violation, which they are.
-    monkeypatch.setattr(Checker, "_check_jury", lambda *_: None)
-    monkeypatch.setattr(Checker, "_check_state", lambda *_: None)
-    for name in ("loaded", "outvoted", "stopped"):
-        monkeypatch.setattr(Checker, name, lambda *_: None)
-    world.run_until(lambda: all(each.lane.dead for each in seniors), "they did not stop")
-    run = world.checker.runs[view(world).run]
-    assert run.states[12] == right and run.views[max(run.views)].step > 12
-    for each in seniors:
-        state, step = each._kept or (each.state, each.step)  # The engine puts a kept one back.
-        assert run.is_right(step, state)
 
 
 def test_a_last_standby_that_flips_stops_and_says_that_its_own_bytes_changed():

@@ -17,6 +17,10 @@ from swarmfill.net.frames import MAX_PAYLOAD_BYTES
 
 _UPDATE_OVERHEAD_BYTES = 1024
 """Counted for each update, so that a backlog of empty ones is bounded too."""
+_LENGTH_OF_OTHERS = (
+    ". This founder had given no gradient, so the run has trained only on other workers'. If their "
+    "length is wrong, found the run again from its first state, and give `found` the `length`"
+)
 
 
 class Delivery:
@@ -96,6 +100,8 @@ class Delivery:
                 else f"a step gathers at most {MAX_PAYLOAD_BYTES:,} bytes from all members "
                 "together, and the longest contributions are left out until the rest fit"
             )
+            if before.idle_founder == self._context.me.name and before.made_bytes:
+                reason += _LENGTH_OF_OTHERS * (before.reduction != "gather")
             self._context.outputs.append(Rejected(before.step, reason))
 
     def _announce(self, view: View) -> None:
@@ -118,6 +124,7 @@ class Delivery:
             shortfall_rank=turn,
             audited=view.audited,
             logged=view.logged_root,
+            senior_missed=view.senior_missed,
             sole_juror=_sole_juror(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),
         )
@@ -167,4 +174,5 @@ def _stepped(before: View, update: Update, entry: Entry) -> Stepped:
         peak_limit=entry.view.peak_limit,
         spot=entry.view.spot,
         spot_root=update.spot_root,
+        root=update.root,
     )

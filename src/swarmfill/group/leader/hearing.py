@@ -27,6 +27,7 @@ class Hearing:
         self._opened_at = -math.inf if first else context.clock.now
         self._began = (-1, 0.0)
         """The round that waits, and since when."""
+        self._lacking_at = -math.inf
         self._late: dict[str, Testimony] = {}
         """Nobody is waited for twice without having moved on."""
 
@@ -72,9 +73,10 @@ class Hearing:
         return any(each.disputes and self._late.get(name) != each for name, each in heard)
 
     def awaited(self, hash_s: float) -> list[str]:
+        """Those whose roots are still coming. A copy that is catching up is given the time."""
         heard = self.testimonies()
         self._late = {name: each for name, each in self._late.items() if heard.get(name) == each}
-        if self._waited_s() > _PATIENCE_S + _PATIENCE_HASHES * hash_s:
+        if min(self._waited_s(), self._still_s()) > _PATIENCE_S + _PATIENCE_HASHES * hash_s:
             self._late = {name: heard[name] for name in self.unheard()}
         return [name for name in self.unheard() if name not in self._late]
 
@@ -96,6 +98,17 @@ class Hearing:
         if self._began[0] != context.view.round:
             self._began = (context.view.round, context.clock.now)
         return context.clock.now - self._began[1]
+
+    def _still_s(self) -> float:
+        """How long ago one of the awaited last lacked a record.
+
+        Such a worker soon either gets the records, or hears that they are gone and pulls.
+        """
+        context, awaited = self._context, {*self.unheard()} - self._late.keys()
+        peers = (peer for peer in context.peers.table.values() if peer.name in awaited)
+        if self._waited_s() < _RETURN_S and any(p.stance.step < context.view.step for p in peers):
+            self._lacking_at = context.clock.now
+        return context.clock.now - self._lacking_at
 
     def _is_current(self, testimony: Testimony) -> bool:
         return testimony.step == self._context.view.step and bool(testimony.root)

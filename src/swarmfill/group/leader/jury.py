@@ -91,8 +91,12 @@ def rule(
     total: Sum,
     remarks: Mapping[int, Remark],
     others: Sequence[Claim] = (),
+    skipped: int = 0,
 ) -> Ruling | Undecided:
-    """`others` have given their roots of this step, and no gradient. It must need no audit."""
+    """The step must need no audit. `others` have given their roots of it, and no gradient.
+
+    The `skipped` ranks are alive, and have said that their trainers are late.
+    """
     kinds, unheard = total.kinds(), jury & ~total.contributors
     choice: _Choice | Undecided = _Choice(next((kind.root for kind in kinds), b""))
     damaged = False
@@ -104,6 +108,8 @@ def rule(
         suspect = out_of_line(view, remarks) or any(each.lineage.changed for each in claims)
         finding = _weigh(view, claims)
         choice, damaged = _choose_root(view.step, finding, silent, suspect), finding.damaged
+        if not isinstance(choice, Undecided) and _has_two_seniors(view, silent & skipped):
+            return Undecided("whether their program is the run's", silent & skipped, False)
     if isinstance(choice, Undecided):
         return choice
     sound = {kind: ranks for kind, ranks in kinds.items() if kind.root == choice.root}
@@ -146,6 +152,12 @@ def rule(
     )
 
 
+def _has_two_seniors(view: View, ranks: int) -> bool:
+    """Whether they are the longest-serving juror and another, whose root would beat any other."""
+    names = [view.slots[rank] for rank in bits.ranks(ranks)]
+    return len(names) > 1 and not view.acting and view.jurors[0] in names
+
+
 def _claims(view: View, total: Sum, remarks: Mapping[int, Remark]) -> list[Claim]:
     given = {rank: kind.root for kind, ranks in total.kinds().items() for rank in bits.ranks(ranks)}
     said = ((rank, remarks.get(rank, Remark())) for rank in sorted(given))
@@ -161,12 +173,23 @@ def _weigh(view: View, claims: Sequence[Claim]) -> Finding:
     seated = [
         each._replace(
             proven=each.proven or each.name in places,
-            seniority=places.get(each.name, math.inf),
+            seniority=min(places.get(each.name, math.inf), _former_place(view, each)),
             member=each.name in view.members,
         )
         for each in claims
     ]
     return roots.weigh(view.step, seated, view.logged_root)
+
+
+def _former_place(view: View, claim: Claim) -> float:
+    """A dropped senior ranks before every juror, until its own state has been compared again.
+
+    Otherwise a few seconds of silence would hand the run to whatever program the others have.
+    """
+    lineage, dropped = claim.lineage, view.dropped_seniors
+    if lineage.borrowed or not claim.proven or lineage.matched >= dropped.get(claim.name, 0):
+        return math.inf
+    return [*dropped].index(claim.name) - len(dropped)
 
 
 def _verdict(step: int, finding: Finding) -> Verdict:
@@ -193,8 +216,8 @@ def _choose_root(step: int, finding: Finding, unheard: int, suspect: bool) -> _C
         return _Choice(verdict.root, verdict, doubtful or finding.restless)
     if finding.lead <= 0 or (finding.opposed and not finding.senior):
         return Undecided("whose state is right", unheard, contested=finding.lead <= 0)
-    # A newcomer that seconds a junior juror is worth no more than one that contradicts it.
-    junior = finding.contested and not finding.senior and finding.lead < 2
+    # Whoever contradicts the juniors may have the state of the longest-serving juror.
+    junior = finding.contested and not finding.senior
     if junior or (verdict.sole and (missing > 1 or suspect or finding.contested)):
         return Undecided("whether the one state that they hold is right", unheard, False)
     # The longest-serving juror and one more could be the run's program, against any number.

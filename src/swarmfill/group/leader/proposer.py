@@ -246,12 +246,13 @@ class Leader:
     def _wishing(self, wish: Wish) -> list[str]:
         return [name for name, request in self._requests.items() if request.petition.wish == wish]
 
+    def _mask(self, names: Collection[str]) -> int:
+        context = self._context
+        return sum({context.topology.mask(name) for name in names if name in context.view.ranked})
+
     def _complete(self, round: Round) -> bool:
         context, collection = self._context, round.collection
-        awaited = context.active & ~collection.covered
-        for name in self.inquiry.given_up:
-            if name in context.view.ranked:
-                awaited &= ~context.topology.mask(name)
+        awaited = context.active & ~collection.covered & ~self._mask(self.inquiry.given_up)
         return bool(collection.contributors) and not awaited
 
     def _calls_audit(self, round: Round) -> bool:
@@ -277,7 +278,9 @@ class Leader:
             # A rank comes only with a step, so it takes an empty one to let newcomers train.
             return jury.Ruling(view.length) if self._keeps_newcomers_waiting(round) else None
         total = collection.total()
-        ruling = jury.rule(view, context.jury, total, collection.remarks, hearing.claims())
+        # Nobody is waited for in a second step.
+        skipped = collection.covered & ~self._mask({*self._wishing(Wish.LEAVE), *context.absentees})
+        ruling = jury.rule(view, context.jury, total, collection.remarks, hearing.claims(), skipped)
         if isinstance(ruling, jury.Undecided):
             names = [view.slots[rank] for rank in bits.ranks(ruling.awaited)]
             self._wait_for(names, ruling.question, ruling.contested)
@@ -352,6 +355,7 @@ class Leader:
         striped = ruling.used and self._context.view.is_striped(ruling.length)
         summed = round.attempts.headway.summed if striped else None
         payload, hashed = summed or (payload, digest(payload))
+        unlogged = self._context.view.audited and not ruling.verdict
         update = Update(
             contributors=bits.pack(ruling.used),
             weight=weight,
@@ -367,6 +371,7 @@ class Leader:
             peak=plan.peak,
             spot_root=plan.spot_root,
             spot_width=plan.spot_width,
+            root=ruling.kind.root if ruling.kind and unlogged else b"",
         )
         return update, payload
 

@@ -47,6 +47,8 @@ class Credence:
         self.disputes = self._lone = False
         self._since, self._matched, self._donor = 0, 0, ""
         self._witnesses: set[str] = set()
+        self._parted = False
+        """It has differed from the group's state since it last matched it."""
 
     @property
     def lineage(self) -> Lineage:
@@ -89,7 +91,7 @@ class Credence:
 
     def matched(self, step: int, applied: bool, audit: bool = False) -> None:
         """A mere copy proves nothing of `apply`."""
-        self.disputes, self._matched = False, step
+        self.disputes, self._parted, self._matched = False, False, step
         if audit:  # Unlike one juror's word, a verdict is the same for everybody.
             self._since, self.confirmed = min(self._since, step), True
         if applied:
@@ -109,7 +111,7 @@ class Credence:
         if self._witnesses.intersection(verdict.against):
             self.strikes = min(self.strikes, 1)
 
-    def remedy(self, verdict: Verdict, ranked: bool) -> Remedy:
+    def remedy(self, verdict: Verdict, ranked: bool, senior_missed: int = 0) -> Remedy:
         """For a state that differs from it. Raises `NotReproducible` if the copy must be kept."""
         if self._name in verdict.against:
             raise _one_against_one(verdict) if verdict.sole else _another_program(verdict.step)
@@ -118,7 +120,16 @@ class Credence:
             return Remedy.REPAIR if {*verdict.by} - {self._name} and not ranked else Remedy.WAIT
         # Two who have each computed the root since this state was last right cannot share a flip.
         seconded = verdict.seconded is not None and verdict.seconded <= self._matched
+        # But they may run another program than a senior whom the group has dropped since.
+        seconded &= not (self.confirmed and self._matched < senior_missed)
         return Remedy.REPAIR if seconded or self._name in verdict.outvoted else Remedy.DISPUTE
+
+    def parts_from(self, root: bytes) -> bool:
+        """Whether a state that may be right has just been found not to have the group's `root`."""
+        if self._parted or self._check.changed or self._check.root == root:
+            return False
+        self._parted = True
+        return True
 
     def strike(self, what: str, inherited: bool = False) -> None:
         """Raises `NotReproducible` if another copy would not help.
