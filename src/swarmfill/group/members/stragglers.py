@@ -31,6 +31,8 @@ class TrainerWatch:
         """It is not waited for until it stirs."""
         self.repairing = False
         """It is not waited for until it has caught up."""
+        self.patience_s = 0.0
+        """The shortest deadline that the trainer has asked for."""
         self._repaired_step = math.inf
         self._since = clock.now
         self._limit_s = _LEAST_S
@@ -84,7 +86,7 @@ class TrainerWatch:
         Only a run's `opening` step allows for warming up. The group never waits so for a joiner.
         """
         limit_s = max(_LEAST_S, self._transit_s, _FACTOR * self._usual_s, _FACTOR * pace_s)
-        limit_s += self._hash_s
+        limit_s = max(limit_s, self.patience_s) + self._hash_s
         if opening:
             limit_s = max(limit_s, _LEAST_AT_FIRST_S, _FACTOR_AT_FIRST * pace_s)
         if self._freezing:

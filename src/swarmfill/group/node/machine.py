@@ -171,6 +171,8 @@ class Node:
             case events.Freezing(active=active):
                 self._trainer.freezing(active)
                 self.beats.stalls.freezing(active)
+            case events.Patience(least_s=least_s):
+                self._trainer.patience_s = least_s
             case events.Farewell(parting=parting):
                 self._petitioner.farewell = parting
             case events.Leave():
