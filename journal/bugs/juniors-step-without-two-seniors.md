@@ -26,4 +26,4 @@ The seniors train on, with the few updates that the juniors gave. Their log name
 **What remains.** One senior that comes back alone is outvoted, and keeps its file. One that is too far behind to replay pulls, as if it had died.
 The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail.
 
-**Tests.** `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_keep_their_states_and_the_run_when_juniors_step_without_them`.
+**Tests.** `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_save_their_states_before_the_juniors_gradients_reach_them`.

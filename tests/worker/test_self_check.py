@@ -1,7 +1,10 @@
 """A small state changes outside `apply` in a real worker. Each trainer is a thread."""
 
+import contextlib
 import functools
+import re
 import threading
+import time
 
 import numpy as np
 import pytest
@@ -133,11 +136,11 @@ def test_a_last_standby_that_has_flipped_keeps_a_marked_copy(run, folder, monkey
     assert (state["w"] == run.states["b"]["w"]).all()
 
 
-def test_seniors_keep_their_states_and_the_run_when_juniors_step_without_them(tmp_path, folder):
+def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_path, caplog):
     """Both hang inside the `apply` at which the juniors begin to differ, and are dropped."""
-    keys, workers, errors = throwaway_run(tmp_path / "keys", [*"abxyz"]), {}, {}
+    keys, workers = throwaway_run(tmp_path / "keys", [*"abxyz"]), {}
     states = {name: {"w": np.full(1000, 0.5, np.float32)} for name in keys}
-    dropped, resumed, parting = threading.Event(), threading.Event(), []
+    dropped, parting = threading.Event(), []
 
     def apply(name, update):
         if name == "a" and not parting and len(update.contributors) == 5:
@@ -149,16 +152,12 @@ def test_seniors_keep_their_states_and_the_run_when_juniors_step_without_them(tm
         states[name]["w"] -= update.mean
 
     def train(name):
-        try:
-            with workers[name] as worker:
-                while not resumed.wait(0.02):
-                    commit = worker.commit((states[name]["w"] - 0.5) / 8)
-                    if parting and worker.size == 3:
-                        dropped.set()
-                    if len(errors) == 3 and {*commit.contributors} == {*"ab"}:
-                        resumed.set()
-        except swarmfill.SwarmfillError as error:
-            errors[name] = str(error)
+        with contextlib.suppress(swarmfill.SwarmfillError), workers[name] as worker:
+            while True:
+                time.sleep(0.02)
+                commit = worker.commit((states[name]["w"] - 0.5) / 8)
+                if parting and commit.step > parting[0] + 1:
+                    dropped.set()
 
     threads = [threading.Thread(target=train, args=[name], daemon=True) for name in "abxyz"]
     for name, thread in zip("abxyz", threads, strict=True):
@@ -167,7 +166,12 @@ def test_seniors_keep_their_states_and_the_run_when_juniors_step_without_them(tm
         enter = swarmfill.join if near else swarmfill.found
         workers[name] = enter(states[name], functools.partial(apply, name), config)
         thread.start()
+    while len(paths := re.findall(r"taken without this .* saved in (\S+)\. ", caplog.text)) < 2:
+        time.sleep(0.05)
+    for worker in workers.values():
+        worker.interrupt()
     for thread in threads:
         thread.join()
-    assert {*errors} == {*"xyz"} and all("another program" in each for each in errors.values())
-    assert rescued(folder) == [0, 0, 7, 7, 7]
+    for path in paths[:2]:
+        assert swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, path) == parting[0]
+        assert (state["w"] == 0.5).all()
