@@ -82,7 +82,8 @@ class Peer:
         self.beat_at, self.echo = beat.at, beat.echo
         self.stance, self.gossip = beat.stance, beat.gossip
         self.ready_at = now if beat.gossip.ready else self.ready_at
-        self.deaf_since = (self.deaf_since or now) if beat.gossip.deaf else None
+        if beat.gossip.deaf is not None:
+            self.deaf_since = (self.deaf_since or now) if beat.gossip.deaf else None
         return news
 
     def due(self, kind: object, tag: object, now: float, lacking: bool = True) -> bool:
@@ -156,6 +157,10 @@ class Peers:
             and self._clock.now - (since if since > peer.heard_at else peer.heard_at)
             > SILENCE_S + 2 * peer.rtt_s + self._clock.allowance_s + longer_s
         )
+
+    def deaf_to(self, peer: Peer) -> bool | None:
+        """What `Gossip.deaf` tells that peer."""
+        return False if self.hears(peer) else self.silent(peer) or None
 
     def reachable(self, peer: Peer) -> bool:
         """No sign that either direction has failed."""

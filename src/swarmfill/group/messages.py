@@ -128,8 +128,8 @@ class Cost(msgspec.Struct, frozen=True, array_like=True):
 class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """The part of a beat that can wait for the next one."""
 
-    deaf: bool = False
-    """The sender does not hear the receiver."""
+    deaf: bool | None = False
+    """The sender does not hear the receiver. None if it has not listened long enough to tell."""
     holds: Ballot = NO_BALLOT
     """The ballot of the proposal that the sender holds."""
     receipt: Receipt = Receipt.NOTHING

@@ -104,7 +104,7 @@ class Beats:
         if context.ranked:
             ready = replica.round.ready() if upward else 0
         return Gossip(
-            deaf=context.peers.silent(peer),
+            deaf=context.peers.deaf_to(peer),
             holds=replica.proposal.ballot if replica.proposal else NO_BALLOT,
             receipt=replica.round.receipt(peer.name),
             merged=replica.round.merged(peer.name),
@@ -128,7 +128,7 @@ class Beats:
         if gossip is None:
             if stance == peer.told and now - peer.told_at < BEAT_S:
                 return
-            gossip = Gossip(deaf=context.peers.silent(peer))
+            gossip = Gossip(deaf=context.peers.deaf_to(peer))
         peer.told, peer.told_at = stance, now
         context.send(peer, Beat(now, peer.beat_at, stance, gossip))
 
