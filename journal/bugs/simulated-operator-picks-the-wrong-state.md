@@ -1,19 +1,16 @@
-# The simulator blames the product for its own operator's choice
+# `recover` asks a question that its operator lacks the facts to answer
 
-Subject: States. Rank 4. Open.
+Subject: States. Rank 4. Fixed.
 
-**Found by** a run of fresh seeds, by a model. Seed 5100120 fails, at af5287e too.
+**Found by** a run of fresh seeds, by a model: seeds 5100120 and 1100064032.
 
-**How it shows.** Two members' `apply` differs from step 6 on, and the only voter dies. Of the survivors, six hold that state and two the right one.
-`recover` refuses, as the manual says, and asks for `--from`. The simulated operator takes the state that most hold, and the judge fails the seed because
-a right juror that had served longer was alive.
+**How it showed.** Two juniors had an `apply` that began to differ, and most voters died. The survivors were the longest-serving juror with a newcomer that had the same state, and the two juniors with their copies.
+`recover` refused and asked for `--from`, and it marked the newcomer as only a copy. The simulated operator took the state that two had trained to, which was the wrong one.
 
-**Cause.** It is in the simulator. `--from` starts from the named state whatever the others hold, and the judge holds that choice to the standard of
-the group's own verdicts. With the operator made to name the right juror, and nothing else changed, the seed passes.
+**Cause.** The same list appears if the senior has flipped a bit and the newcomer has copied it, and then the other answer is right. The newcomer knows which it is, because it knows who vouched for its copy.
+An audit uses that lineage, but a survivor told `recover` only whether its `apply` had matched. This was first taken for a fault of the simulator, and listing the senior's state first did not help.
 
-**Tried.** The refusal now lists the longest-serving juror's state first, and the simulated operator follows it among the states that two have trained to. The seed still fails, as an
-independent test by a model found. The right state is listed first, but one of its two holders is marked as only a copy, so the operator takes the other. The same list would
-appear if that juror had flipped a bit and been copied. Seed 772001896 fails in the same way if it is played without claims and without flips inside `apply`, as it was when it was found.
+**Fix.** A survivor reports its lineage, and `recover` weighs the same claims as an audit. It still overwrites nobody unasked where several agree on another state, but its question names the state that an audit would choose.
+The simulated operator follows that advice. The judge is unchanged.
 
-**Tests.** `tests/known/test_stories.py::test_an_operator_who_is_asked_to_choose_takes_the_right_state` is expected to fail.
-`tests/lab/simulator/test_self_check.py::test_a_run_whose_juniors_differ_is_recovered_from_its_senior` shows the case in which two seniors have trained to the right state.
+**Test.** `tests/lab/simulator/test_operator.py::test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its_copy`, and the test after it for the opposite case.

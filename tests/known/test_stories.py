@@ -24,11 +24,6 @@ def test_a_member_stays_hidden_while_later_joiners_cannot_dial_it():
     play(930017357)
 
 
-@known("The simulated operator passes over a senior juror that only a copy seconds.")
-def test_an_operator_who_is_asked_to_choose_takes_the_right_state():
-    play(5100120)
-
-
 @known("Not traced: see journal/bugs/four-untraced-seeds.md.")
 @pytest.mark.parametrize("seed", [1100060305, 1100062862, 1100064032, 1100064843])
 def test_a_wrong_state_neither_spreads_nor_stalls_the_run(seed):

@@ -11,7 +11,15 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.worker.life import Life
-from tests.lab.simulator.staging import group, run_briskly_until, take_steps, unsealed
+from tests.lab.simulator.staging import (
+    flip,
+    group,
+    hosts,
+    run_briskly_until,
+    take_steps,
+    unsealed,
+    view,
+)
 
 
 def stale_member_is_saved(recovered=False):
@@ -149,3 +157,35 @@ def test_two_runs_that_two_operators_have_recovered_are_both_saved():
     found = runs.to_save(answers, former)
     assert {each.id for each in found} == {each.life.run for each in world.live()}
     assert len(found) == 2 and all(each.dispute for each in found)
+
+
+def senior_and_a_newcomer_against_two_juniors(senior_flips):
+    """Most voters die just after the newcomer has copied the step at which the states part."""
+    juniors = [Host(f"j{n}", differs_at=None if senior_flips else 4) for n in range(2)]
+    world = group([*hosts("aaaa"), *juniors, Host("last")], **unsealed(20.0))
+    take_steps(world, 4 - view(world).step)
+    world.timeline.run(1)
+    if senior_flips:
+        flip(world, "w0")
+    unreached = {*world.workers} - {"w0"} if senior_flips else ["j0", "j1"]
+    world.cut(["new"], sorted(unreached))
+    newcomer = world.join(Host("new"), ("w0", "w1", "w2"))
+    run_briskly_until(world, lambda: newcomer.life.pulls)
+    for name in ("w1", "w2", "w3", "last"):
+        world.kill(name)
+    lines = []
+    world._tracer = lines.append
+    world.settle()
+    (question,) = (line for line in lines if "`--from NAME`" in line)
+    assert "w0, new (only a copy) at step 4; j0, j1 at step 4" in question
+    return question, world
+
+
+def test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its_copy():
+    question, world = senior_and_a_newcomer_against_two_juniors(senior_flips=False)
+    assert "An audit would choose w0's." in question and not world.checker.truth.excuses
+
+
+def test_and_the_juniors_if_the_copy_only_repeats_the_senior():
+    question, _ = senior_and_a_newcomer_against_two_juniors(senior_flips=True)
+    assert "An audit would choose j0's." in question

@@ -13,6 +13,7 @@ from swarmfill.group.log.records import View
 from swarmfill.group.node.machine import Node
 from swarmfill.group.node.stalls import stranded
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD, Survivor
+from swarmfill.roots import Lineage
 
 _WAKING = Stalled(
     "this worker has just woken, and what it shows may be old. It has yet to hear from the group",
@@ -89,6 +90,8 @@ class GroupStatus(msgspec.Struct, frozen=True):
     """As `Survivor` has it."""
     formers: tuple[str, ...] = ()
     """The last runs that this one was recovered from, in hexadecimal."""
+    lineage: Lineage | None = None
+    """As `Survivor` has it."""
 
     def with_lagging(self, names: Collection[str]) -> GroupStatus:
         replace = msgspec.structs.replace
@@ -102,7 +105,7 @@ class GroupStatus(msgspec.Struct, frozen=True):
         hidden = any(each.hidden for each in self.members if each.name == self.name)
         known = self.stall_cause, self.step, held, self.independent, hidden
         seniority = jurors.index(self.name) if juror else math.inf
-        return Survivor(self.name, self.run, self.member, juror, *known, seniority)
+        return Survivor(self.name, self.run, self.member, juror, *known, seniority, self.lineage)
 
 
 def credit(node: Node, asker: str) -> Credit:
@@ -168,6 +171,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         single_point=_single_point(view),
         independent=context.proven and context.lineage.compared and not context.lineage.changed,
         formers=tuple(each.run.hex() for each in view.formers),
+        lineage=context.lineage if context.testimony else None,
     )
 
 

@@ -40,6 +40,8 @@ class Survivor(NamedTuple):
     hidden: bool = False
     seniority: float = math.inf
     """Its place among the jurors, with 0 for the longest-serving."""
+    lineage: Lineage | None = None
+    """How it came by its state. A stranded worker cannot say, and earlier releases did not."""
 
     @property
     def witness(self) -> bool:
@@ -55,6 +57,15 @@ class Origin(NamedTuple):
     """Those with other bytes at the same step."""
     witnesses: tuple[str, ...] = ()
     """Those of the `agreeing` whose word counts."""
+
+
+class ChoiceNeeded(SwarmfillError):
+    """The survivors differ, so an operator has to say whose state the run starts from."""
+
+    def __init__(self, question: str, advised: str | None) -> None:
+        super().__init__(question)
+        self.advised = advised
+        """A holder of the state that an audit would choose, if two voices back that state."""
 
 
 def require_stopped(survivors: Sequence[Survivor]) -> None:
@@ -122,9 +133,9 @@ def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
     newest = [(each, root) for (at, root), camp in camps.items() if at == step for each in camp]
     finding = roots.weigh(step, [_claim(step, *each) for each in newest])
     # Whoever differs will be overwritten, so it takes two voices, and none may be left in doubt.
-    lone = len(finding.authors) < 2
+    holders = camps.get((step, finding.root or b""), [])
+    lone = len(finding.authors) < 2 or not any(each.witness for each in holders)
     shared = [at for (at, root), camp in camps.items() if len(camp) > 1 and root != finding.root]
-    # A survivor does not say whether it copied this step or computed it, so it may be a voice.
     doubted = bool(finding.stopped) or step in shared or (lone and bool(shared))
     if finding.root is not None and not doubted:
         return step, finding.root
@@ -134,14 +145,18 @@ def _best(camps: dict[tuple[int, bytes], list[Survivor]]) -> tuple[int, bytes]:
     trouble = trouble if lone else "are those of different programs"
     order = sorted(camps, key=lambda held: (-held[0], min(each.seniority for each in camps[held])))
     listed = "; ".join(f"{', '.join(map(_label, camps[held]))} at step {held[0]}" for held in order)
-    raise SwarmfillError(
+    advised = None if lone else holders[0].name
+    advice = f" An audit would choose {advised}'s." if advised else ""
+    raise ChoiceNeeded(
         f"The survivors' states {trouble}: {listed}. Within a step, the state of the "
-        "longest-serving juror comes first. Choose one with `--from NAME`. Nothing was changed."
+        f"longest-serving juror comes first.{advice} Choose one with `--from NAME`. Nothing was "
+        "changed.",
+        advised,
     )
 
 
 def _claim(step: int, each: Survivor, root: bytes) -> Claim:
-    lineage = Lineage() if each.witness else Lineage.of_copy(step)
+    lineage = each.lineage or (Lineage() if each.witness else Lineage.of_copy(step))
     return Claim(each.name, root, each.witness, lineage, {}, each.seniority, each.juror)
 
 

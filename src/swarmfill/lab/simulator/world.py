@@ -301,28 +301,34 @@ class World:
         for worker in survivors:
             if not worker.sidecar.stalled:
                 raise Violation(f"{worker.name} does not say that the majority is lost")
-        recoveries, live = self.checker.recoveries, self.live()
-        self.recover(live)
+        live = self.live()
+        if refusal := self.recover(live):
+            advised = refusal.advised if isinstance(refusal, recovery.ChoiceNeeded) else None
+            self.recover(live, advised or self._choose_unadvised(live))
+
+    @staticmethod
+    def _choose_unadvised(live: list[Worker]) -> str | None:
+        """The operator takes a state that two have trained to, of several such the longest-serving
+        juror's, or else the one that most hold."""
         holders = [each for each in live if each.sidecar.donor.examine()]
-        if recoveries == self.checker.recoveries:
-            # The refusal may ask the operator to choose, who takes a state that two have trained
-            # to, of several such the longest-serving juror's, or else the one that most hold.
-            sound = [each for each in holders if each.defect != "apply"]
-            trained = Counter(each.sidecar.donor.held for each in sound if each.proven)
-            copies = Counter(each.sidecar.donor.held for each in sound)
-            found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in sound]
+        sound = [each for each in holders if each.defect != "apply"]
+        trained = Counter(each.sidecar.donor.held for each in sound if each.proven)
+        copies = Counter(each.sidecar.donor.held for each in sound)
+        found = [each.sidecar.status.survivor(each.sidecar.donor.held) for each in sound]
 
-            def appeal(worker: Worker) -> tuple[bool, float, int, int]:
-                held = worker.sidecar.donor.held
-                places = (each.seniority for each in found if each.held == held)
-                seniority = min(places) if trained[held] > 1 else 0
-                return trained[held] > 1, -seniority, copies[held], worker.step
+        def appeal(worker: Worker) -> tuple[bool, float, int, int]:
+            held = worker.sidecar.donor.held
+            places = (each.seniority for each in found if each.held == held)
+            seniority = min(places) if trained[held] > 1 else 0
+            return trained[held] > 1, -seniority, copies[held], worker.step
 
-            best = max(sorted(holders, key=lambda each: each.misbuilt), key=appeal, default=None)
-            self.recover(live, best.name if best else None)
+        best = max(sorted(holders, key=lambda each: each.misbuilt), key=appeal, default=None)
+        return best.name if best else None
 
-    def recover(self, reached: Sequence[Worker], wanted: str | None = None) -> None:
-        """As `swarmfill recover` does, by an operator who asks these workers."""
+    def recover(
+        self, reached: Sequence[Worker], wanted: str | None = None
+    ) -> SwarmfillError | None:
+        """As `swarmfill recover` does, by an operator who asks these workers. Gives any refusal."""
         found = [each.sidecar.status.survivor(each.sidecar.donor.examine()) for each in reached]
         try:
             chosen = recovery.choose(found, wanted)
@@ -333,7 +339,7 @@ class World:
             origin.sidecar.node.recover(list(self.workers), origin.sidecar.now)
         except SwarmfillError as refusal:
             self.trace("operator", f"is refused: {refusal}")
-            return
+            return refusal
         self.trace(origin.name, "is where an operator recovers the run")
         self.checker.recovered(origin, found, chosen=bool(wanted))
         self.checker.polled(origin.sidecar)  # A survivor may act on the new run at once.
@@ -344,6 +350,7 @@ class World:
                 worker.sidecar.node.move(
                     new.formers[-1].run, origin.name, moved, worker.sidecar.now
                 )
+        return None
 
     def whole(self) -> bool:
         """Every live worker, and nobody else, trains on the right state."""
