@@ -1,9 +1,27 @@
+import gc
+import os
 import tempfile
 
 import pytest
 
 from swarmfill.transfer.fetch import steps
 from tests.cli.site import Site
+
+# By default the idle threads of OpenMP and OpenBLAS spin on every core, and starve the other tests.
+os.environ.setdefault("OMP_WAIT_POLICY", "passive")
+os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """A worker collects garbage as it closes. That need not scan what all the tests imported."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.enable()
+        gc.collect()
+        gc.freeze()
 
 
 @pytest.fixture(scope="session", autouse=True)

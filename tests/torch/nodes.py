@@ -4,6 +4,7 @@ The ranks are forked from one process that has imported PyTorch, since each impo
 """
 
 import contextlib
+import gc
 import itertools
 import multiprocessing
 import os
@@ -205,6 +206,7 @@ def _poll(pid):
 
 
 def _fork(label, rank, size, program, arguments):
+    gc.freeze()  # A collection in the child would copy every page of the imported modules.
     if pid := os.fork():
         return pid
     try:

@@ -38,9 +38,8 @@ STATE = make_state(5)
 @pytest.fixture(autouse=True)
 def others_garbage_frozen():
     """A child collects only what the test has made. torchft's objects, for one, crash it."""
+    gc.collect()
     gc.freeze()
-    yield
-    gc.unfreeze()
 
 
 def in_child(work):
