@@ -113,13 +113,22 @@ class Memory(NamedTuple):
         standing = self.standings.get(name, Standing())
         return standing.held and standing.life == life
 
-    def limit(self, name: str, life: int = 0) -> float:
-        return self.standings[name].limit if self.holds(name, life) else 0.0
+    def limit(self, name: str, life: int = 0, part: int = 0) -> float:
+        """The size to which it must clip its offer for this part, or 0.
+
+        At first that is the size of the others' largest part, since a rare sample may move a part
+        that they hardly do. Once the fault has lasted, it is at most their size for this part.
+        """
+        limit = self.standings[name].limit if self.holds(name, life) else 0.0
+        return min(limit, self.medians[part].size or limit) if self._lasts(name, life) else limit
 
     def discount(self, name: str, life: int = 0) -> float:
-        """Of its offers' weight. A rare sample reaches each part once, and a fault may last."""
-        lasts = self.holds(name, life) and self.standings[name].clips == len(self.medians)
-        return 1 / FACTOR if lasts else 1.0
+        """Of its offers' weight."""
+        return 1 / FACTOR if self._lasts(name, life) else 1.0
+
+    def _lasts(self, name: str, life: int) -> bool:
+        """It has been clipped for a whole round. A rare sample reaches each part only once."""
+        return self.holds(name, life) and self.standings[name].clips == len(self.medians)
 
     def trusts(self, name: str) -> bool:
         return self.standings.get(name, Standing()).streak >= len(self.medians)

@@ -96,31 +96,65 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
 
 
 @each_scheme
-def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, scheme, request):
-    if scheme == "4 parts":
-        reason = "journal/bugs/weights-move-too-far-beside-a-held-worker.md"
-        request.applymarker(pytest.mark.xfail(reason=reason, strict=False, raises=AssertionError))
-    models, replicas = [nn.Linear(256, 1) for _ in range(3)], []
-    for model, rate in zip(models, (1e-3, 1e-3, 1.0), strict=True):
-        groups = [{"params": [model.weight], "lr": rate}, {"params": [model.bias], "lr": 0.02}]
-        replicas.append(MAKERS[scheme](model, torch.optim.SGD(groups)))
-    before, counts = models[0].weight.detach().clone(), [0] * 3
+def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, scheme):
+    """A round of clipped offers may be a rare sample's, and counts for more. So with several parts,
+    where timing decides which get those, the weights' move is measured from its end."""
+    models, replicas = with_a_wrong_rate_beside_a_fast_bias(scheme)
+    start, counts = [], [0] * 3
+    if scheme != "4 parts":
+        start.append((models[0].weight.detach().clone(), 0))
 
     def loop(index, worker):
         while min(counts) < 32:
             sum(param.sum() for param in models[index].parameters()).backward()
             worker.commit()
-            counts[index] += 1
+            counts[index] += bool(start)
+            assert worker.step < 1000, "it was never clipped for a round"
+            if not (index or start):
+                standing = replicas[0]._synced.memory.standings.get("w2")
+                if standing and standing.clips == 4:
+                    start.append((groups_weight(replicas[0]), worker.step))
         return worker.step
 
-    steps = max(together(configs, replicas, loop))
-    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * steps
+    steps, [(before, since)] = max(together(configs, replicas, loop)), start
+    assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * (steps - since)
     assert held_back(caplog) == {"w2"}
 
 
-def one_pass(configs, scheme, rates, length=240, each=lambda model, index, count, sample: None):
-    """Each sample moves its own column. Gives how far each value went, and the replicas."""
-    models = [nn.Linear(length, 4, bias=False) for _ in rates]
+@each_scheme
+def test_a_held_worker_moves_a_quiet_part_no_further_than_the_others_do(
+    configs, caplog, lockstep, scheme
+):
+    models, replicas = with_a_wrong_rate_beside_a_fast_bias(scheme)
+    before = models[0].weight.detach().clone()
+
+    def loop(index, worker):
+        while worker.step < 32:
+            sum(param.sum() for param in models[index].parameters()).backward()
+            worker.commit()
+
+    together(configs, replicas, loop)
+    # Weights that share their part with the bias get a share of its size.
+    most = 1.01e-3 if scheme == "4 parts" else 2e-3
+    moved = (before - groups_weight(replicas[0])).abs() / 32
+    assert moved[0, :192].max() < most and moved.max() < 2e-3
+    assert held_back(caplog) == {"w2"}
+
+
+def with_a_wrong_rate_beside_a_fast_bias(scheme):
+    models, replicas = [nn.Linear(256, 1) for _ in range(3)], []
+    for model, rate in zip(models, (1e-3, 1e-3, 1.0), strict=True):
+        groups = [{"params": [model.weight], "lr": rate}, {"params": [model.bias], "lr": 0.02}]
+        replicas.append(MAKERS[scheme](model, torch.optim.SGD(groups)))
+    return models, replicas
+
+
+def one_pass(configs, scheme, rates, each, length=240, apart=False):
+    """Each sample moves its own column. Gives how far each value went, and the replicas.
+
+    If they are `apart` each has a block of 64 values, so no sample's rounding reaches another.
+    """
+    models = [nn.Linear(*(64, length) if apart else (length, 4), bias=False) for _ in rates]
     nn.init.zeros_(models[0].weight)
     steps = {"inner_steps": 4} if scheme == "diloco" else {}
     replicas = [
@@ -134,8 +168,8 @@ def one_pass(configs, scheme, rates, length=240, each=lambda model, index, count
 
     def loop(index, worker):
         for count, sample in enumerate(worker.batches(range(length))):
-            models[index].weight.grad = torch.zeros(4, length)
-            models[index].weight.grad[:, sample.item()] = 1
+            models[index].weight.grad = grad = torch.zeros_like(models[index].weight)
+            (grad.T if apart else grad)[:, sample.item()] = 1
             each(models[index], index, count, sample.item())
             worker.commit()
 
@@ -153,8 +187,8 @@ def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
         if max(rates) == 1 and (index, count) == (2, 10):
             model.weight.data[1, 7] = 1e12
 
-    moved, _ = one_pass(configs, scheme, rates, each=flip)
-    assert moved.min() > 0.1 and moved.max() < 2
+    moved, _ = one_pass(configs, scheme, rates, each=flip, apart=True)
+    assert moved.min() > (0.1 if scheme == "diloco" else 0.32) and moved.max() < 1.02
     assert held_back(caplog) == {f"w{rates.index(100) if 100 in rates else 2}"}
 
 

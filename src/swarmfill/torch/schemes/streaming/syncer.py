@@ -331,7 +331,8 @@ class Syncer(Delegate):
     def _finish_rows(self, staged: _Staged, offer: Offer, claim: Claim, held: bool) -> Claim:
         """Clips the offer if it must be, and adds the buffers' moves unless those must stay out."""
         synced, name = self._synced, self._core.name
-        if 0 < (limit := synced.memory.limit(name, claim.life)) < (staged.clipped_to or offer.size):
+        limit = synced.memory.limit(name, claim.life, self._schedule.part(offer.sync))
+        if 0 < limit < (staged.clipped_to or offer.size):
             synced.clip(offer.rows, limit)
             staged.clipped_to = limit
         muted = held or name in buffers.strays(synced.buffers, synced.windows.at(offer.sync))
