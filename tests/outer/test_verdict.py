@@ -113,6 +113,24 @@ def test_the_first_sync_waits_for_a_majority_and_later_ones_do_not():
     assert not judge(Memory.of(PARTS)._replace(medians=(offer,) * PARTS), 0, claims).put_off
 
 
+def test_wild_workers_gain_no_majority_by_reaching_the_first_sync_early():
+    sound, wild = (Claim(each, True, each) for each in (Offered(1.0, 1), Offered(100.0, 1)))
+    early = {"a": wild, "b": wild, "c": sound}
+    verdict = judge(Memory.of(PARTS), 0, early | dict.fromkeys("de", Claim(coming=True)))
+    assert verdict.put_off and not verdict.held
+    assert judge(verdict.memory, 0, early | dict.fromkeys("de", sound)).held.keys() == {*"ab"}
+    alike = dict.fromkeys("abc", sound) | dict.fromkeys("de", Claim(coming=True))
+    assert not judge(Memory.of(PARTS), 0, alike).put_off
+
+
+def test_two_wild_workers_do_not_vouch_for_each_other_before_anybody_is_trusted():
+    group = Group("abcde")
+    group.sync(a=1.0, b=1.0, c=1.0, d=100.0)
+    assert group.memory.checkers("abcde") == ((), {*"abc"})
+    assert group.sync({"e": 100.0}, a=1.0, b=1.0, c=1.0, e=100.0) == {*"abc"}
+    assert group.sync({"a": 100.0}, a=100.0, b=1.0, c=1.0) == {*"abc"}
+
+
 def test_a_warm_up_goes_on_while_most_trainers_pause():
     group = Group("abc").settle()
     assert all(group.sync(a=1.5**count) == {"a"} for count in range(40))
@@ -219,7 +237,8 @@ def test_only_the_trusted_check_batches_even_if_they_are_paused():
     standings = {"a": Standing(PARTS), "b": Standing(1), "c": Standing(held=True)}
     memory = Memory.of(PARTS)._replace(standings=standings)
     assert memory.checkers("abcd") == ({"a"}, {"a"})
-    assert memory.checkers("bcd") == ((), {"b", "d"})
+    assert memory.checkers("bcd") == ((), {"b"})
+    assert memory.checkers("cd") == ((), {"d"})
     assert memory.checkers("c") == ((), {"c"})
 
 

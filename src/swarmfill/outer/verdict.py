@@ -75,6 +75,11 @@ class Standing(NamedTuple):
     crowd: int = 0
     """If it is held, the most trainers that the group has had since."""
 
+    @property
+    def tested(self) -> bool:
+        """It has made an offer that was in line, so a large one says something about the data."""
+        return self.proven or self.streak > 0
+
 
 class Memory(NamedTuple):
     """Replicated."""
@@ -138,7 +143,7 @@ class Memory(NamedTuple):
         if trusted := set(filter(self.trusts, members)):
             return Checkers(trusted, trusted)
         standings = {name: self.standings.get(name, Standing()) for name in members}
-        ranks = {name: (not each.held, each.proven) for name, each in standings.items()}
+        ranks = {name: (not s.held, s.proven, s.tested) for name, s in standings.items()}
         best = max(ranks.values(), default=None)
         return Checkers((), {name for name, rank in ranks.items() if rank == best})
 
@@ -186,6 +191,7 @@ def judge(
     lone = len(claims) + len(absent) == 1
     parts, standings = len(memory.medians), dict(memory.standings)
     has_trusted = any(map(memory.trusts, standings))
+    has_tested = any(each.tested and not each.held for each in standings.values())
     held, named, vouched, cleared, sound = {}, {}, set(), [], []
     clipped, spoilers = set(), set[str]()
     for name, (size, steps) in offers.items():
@@ -194,7 +200,7 @@ def judge(
         before = before._replace(crowd=crowd if before.held else len(voters))
         outsized = size > FACTOR * usual(0) and size > FACTOR * usual(steps)
         in_line = not outsized and (memory.trusts(name) or size <= FACTOR * strict(steps))
-        may_vouch = before.proven or not (lone and before.held)
+        may_vouch = before.tested or not (has_tested or (lone and before.held))
         if not in_line and size <= claim.vouched and may_vouch:
             vouched.add(name)
             standings[name] = before._replace(held=False)
@@ -262,12 +268,15 @@ def announce(verdict: Verdict, when: str) -> None:
 
 
 def _lacks_voters(memory: Memory, voters: Mapping[str, Claim]) -> bool:
-    """Whoever is first at a run's first sync would be its own median."""
+    """Whoever is first at a run's first sync would be its own median.
+
+    So that sync waits for a majority, and for everybody if the first ones disagree.
+    """
     if any(each.size for each in memory.medians):
         return False
-    known = sum(claim.largest.size > 0 for claim in voters.values())
+    known = [claim.largest.size for claim in voters.values() if claim.largest.size]
     coming = sum(claim.coming and not claim.largest.size for claim in voters.values())
-    return 0 < known <= coming
+    return bool(known and coming) and (len(known) <= coming or max(known) > FACTOR * min(known))
 
 
 def _medians(
