@@ -15,8 +15,8 @@ import time
 from swarmfill import Sampler, Update
 from swarmfill.data.lending import Lender, Report
 from swarmfill.outer.dealer import Dealer
-from swarmfill.outer.header import Header
-from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.header import Entry, Header
+from swarmfill.outer.outcome import Outcome, Sync
 from swarmfill.outer.schedule import Schedule
 from swarmfill.state import codec
 
@@ -41,11 +41,12 @@ class Group:
             held = sum(span.count for span in lease.spans)
             reached = lease.first + min(round(self.schedule.stride), held)
             terms = {"report": Report(lease.number, reached), "lead": self.schedule.lead}
-            headers[name] = Header(float(held > 0), due=True, offered=reached, **terms)
+            headers[name] = Header((Entry(float(held > 0), reached),), due=1, **terms)
+        counted = {name: h.entries[0] for name, h in headers.items() if h.entries[0].weight}
         ranks = tuple(range(len(self.names)))
         update = Update(self.syncs, (*self.names,), 1, b"", ranks=ranks, size=size, departed=dead)
         began = time.process_time()
-        self.dealer.deal(update, Outcome(self.syncs, headers))
+        self.dealer.deal(update, Outcome(headers, [Sync(self.syncs, counted)]))
         self.dealer.hand(self.names[0])
         encoded = codec.encode(self.sampler.state_dict())
         took_ms = 1e3 * (time.process_time() - began)

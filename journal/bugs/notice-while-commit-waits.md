@@ -5,7 +5,7 @@ Subject: Operators. Rank 1. Fixed.
 **Found by.** An earlier independent test, by a model.
 
 **How it showed.** Two of three workers died, and the third got SIGTERM. Its handler set a flag, as the manual says, but
-`commit` never returned, so nothing was saved. Under both DiLoCos the trainer waited for its delegate in the same way.
+`commit` never returned, so nothing was saved. Under both DiLoCos the trainer waited for its sync thread in the same way.
 
 **Cause.** The worker did not know of the signal, and its wait had no end.
 

@@ -16,8 +16,8 @@ from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.spans import Span
 from swarmfill.group.events import IN_ORDER
 from swarmfill.outer.dealer import Dealer
-from swarmfill.outer.header import Header
-from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.header import Entry, Header
+from swarmfill.outer.outcome import Outcome, Sync
 from swarmfill.outer.schedule import Schedule
 from swarmfill.state import codec
 from tests.data.updates import restored
@@ -78,18 +78,19 @@ class Stream:
             if name not in late and name not in void:
                 offer, trainer.unsent[part] = trainer.unsent[part], []
                 self.counts.update((part, *each) for each in offer)
-            terms = {"report": report, "lead": self.lead, "offered": report.reached * bool(offer)}
+            terms = {"report": report, "lead": self.lead}
+            entry = Entry(1.0, report.reached) if offer else Entry()
             given_up = report.lease if name in void else None
-            headers[name] = Header(float(bool(offer)), due=True, void=given_up, **terms)
+            headers[name] = Header((entry,), due=1, void=given_up, **terms)
         said = {name: each for name, each in going.items() if each is not None}
         terms = {"size": size, "departed": (*going,), "farewells": said}
-        self.dealer.deal(
-            Update(self.syncs, (*headers,), 1, b"", **terms), Outcome(self.syncs, headers)
-        )
+        counted = {name: h.entries[0] for name, h in headers.items() if h.entries[0].weight}
+        outcome = Outcome(headers, [Sync(self.syncs, counted)])
+        self.dealer.deal(Update(self.syncs, (*headers,), 1, b"", **terms), outcome)
         self.syncs += 1
         for name, trainer in self.trainers.items():
             trainer.take(self.dealer.hand(name).lease)
-        return {name for name, header in headers.items() if header.weight}
+        return set(counted)
 
     def lacking(self, epochs):
         wanted = {*itertools.product(range(self.parts), range(epochs), range(self.sampler.length))}

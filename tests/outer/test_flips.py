@@ -286,18 +286,18 @@ def test_a_copy_that_is_put_back_gets_its_own_seals_back(lab):  # noqa: F811
 def training_on_the_damage(config):
     """The thread that syncs is held up until the model has taken two steps with the bad value."""
     trainer, worker = entered(config, LARGE, 1, inner_steps=3 * PARTS, parts=PARTS, overlap=8)
-    syncer, held, trained = trainer.replica._delegate, threading.Event(), threading.Event()
-    settle = syncer._settle
+    thread, held, trained = trainer.replica._sync_thread, threading.Event(), threading.Event()
+    settle = thread._settle
     with pytest.raises(NotReproducible), worker:
         trainer.run(worker, 3 * PARTS)
         wait_for(lambda: trainer.synced.syncs == PARTS)
-        syncer._settle = lambda: (held.set(), trained.wait(PATIENCE_S), settle())
+        thread._settle = lambda: (held.set(), trained.wait(PATIENCE_S), settle())
         assert held.wait(PATIENCE_S)
         try:
             trainer.flip(WEIGHTS, PARTS - 1)
             trainer.spoil_the_model(worker)
             trainer.run(worker, 2)
-            assert trainer.model.weight.median() < 1 and syncer._staged
+            assert trainer.model.weight.median() < 1 and thread._staged
         finally:
             trained.set()
         trainer.run(worker, 10 * PARTS)

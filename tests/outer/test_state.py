@@ -59,7 +59,7 @@ def test_a_process_with_no_torch_follows_a_run_to_the_trainers_own_state(kind, c
 def test_a_worker_with_no_model_reads_a_last_word_as_no_offer():
     state, said = OuterState([5], "float32", 4), {0: last_word.note(7)}
     update = swarmfill.Update(1, (), 0.0, b"", nonfinite=("a",), nonfinite_ranks=(0,), notes=said)
-    assert not state.touches(update) and state.apply(update).sync is None
+    assert not state.touches(update) and not state.apply(update).syncs
 
 
 @pytest.mark.parametrize("paddings", [(3, None), (None, 3), (3, 4)])

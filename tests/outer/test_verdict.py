@@ -12,7 +12,7 @@ PARTS = 4
 
 
 class Group:
-    """Each sync is sent again for as long as it is put off, as the delegates do."""
+    """Each sync is sent again for as long as it is put off, as the sync threads do."""
 
     def __init__(self, names, parts=PARTS):
         self.memory, self.syncs, self.sums = Memory.of(parts), 0, 0

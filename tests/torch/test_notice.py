@@ -157,7 +157,7 @@ def survivor(config, scheme, folder, length):
             if worker.step > 8:
                 tell(folder / "trained")
         if scheme == "streaming":
-            job.replica._delegate._another_sync = lambda: pytest.fail("It waits again to leave.")
+            job.replica._sync_thread._another_sync = lambda: pytest.fail("It waits again to leave.")
         return worker.save(folder / "saved")
 
 
@@ -301,7 +301,7 @@ def beside_a_repair(config, scheme, folder):
                 return None
         flipped = next(each for key, each in job.replica.state.tensors.items() if "frozen" in key)
         flipped.data.view(-1).view(torch.uint8)[0] ^= 1
-        while not job.replica._delegate._reloading:
+        while not job.replica._sync_thread._reloading:
             time.sleep(0.02)
         saver._WAIT_S = 20.0
         path = worker.save(folder / "own")
@@ -331,7 +331,7 @@ def in_a_failed_repair(config, scheme, folder, early):
         raise swarmfill.JoinRefused("its donors have died")
 
     def give_notice():
-        while not job.replica._delegate._reloading:
+        while not job.replica._sync_thread._reloading:
             time.sleep(0.02)
         os.kill(os.getpid(), signal.SIGTERM)
 

@@ -34,14 +34,12 @@ class Report(NamedTuple):
     """The start of the batch over which its trainer is taking far too long."""
 
 
-class Sync(NamedTuple):
+class Carried(NamedTuple):
     """What a step of streaming DiLoCo has carried."""
 
     parts: int
-    part: int | None
-    """None if no part has synced."""
-    offered: Mapping[str, int]
-    """For each worker whose offer counted, how many batches of its lease that held."""
+    offered: Mapping[int, Mapping[str, int]]
+    """For each part that has synced, how many batches of each worker's lease its offer held."""
 
 
 def staying(update: Update) -> set[str]:
@@ -103,7 +101,7 @@ class Lender:
         failed: Collection[str] = (),
         ruined: Collection[str] = (),
         held: Mapping[str, float] | None = None,
-        sync: Sync | None = None,
+        sync: Carried | None = None,
     ) -> None:
         """Marks what was reported as trained on, unless its worker has `failed`.
 
@@ -125,8 +123,8 @@ class Lender:
                     _take_report(pool, settlement, name, account, report, failure, name not in held)
                     if sync:
                         account.carried = account.carried or [0] * sync.parts
-                        if sync.part is not None:
-                            account.carry(sync.part, sync.offered.get(name, 0))
+                        for part, offered in sync.offered.items():
+                            account.carry(part, offered.get(name, 0))
                 if name not in ending:
                     account.forget_used()
                     continue

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from swarmfill.data.hands import Checkers
 from swarmfill.data.leases import Account, Lease
-from swarmfill.data.lending import Lender, Sync, staying
+from swarmfill.data.lending import Carried, Lender, staying
 from swarmfill.data.sampler import Sampler
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
@@ -44,8 +44,10 @@ class Dealer:
         lender, schedule, headers = self._lender, self._schedule, outcome.headers
         working = {name: header for name, header in headers.items() if not header.hung}
         hung = headers.keys() - working.keys()
-        part = None if outcome.sync is None else schedule.part(outcome.sync)
-        offered = {name: header.offered for name, header in headers.items() if header.weight}
+        offered = {
+            schedule.part(sync.number): {name: each.offered for name, each in sync.counted.items()}
+            for sync in outcome.syncs
+        }
         with lender.changing() as (pool, accounts):
             void = {n for n, h in headers.items() if n in accounts and h.void == accounts[n].number}
             lender.settle(
@@ -54,13 +56,13 @@ class Dealer:
                 ending=void | self._overdue(update, headers, hung, accounts),
                 hung=hung,
                 ruined={name for name in void if headers[name].spoiled},
-                held=outcome.verdict.held,
-                sync=Sync(schedule.parts, part, offered),
+                held=outcome.held,
+                sync=Carried(schedule.parts, offered),
             )
             # Each asks for its own `overlap`, but they are served alike.
             least = max((header.lead for header in working.values()), default=0)
             has_held = any(span.record.held for span in pool.quarantine)
-            checkers = outcome.verdict.memory.checkers(staying(update)) if has_held else Checkers()
+            checkers = outcome.memory.checkers(staying(update)) if has_held else Checkers()
             # A joiner gets its lease with its rank, one step before its first header.
             names = dict.fromkeys((*working, *(update.arrived if least else ())))
             lender.lend(update, names, least, least + least // 2, checkers)

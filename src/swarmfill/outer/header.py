@@ -1,38 +1,48 @@
-"""What a worker says in each step of the group, beside any offer."""
+"""What a worker says in each step of the group, beside its offers' values."""
 
 from __future__ import annotations
 
 import math
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
+
+import msgspec
 
 from swarmfill.data.lending import Report
 from swarmfill.outer.verdict import Claim
 
 
-class Header(NamedTuple):
+class Entry(NamedTuple):
+    """What a worker says about one of the step's syncs."""
+
     weight: float = 0.0
-    """Of the offer. 0 if there is none."""
+    """Of its offer. 0 if it has sent none."""
+    offered: int = 0
+    """How many batches of the report's lease the offer holds, with those of earlier ones."""
+    still: bool = False
+    """It has not moved the part's rows for padding."""
+    claim: Claim = Claim()
+
+
+class Header(NamedTuple):
+    entries: Annotated[tuple[Entry, ...], msgspec.Meta(min_length=1)] = (Entry(),)
+    """One for each sync that the step has room for, from the group's next sync on."""
+    due: int = 0
+    """How many of those syncs its trainer has reached."""
     loss: float = math.nan
     step_s: float = 0.0
     left_s: float = 0.0
-    due: bool = False
-    """Its trainer has reached the step at which the sync is due."""
+    """Until its trainer reaches the first of them."""
     idle: bool = False
     """Its trainer's last commit had no gradient."""
     spoiled: bool = False
-    """It has no offer because its training was not finite."""
+    """It lacks an offer because its training was not finite."""
     hung: bool = False
     pending: bool = False
     """It has steps that some part has yet to send."""
     report: Report = Report()
-    still: bool = False
-    """It has not moved the part's rows for padding."""
-    offered: int = 0
-    """How many batches of the report's lease the offer holds, with those of earlier ones."""
     void: int | None = None
     """The number of a lease that it gives up, since it has lost what it had yet to send."""
     lead: int = 0
     """How many batches it needs to hold. See `Schedule.lead`."""
     lagging: tuple[str, ...] = ()
     """See `Hand`."""
-    claim: Claim = Claim()

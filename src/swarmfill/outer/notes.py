@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 
 def notes_of(update: Update, kind: type[T]) -> dict[str, T]:
-    """By name, what the delegates said in this step."""
+    """By name, what the sync threads said in this step."""
     names = (*update.contributors, *update.nonfinite)
     ranks = (*update.ranks, *update.nonfinite_ranks)
     try:

@@ -3,29 +3,58 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from swarmfill.outer.header import Header
+from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.verdict import Memory, Verdict
 
 
-class Outcome(NamedTuple):
-    """Of one step of the group."""
+class Sync(NamedTuple):
+    """One part's sync that has taken place."""
 
-    sync: int | None
-    """None if no trainer had reached the coming sync or it was put off, so no weight changed."""
-    headers: Mapping[str, Header]
+    number: int
+    counted: Mapping[str, Entry]
+    """The entries of the workers whose offers are in its mean."""
     verdict: Verdict = Verdict(Memory.of(1))
+
+    @property
+    def weight(self) -> float:
+        return math.fsum(entry.weight for entry in self.counted.values())
+
+
+class Outcome(NamedTuple):
+    headers: Mapping[str, Header]
+    syncs: Sequence[Sync] = ()
+    """In order. There is none if no trainer had reached the first, or if that one was put off."""
+    put_off: Verdict | None = None
+    """Why the sync after those must be sent again, if it was due."""
+    memory: Memory = Memory.of(1)
+    """As the step's verdicts have left it."""
     finished: bool = False
     """The sampler has nothing left, and every part has carried all that was trained."""
 
     @property
+    def verdicts(self) -> list[Verdict]:
+        return [sync.verdict for sync in self.syncs] + ([self.put_off] if self.put_off else [])
+
+    @property
+    def held(self) -> dict[str, float]:
+        """See `Verdict.held`."""
+        return {name: mark for each in self.verdicts for name, mark in each.held.items()}
+
+    @property
     def contributors(self) -> tuple[str, ...]:
-        return tuple(name for name, header in self.headers.items() if header.weight)
+        """The workers whose offers counted in any of the syncs."""
+        return tuple(self._weights())
 
     @property
     def loss(self) -> float:
-        known = [each for each in self.headers.values() if each.weight and math.isfinite(each.loss)]
-        weight = sum(each.weight for each in known)
-        return sum(each.weight * each.loss for each in known) / weight if known else math.nan
+        losses = ((weight, self.headers[name].loss) for name, weight in self._weights().items())
+        known = [(weight, loss) for weight, loss in losses if math.isfinite(loss)]
+        total = sum(weight for weight, _ in known)
+        return sum(weight * loss for weight, loss in known) / total if known else math.nan
+
+    def _weights(self) -> dict[str, float]:
+        """Of each contributor's latest offer."""
+        return {name: entry.weight for sync in self.syncs for name, entry in sync.counted.items()}

@@ -19,7 +19,7 @@ from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.momentum import for_group
 from swarmfill.outer.notes import notes_of
-from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.outcome import Outcome, Sync
 from swarmfill.outer.passes import (
     SCALE_BYTES,
     Own,
@@ -30,7 +30,7 @@ from swarmfill.outer.passes import (
     blocks_in,
     row_bytes,
 )
-from swarmfill.outer.verdict import Memory, Verdict, announce, ceiling, judge
+from swarmfill.outer.verdict import Memory, announce, ceiling, judge
 from swarmfill.roots import Seals
 from swarmfill.state import pages
 from swarmfill.updates.results import Update
@@ -79,7 +79,7 @@ class OuterState:
 
     @property
     def rows(self) -> int:
-        """Of every offer, since the group's gradients have one length."""
+        """Of every offer, whichever part it is for."""
         return self._part_rows + self.windows.rows
 
     def buffer_rows(self, rows: Rows, sync: int) -> Rows:
@@ -93,26 +93,32 @@ class OuterState:
         np.minimum(scales, np.uint16(most.view(np.uint32) >> 16), out=scales)
 
     @property
-    def update_bytes(self) -> int:
+    def offer_bytes(self) -> int:
         return self.rows * row_bytes(self.bits)
+
+    def part(self, sync: int) -> int:
+        return sync % len(self.names)
 
     def touches(self, update: Update) -> list[str]:
         """The parts that `apply` may write."""
         headers = notes_of(last_word.heard(update)[0], Header)
-        due = any(header.due for header in headers.values())
-        return [self.names[self.syncs % len(self.names)]] if due else []
+        return [self.names[self.part(self.syncs + at)] for at in range(self._due(headers))]
 
     def apply(self, update: Update, in_scope: Callable[[str], bool] = lambda _: True) -> Outcome:
-        """During a join, a part that is not yet `in_scope` is left alone."""
+        """Takes the syncs that are due in order, and stops at one that must be put off.
+
+        During a join, a part that is not yet `in_scope` is left alone.
+        """
         update, _ = last_word.heard(update)
         outcome = self._decide(update)
-        turn, part = divmod(self.syncs, len(self.names))
-        if outcome.sync is not None:
-            if outcome.contributors and in_scope(self.names[part]):
-                with self.lock:
-                    self._step(part, self._step_of(update, outcome, part, turn), outcome)
-            if outcome.contributors and self.buffers:
-                self._step_buffers(update, outcome)
+        for at, sync in enumerate(outcome.syncs):
+            if sync.counted:
+                total, part = self._total(update, at), self.part(sync.number)
+                if in_scope(self.names[part]):
+                    with self.lock:
+                        self._step(part, self._step_of(sync, total, update.size), sync)
+                if self.buffers:
+                    self._step_buffers(sync, total)
             self.syncs += 1
         return outcome._replace(finished=bool(self.dealer and self.dealer.deal(update, outcome)))
 
@@ -137,41 +143,59 @@ class OuterState:
             for part, start, stop in state_dict["padding"]:
                 self.padding[part].append(slice(start, stop))
 
+    def _due(self, headers: Mapping[str, Header]) -> int:
+        """How many of the step's syncs some trainer has reached."""
+        due = max((header.due for header in headers.values()), default=0)
+        if due > min([len(self.names), *(len(header.entries) for header in headers.values())]):
+            raise ProtocolError(f"a member has {due} syncs due, more than the step has room for")
+        return due
+
     def _decide(self, update: Update) -> Outcome:
-        headers = {
-            name: header if name in update.contributors else header._replace(weight=0.0)
-            for name, header in notes_of(update, Header).items()
-        }
-        claims = {name: header.claim for name, header in headers.items()}
-        if not any(header.due for header in headers.values()):
-            return Outcome(None, headers, Verdict(self.memory.heard(claims)))
-        part = self.syncs % len(self.names)
-        verdict = judge(self.memory, part, claims, update.absent, dealt=bool(self.dealer))
-        announce(verdict, f"Sync {self.syncs}")
-        self.memory = verdict.memory.among(staying(update))
-        if verdict.put_off:
-            return Outcome(None, headers, verdict)
-        if verdict.void:
-            headers = {name: header._replace(weight=0.0) for name, header in headers.items()}
-        self._name_spoiled({name for name, header in headers.items() if header.spoiled})
-        return Outcome(self.syncs, headers, verdict)
+        headers = notes_of(update, Header)
+        if not (due := self._due(headers)):
+            claims = {name: header.entries[0].claim for name, header in headers.items()}
+            return Outcome(headers, memory=self.memory.heard(claims))
+        members, senders = staying(update), set(update.contributors)
+        syncs, held, dealt = list[Sync](), set[str](), bool(self.dealer)
+        for at, number in enumerate(range(self.syncs, self.syncs + due)):
+            # A worker that has just been held drops its later offers. It sent only their sizes.
+            entries = {name: h.entries[at] for name, h in headers.items()}
+            claims = {name: entry.claim for name, entry in entries.items()}
+            claims |= {name: claims[name]._replace(offer=None) for name in held}
+            verdict = judge(self.memory, self.part(number), claims, update.absent, dealt)
+            announce(verdict, f"Sync {number}")
+            self.memory = verdict.memory.among(members)
+            if verdict.put_off:
+                break
+            counted = {n: each for n, each in entries.items() if each.weight and n in senders}
+            syncs.append(Sync(number, {} if verdict.void else counted, verdict))
+            held.update(verdict.held)
+        if syncs:
+            self._name_spoiled({name for name, header in headers.items() if header.spoiled})
+        return Outcome(headers, syncs, verdict if verdict.put_off else None, verdict.memory)
 
-    def _step_of(self, update: Update, outcome: Outcome, part: int, turn: int) -> Step:
-        if len(update.payload) != self.update_bytes:
-            sizes = f"{len(update.payload)} bytes, and this model's has {self.update_bytes}"
+    def _total(self, update: Update, at: int) -> memoryview:
+        """The sum of the offers for one of the step's syncs."""
+        size, payload = self.offer_bytes, memoryview(update.payload)
+        if len(payload) % size or len(payload) < (at + 1) * size:
+            sizes = f"{len(payload)} bytes, and each of this model's parts takes {size}"
             raise ProtocolError(f"the group's update has {sizes}")
+        return payload[at * size : (at + 1) * size]
+
+    def _step_of(self, sync: Sync, total: memoryview, group_size: int) -> Step:
+        turn, part = divmod(sync.number, len(self.names))
         rate = self.outer.get("outer_rate", 1.0)
-        momentum = self.outer.get("outer_momentum", for_group(update.size))
-        still = self.padding[part] * all(outcome.headers[n].still for n in outcome.contributors)
-        return Step(update.payload, self.bits, update.weight, rate, momentum, turn, still)
+        momentum = self.outer.get("outer_momentum", for_group(group_size))
+        still = self.padding[part] if all(each.still for each in sync.counted.values()) else []
+        return Step(total, self.bits, sync.weight, rate, momentum, turn, still)
 
-    def _step_buffers(self, update: Update, outcome: Outcome) -> None:
-        total = np.frombuffer(update.payload, np.uint8).reshape(self.rows, -1)
-        mean = buffers.mean_in_rows(self.buffer_rows(total, self.syncs), self.bits, update.weight)
-        senders = {name: (h.claim, h.weight) for name, h in outcome.headers.items() if h.weight}
-        buffers.advance(self.buffers, self.windows.at(self.syncs), mean, senders)
+    def _step_buffers(self, sync: Sync, total: memoryview) -> None:
+        rows = self.buffer_rows(np.frombuffer(total, np.uint8).reshape(self.rows, -1), sync.number)
+        mean = buffers.mean_in_rows(rows, self.bits, sync.weight)
+        senders = {name: (entry.claim, entry.weight) for name, entry in sync.counted.items()}
+        buffers.advance(self.buffers, self.windows.at(sync.number), mean, senders)
 
-    def _step(self, part: int, step: Step, outcome: Outcome) -> None:
+    def _step(self, part: int, step: Step, sync: Sync) -> None:
         """A trainer's state does more here, for its live weights."""
         self._step_array(part, step, None)
 

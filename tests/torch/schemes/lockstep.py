@@ -1,6 +1,6 @@
 """Makes a streaming group's result independent of its timing."""
 
-from swarmfill.torch.schemes.streaming import syncer
+from swarmfill.torch.schemes.streaming import sync_thread
 from swarmfill.torch.schemes.streaming.pace import Pace
 from tests.torch.schemes.streaming import PATIENCE_S
 
@@ -17,8 +17,10 @@ class Patient(Pace):
 
 def keep_in_lockstep(monkeypatch, overlap):
     """Every trainer is waited for, and every sync comes as late as the overlap allows."""
-    steps_left = syncer.Syncer._steps_left
-    monkeypatch.setattr(syncer, "Pace", Patient)
+    steps_left = sync_thread.StreamingSyncThread._steps_left
+    monkeypatch.setattr(sync_thread, "Pace", Patient)
     monkeypatch.setattr(
-        syncer.Syncer, "_steps_left", lambda self: steps_left(self) + overlap * (not self._leaving)
+        sync_thread.StreamingSyncThread,
+        "_steps_left",
+        lambda self: steps_left(self) + overlap * (not self._leaving),
     )

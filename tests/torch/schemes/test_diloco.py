@@ -12,7 +12,7 @@ import torch
 import swarmfill
 from swarmfill.torch import DiLoCo, optim
 from swarmfill.torch.schemes.diloco.roll_call import Timetable
-from swarmfill.torch.schemes.local import delegate
+from swarmfill.torch.schemes.local import sync_thread
 from tests.torch.schemes.streaming import PATIENCE_S, wait_for
 from tests.torch.support import replicated, together
 
@@ -42,7 +42,7 @@ class Trainer:
 
 def stop_short(monkeypatch, worker, steps_left):
     """Its steps are too quick for any clock to stop it."""
-    timetable = worker._training._delegate._timetable
+    timetable = worker._training._sync_thread._timetable
     monkeypatch.setattr(timetable, "fits", lambda now, left: left > steps_left)
 
 
@@ -57,7 +57,7 @@ def test_a_replacement_counts_in_the_round_under_way_by_what_it_did(configs, mon
         with standby.wait() if spare else joiner.replica.join(configs[1]) as second:
             stop_short(monkeypatch, second, steps_left=6)
             late = pool.submit(joiner.run, second, 20)
-            wait_for(lambda: second.core.ranked and joiner.replica._delegate._stopped)
+            wait_for(lambda: second.core.ranked and joiner.replica._sync_thread._stopped)
             assert founder.run(first, 20)[-1].contributors == ("w0", "w1")
             assert [(each.step, each.used) for each in late.result()] == [
                 (step, True) for step in (11, 12, 13, 20)
@@ -75,7 +75,7 @@ def test_a_round_ends_without_a_hung_trainer_that_stays_a_member(configs):
         trainer.run(worker, 13)
         if index:
             assert passed.wait(PATIENCE_S)
-            wait_for(lambda: trainer.replica._delegate._round.steps == 60)
+            wait_for(lambda: trainer.replica._sync_thread._round.steps == 60)
             late = trainer.step(worker)
             back.set()
             return late.step, late.used, trainer.step(worker).used, worker.statistics().reloads
@@ -89,7 +89,7 @@ def test_a_round_ends_without_a_hung_trainer_that_stays_a_member(configs):
 
 
 def test_a_trainer_that_stays_hung_gives_up_its_place(configs, monkeypatch):
-    monkeypatch.setattr(delegate, "HUNG_S", 1.0)
+    monkeypatch.setattr(sync_thread, "HUNG_S", 1.0)
     trainers, dropped = [Trainer(at) for at in range(3)], threading.Event()
 
     def loop(index, worker):
@@ -122,8 +122,8 @@ def test_a_pause_of_every_trainer_loses_no_step(configs):
     trainer = Trainer(0)
     with trainer.replica.found(configs[0]) as worker:
         trainer.run(worker, 19)
-        timetable, calls = trainer.replica._delegate._timetable, worker.core.step
-        wait_for(lambda: timetable.busy_s(delegate.time.monotonic()) > 2.5)
+        timetable, calls = trainer.replica._sync_thread._timetable, worker.core.step
+        wait_for(lambda: timetable.busy_s(sync_thread.time.monotonic()) > 2.5)
         wait_for(lambda: worker.core.step > calls)
         assert trainer.step(worker).used and trainer.model[0].tolist() == [20, 0, 0]
 
@@ -181,7 +181,7 @@ def test_no_offer_is_on_hand_while_the_next_is_written_over_it(configs, monkeypa
     model, on_hand = torch.nn.Linear(1, 1), []
     replica = DiLoCo(model, torch.optim.SGD(model.parameters()), inner_steps=3)
     offer = replica._offer
-    replica._offer = lambda: on_hand.append(replica._delegate._offer.values) or offer()
+    replica._offer = lambda: on_hand.append(replica._sync_thread._offer.values) or offer()
     with replica.found(configs[0]) as worker:
         for _ in range(3):
             model.bias.sum().backward()

@@ -64,7 +64,7 @@ def test_a_member_that_has_long_been_absent_loses_its_batches_to_one_that_has_no
             headers[name] = Header(lead=6, report=report if lease.batches else Header().report)
             headers[name] = headers[name]._replace(lagging=lagging)
         update = Update(next(steps), tuple(names), 1, b"", size=2, absent=absent)
-        deals.deal(update, Outcome(None, headers))
+        deals.deal(update, Outcome(headers))
 
     play("ab", {})
     for now in [lags_s * each / 20 for each in range(20)]:  # noqa: B007

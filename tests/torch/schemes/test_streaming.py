@@ -25,9 +25,8 @@ from swarmfill.outer import last_word, progress
 from swarmfill.outer.header import Header
 from swarmfill.outer.passes import Passes
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
-from swarmfill.torch.schemes.local import delegate
 from swarmfill.torch.schemes.streaming import scheme as diloco
-from swarmfill.torch.schemes.streaming import syncer
+from swarmfill.torch.schemes.streaming import sync_thread
 from swarmfill.torch.schemes.streaming.pace import Pace
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
 from tests.torch.schemes.streaming import (
@@ -148,8 +147,9 @@ def test_a_joiner_built_on_meta_counts_by_what_it_has_done(configs, shards):
 
     def spy(*args):
         outcome = apply(*args)
-        if "w1" in outcome.contributors and not weights:
-            weights.update({name: header.weight for name, header in outcome.headers.items()})
+        for sync in outcome.syncs:
+            if "w1" in sync.counted and not weights:
+                weights.update({name: entry.weight for name, entry in sync.counted.items()})
         return outcome
 
     joiner.replica._synced.apply = spy
@@ -229,7 +229,7 @@ def test_the_others_go_on_without_a_hung_trainer_which_then_comes_back(configs):
 
 
 def test_a_trainer_that_stays_hung_gives_up_its_place_until_it_wakes(configs, monkeypatch):
-    monkeypatch.setattr(delegate, "HUNG_S", 1.5)
+    monkeypatch.setattr("swarmfill.torch.schemes.local.sync_thread.HUNG_S", 1.5)
     founder, other, hung = Trainer(), Trainer(), Trainer()
     with Run() as run:
         first = run.start(founder, founder.replica.found(configs[0]))
@@ -338,7 +338,7 @@ def test_a_killed_worker_is_replaced_under_its_name(configs):
 
 
 def test_a_worker_leaves_a_group_that_has_stopped(configs, monkeypatch):
-    monkeypatch.setattr(syncer, "FLUSH_S", 0.1)
+    monkeypatch.setattr(sync_thread, "FLUSH_S", 0.1)
     founder, other = Trainer(), Trainer()
     with Run() as run:
         first = run.start(founder, founder.replica.found(configs[0]))
@@ -469,10 +469,10 @@ def test_a_joiner_with_another_overlap_computes_the_groups_leases(configs):
 
 
 def test_a_worker_that_left_without_the_syncs_that_were_due_says_so(configs, monkeypatch):
-    monkeypatch.setattr(syncer, "FLUSH_S", 0.1)
+    monkeypatch.setattr(sync_thread, "FLUSH_S", 0.1)
     trainer = Trainer(overlap=3)
     with trainer.replica.found(configs[0]) as worker:
-        monkeypatch.setattr(syncer.Syncer, "_send_at", lambda *_: math.inf)
+        monkeypatch.setattr(sync_thread.StreamingSyncThread, "_send_at", lambda *_: math.inf)
         trainer.run(worker, 2)
     with pytest.raises(swarmfill.WorkerClosed, match="differ from the other workers'"):
         trainer.replica.synced()
@@ -481,7 +481,7 @@ def test_a_worker_that_left_without_the_syncs_that_were_due_says_so(configs, mon
 
 def test_a_joins_report_covers_the_adapters_own_work(configs, monkeypatch):
     founder, joiner = (Trainer(sampler=swarmfill.Sampler(100)) for _ in range(2))
-    waits_s, collect = [], syncer.Syncer.collect
+    waits_s, collect = [], sync_thread.StreamingSyncThread.collect
 
     def slowly(self):
         waits_s.append(self._core.report.join_s + 0.2)
@@ -489,7 +489,7 @@ def test_a_joins_report_covers_the_adapters_own_work(configs, monkeypatch):
         return collect(self)
 
     with founder.replica.found(configs[0]):
-        monkeypatch.setattr(syncer.Syncer, "collect", slowly)
+        monkeypatch.setattr(sync_thread.StreamingSyncThread, "collect", slowly)
         with joiner.replica.join(configs[1]) as worker:
             assert worker.report.join_s >= waits_s[0]
 
@@ -592,7 +592,7 @@ def test_a_rare_sample_in_a_part_that_hardly_moves_counts_in_full(configs, parts
 def test_a_trainer_that_stalls_as_it_merges_counts_as_hung(configs):
     trainer, seen = Trainer(overlap=0), []
     with trainer.replica.found(configs[0]) as worker:
-        pace = trainer.replica._delegate._pace
+        pace = trainer.replica._sync_thread._pace
         trainer.replica._live.add = lambda *_: seen.append(pace.hangs(time.monotonic() + 1000))
         trainer.run(worker, 3)
     assert seen == [True] * 3
@@ -602,7 +602,7 @@ def test_a_reload_does_not_take_the_step_back(configs):
     trainer = Trainer(overlap=3)
     with trainer.replica.found(configs[0]) as worker:
         trainer.run(worker, 8)
-        behind = syncer.News(syncs=5, reloaded=True)
+        behind = sync_thread.News(syncs=5, reloaded=True)
         trainer.replica._merge(SimpleNamespace(collect=lambda: behind, lease=None, share=(0, 1)))
         assert worker.step == 8
 
@@ -642,9 +642,13 @@ def work_on_the_device(config):
 
     for each in [(StandIn, "aside"), (StandIn, "mark"), (StandIn, "meet"), (Rule, "offer")]:
         watch(*each)
-    for each in [(Rule, "apply"), (replica._live, "read"), (syncer.Syncer, "stage")]:
+    for each in [
+        (Rule, "apply"),
+        (replica._live, "read"),
+        (sync_thread.StreamingSyncThread, "stage"),
+    ]:
         watch(*each)
-    watch(syncer.Syncer, "applied")
+    watch(sync_thread.StreamingSyncThread, "applied")
     with replica.found(config) as worker:
         model.bias.sum().backward()
         worker.commit()

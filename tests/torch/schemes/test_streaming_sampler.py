@@ -114,7 +114,7 @@ def test_one_pass_through_a_leave_a_join_and_a_nan(configs):
 def test_a_trainer_that_pauses_keeps_its_batches_when_another_joins(configs):
     founder, joiner = Trainer(403), Trainer(403)
     with founder.replica.found(configs[0]) as worker:
-        lender, pace = founder.replica._lender, founder.replica._delegate._pace
+        lender, pace = founder.replica._lender, founder.replica._sync_thread._pace
         lease = lender.lease("w0")
         wait_for(lambda: pace.hangs(time.monotonic()))
         with joiner.replica.join(configs[1]) as other:

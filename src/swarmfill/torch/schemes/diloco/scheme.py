@@ -29,8 +29,8 @@ from swarmfill.torch.compat import stepping
 from swarmfill.torch.member import Worker, sampler_entries
 from swarmfill.torch.memory import zeros
 from swarmfill.torch.ranks.team import open_model
-from swarmfill.torch.schemes.diloco.caller import Caller, Offer, Round
 from swarmfill.torch.schemes.diloco.roll_call import Answer, closes
+from swarmfill.torch.schemes.diloco.sync_thread import Offer, PlainSyncThread, Round
 from swarmfill.torch.schemes.local.averaged import ALL, Averaged
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.known_optimizers import Meaning
@@ -57,7 +57,7 @@ class _Tally(NamedTuple):
     closing: bool = False
 
 
-class DiLoCo(LocalTraining[Caller]):
+class DiLoCo(LocalTraining[PlainSyncThread]):
     """A round is `inner_steps` calls of `commit` on the faster half of the workers.
 
     Replicated: a float32 copy of the trained parameters, kept on the CPU, and the optimizer that
@@ -116,7 +116,7 @@ class DiLoCo(LocalTraining[Caller]):
         self.division = Division(self.state, objects, probe)
         self.seeded = SeededGuard(weights)
         self._lock = threading.Lock()
-        """For the masters and the vector, which the trainer and its delegate share."""
+        """For the masters and the vector, which the trainer and its sync thread share."""
         self._idle = self._failed = False
         self._held: int | None = None
         """The inner step at which the model's weights are the masters, if they are."""
@@ -164,9 +164,9 @@ class DiLoCo(LocalTraining[Caller]):
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits for the group only at the end of a round."""
-        assert self._delegate
-        if self._delegate.over:
-            return self._finish_step(self._delegate, used=False)
+        assert self._sync_thread
+        if self._sync_thread.over:
+            return self._finish_step(self._sync_thread, used=False)
         moves = any(param.grad is not None for param in self._inner.params.values())
         mark = quarantine.held_size(self._borrower.in_hand)
         if used := self._step_inner(core, loss, self._idle):
@@ -177,12 +177,12 @@ class DiLoCo(LocalTraining[Caller]):
                 self._losses_weight += weight
         else:
             self._failed = True
-        return self._finish_step(self._delegate, used)
+        return self._finish_step(self._sync_thread, used)
 
     def sit_out(self, core: api.Worker) -> Commit:
-        assert self._delegate
-        self._delegate.await_repair()
-        return self._finish_step(self._delegate, used=False, resting=not self._borrower.step())
+        assert self._sync_thread
+        self._sync_thread.await_repair()
+        return self._finish_step(self._sync_thread, used=False, resting=not self._borrower.step())
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -204,7 +204,7 @@ class DiLoCo(LocalTraining[Caller]):
             return
         with self._lock:
             self._end_round(update, answers, verdict)
-        if not (self._delegate or self._joining or update.partial):
+        if not (self._sync_thread or self._joining or update.partial):
             self._restart()  # A standby is ready at any moment.
             self._wind(self._step)
 
@@ -235,16 +235,16 @@ class DiLoCo(LocalTraining[Caller]):
                 lender.settle(update, {}, hung=hung)
             if new := [n for n in answers if n not in hung and n not in lender.holders]:
                 self._lend(lender, update, {name: answers[name] for name in new})
-        if self._delegate:
-            self._delegate.called(answers)
+        if self._sync_thread:
+            self._sync_thread.called(answers)
 
     def _put_off(self, update: Update, answers: Mapping[str, Answer], verdict: Verdict) -> None:
         if lender := self._lender:
             hung = {name for name, answer in answers.items() if answer.hung}
             reports = {name: answers[name].report for name in verdict.held}
             lender.settle(update, reports, ending=reports, hung=hung, held=verdict.held)
-        if self._delegate:
-            self._delegate.put_off(verdict)
+        if self._sync_thread:
+            self._sync_thread.put_off(verdict)
 
     def _lend(self, lender: Lender, update: Update, answers: Mapping[str, Answer]) -> None:
         memory = self._memory.heard({name: answer.claim for name, answer in answers.items()})
@@ -274,8 +274,8 @@ class DiLoCo(LocalTraining[Caller]):
                 update, reports, ending=lender.holders, hung=hung, failed=failed, held=verdict.held
             )
             self._lend(lender, update, {n: each for n, each in answers.items() if n not in hung})
-        if self._delegate:
-            self._delegate.ended(update.contributors, applied, verdict)
+        if self._sync_thread:
+            self._sync_thread.ended(update.contributors, applied, verdict)
 
     def _step_outer(self, update: Update) -> bool:
         vector = self._vector
@@ -315,9 +315,9 @@ class DiLoCo(LocalTraining[Caller]):
             self._tally = _Tally(step, steps)
         self._group_step = step
 
-    # What the delegate asks.
+    # What the sync thread asks.
 
-    def _new_delegate(self, core: api.Worker) -> Caller:
+    def _new_sync_thread(self, core: api.Worker) -> PlainSyncThread:
         self._group_step = core.step
 
         def standing() -> Round:
@@ -326,7 +326,7 @@ class DiLoCo(LocalTraining[Caller]):
             return Round(self._tally.steps, self._tally.closing, lease, done, self._memory)
 
         settle, steps = self.state.complete, self._inner_steps
-        return Caller(core, settle, steps, standing, self._blank, self._restrain)
+        return PlainSyncThread(core, settle, steps, standing, self._blank, self._restrain)
 
     def _restrain(self, offer: Offer, limit: float) -> Offer:
         """A worker that is clipped has no say in the buffers or in the group's loss."""
@@ -349,7 +349,7 @@ class DiLoCo(LocalTraining[Caller]):
 
     # The trainer's side.
 
-    def _begin(self, delegate: Caller) -> None:
+    def _begin(self, thread: PlainSyncThread) -> None:
         """A joiner does not wait for its lease here. It has no batch, and so sits a step out."""
         if self.sampler and self._core.report is not None:
             if self._outdated:
@@ -357,21 +357,21 @@ class DiLoCo(LocalTraining[Caller]):
             else:
                 self._restart()
             self._borrower.take(Lease())
-            self._share = delegate.share
+            self._share = thread.share
             self._wind(self._step)
-            delegate.step_aside()
+            thread.step_aside()
         else:
-            self._next_round(delegate)
+            self._next_round(thread)
 
-    def _finish_step(self, caller: Caller, used: bool, resting: bool = False) -> Commit:
+    def _finish_step(self, thread: PlainSyncThread, used: bool, resting: bool = False) -> Commit:
         self._inner.zero_grad()
         self.state.keep_seeded()
         self._done, self._held = self._done + 1, None
         left = 0 if self._borrower.full else self._inner_steps - self._done
-        if end := caller.reach(left, resting, self._offer):
-            reloaded = self._next_round(caller)
+        if end := thread.reach(left, resting, self._offer):
+            reloaded = self._next_round(thread)
             return Commit(self._step, used and end.used, end.contributors, reloaded)
-        self._step, self._share = self._step + 1, caller.share
+        self._step, self._share = self._step + 1, thread.share
         self._wind(self._step)
         return Commit(self._step, used, (), False)
 
@@ -393,11 +393,11 @@ class DiLoCo(LocalTraining[Caller]):
             moved = float(np.abs(vector.counts).max(initial=0))
         return Offer(vector.whole(), self._weight, False, report, offered, self._mark, moved)
 
-    def _next_round(self, caller: Caller) -> bool:
+    def _next_round(self, thread: PlainSyncThread) -> bool:
         """Whether the state was reloaded."""
         reloaded = False
         while True:
-            round, end = caller.next_round()
+            round, end = thread.next_round()
             reloaded |= end.reloaded
             if self._outdated:
                 self._take_load()
@@ -405,13 +405,13 @@ class DiLoCo(LocalTraining[Caller]):
                 self._restart()
             if end.renew:
                 self._inner.reset()
-            self._step, self._share, self._finished = round.steps, caller.share, round.finished
+            self._step, self._share, self._finished = round.steps, thread.share, round.finished
             self._done, self._moves, self._mark, self._failed = 0, 0, 0.0, False
             self._weight = self._losses = self._losses_weight = 0.0
             if round.lease:
                 self._borrower.take(round.lease, anew=True)
             self._wind(self._step)
-            if caller.begin():
+            if thread.begin():
                 return reloaded
 
     def _own_tensors(self) -> list[torch.Tensor]:

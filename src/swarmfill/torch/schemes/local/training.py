@@ -1,4 +1,4 @@
-"""The trainer's side of a scheme whose steps are local, and whose group a `Delegate` answers."""
+"""The trainer's side of a scheme whose steps are local, and whose group a `SyncThread` answers."""
 
 from __future__ import annotations
 
@@ -24,16 +24,16 @@ from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.device.devices import Device
 from swarmfill.torch.member import GaveUp, Training, Worker
 from swarmfill.torch.memory import kept_from_children
-from swarmfill.torch.schemes.local.delegate import Delegate
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
+from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.torch.schemes.scaling import may_be_overflow
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.torch.state.weights import Weights
 from swarmfill.updates.results import Commit
 from swarmfill.worker import api
 
-D = TypeVar("D", bound=Delegate)
+S = TypeVar("S", bound=SyncThread)
 T = TypeVar("T")
 
 
@@ -73,7 +73,7 @@ class LocalState(TorchState):
         self.schedules = seeded.get("schedules", b"")
 
 
-class LocalTraining(Training, Generic[D]):
+class LocalTraining(Training, Generic[S]):
     state: LocalState
     _inner: Inner
 
@@ -82,7 +82,7 @@ class LocalTraining(Training, Generic[D]):
         self._lender = Lender(sampler) if sampler else None
         self._borrower = Borrower(sampler)
         self._core: api.Worker
-        self._delegate: D | None = None
+        self._sync_thread: S | None = None
         self._peer: api.Worker | api.Standby | None = None
         self._progress = Progress()
         self._joining = self._outdated = self._finished = False
@@ -153,31 +153,31 @@ class LocalTraining(Training, Generic[D]):
         self.state.keep_seeded()
         self._finished, self.state.in_step = False, True
         self.gave_up = False
-        self._delegate = delegate = self._new_delegate(self._core)
-        self.state.before_load = delegate.before_reload
-        delegate.start(self.state.devices)
-        atexit.register(delegate.close)  # PyTorch aborts a process that ends under a busy thread.
+        self._sync_thread = thread = self._new_sync_thread(self._core)
+        self.state.before_load = thread.before_reload
+        thread.start(self.state.devices)
+        atexit.register(thread.close)  # PyTorch aborts a process that ends under a busy thread.
         try:
             with self._inner.guarded(), kept_from_children(self._own_tensors):
                 try:
-                    self._begin(delegate)
+                    self._begin(thread)
                 except GaveUp:
                     self.gave_up, self._step = True, self._group_steps()
                 yield
         finally:
-            atexit.unregister(delegate.close)
-            delegate.close()
-            self._delegate = self.state.before_load = None
+            atexit.unregister(thread.close)
+            thread.close()
+            self._sync_thread = self.state.before_load = None
             self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
             self._borrower.close()
 
     def save(self, core: api.Worker, path: Path | str) -> Path:
         """It may have to wait for a repair by the other thread."""
-        with self._delegate.resting() if self._delegate else contextlib.nullcontext():
+        with self._sync_thread.resting() if self._sync_thread else contextlib.nullcontext():
             return core.save(path)
 
     def review_rescue(self, core: api.Worker) -> None:
-        with self._delegate.resting() if self._delegate else contextlib.nullcontext():
+        with self._sync_thread.resting() if self._sync_thread else contextlib.nullcontext():
             super().review_rescue(core)
 
     def step_of(self, core: api.Worker) -> int:
@@ -202,16 +202,16 @@ class LocalTraining(Training, Generic[D]):
 
     def commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """A loop that loads its own batches commits with no gradient when it was dealt none."""
-        assert self._delegate
-        self._delegate.await_repair()
+        assert self._sync_thread
+        self._sync_thread.await_repair()
         idle = all(param.grad is None for param in self._inner.params.values())
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)
         return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
 
     def _commit_note(self, core: api.Worker, note: bytes) -> None:
-        assert self._delegate
-        self._delegate.say_last(note)
+        assert self._sync_thread
+        self._sync_thread.say_last(note)
 
     def _step_inner(
         self, core: api.Worker, loss: float | None, idle: bool, muted: Sequence[Sequence[int]] = ()
@@ -249,7 +249,7 @@ class LocalTraining(Training, Generic[D]):
     def _loaded(self) -> None:
         """A member's weights are written by its trainer, while its thread follows the group."""
         self._outdated, self._left_at = True, None
-        if not (self._delegate or self._joining):
+        if not (self._sync_thread or self._joining):
             self._take_load()
 
     def _take_load(self) -> None:
@@ -266,10 +266,10 @@ class LocalTraining(Training, Generic[D]):
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit: ...
 
     @abstractmethod
-    def _new_delegate(self, core: api.Worker) -> D: ...
+    def _new_sync_thread(self, core: api.Worker) -> S: ...
 
     @abstractmethod
-    def _begin(self, delegate: D) -> None:
+    def _begin(self, thread: S) -> None:
         """Gets the trainer ready for its first step."""
 
     @abstractmethod

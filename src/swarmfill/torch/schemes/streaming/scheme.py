@@ -35,9 +35,10 @@ from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
+from swarmfill.torch.schemes.streaming.offers import Staged, Work
 from swarmfill.torch.schemes.streaming.rule import Rule
+from swarmfill.torch.schemes.streaming.sync_thread import News, StreamingSyncThread
 from swarmfill.torch.schemes.streaming.synced import Synced
-from swarmfill.torch.schemes.streaming.syncer import News, Syncer, Work
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.torch.state.names import accept_plain_names
@@ -51,7 +52,7 @@ _SPARE_COPIES = 2
 _NOTABLE_WAIT_S = 10.0
 
 
-class StreamingDiLoCo(LocalTraining[Syncer]):
+class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     """Each of the model's `parts` syncs once in `inner_steps` calls of `commit`, in turn.
 
     Replicated, in `precision`: each part's synced weights and outer momentum. The model's own
@@ -197,12 +198,12 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             try:
                 return super().save(core, path)
             except SwarmfillError:
-                syncer = self._delegate
-                if not (syncer and self._synced.seals.damaged and syncer.await_sound()):
+                thread = self._sync_thread
+                if not (thread and self._synced.seals.damaged and thread.await_sound()):
                     raise
 
     def update_bytes(self) -> int:
-        return self._synced.update_bytes
+        return self._synced.offer_bytes
 
     def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
         """A copy of the group's parameters and buffers, for `load_state_dict(..., strict=False)`.
@@ -231,7 +232,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         }
         live = Live(copies.values(), self._schedule.parts)
         while not self._write_synced(live):
-            if self._delegate and self._delegate.await_sound():
+            if self._sync_thread and self._sync_thread.await_sound():
                 continue
             if not stale:
                 raise _damaged("Take another worker's, or call synced(stale=True) for these.")
@@ -245,25 +246,25 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             with synced.lock:
                 synced.meet()
                 live.write(part, synced.weights(part))
-        return all(map(synced.check, parts)) if self._delegate else synced.is_sound_at_rest()
+        return all(map(synced.check, parts)) if self._sync_thread else synced.is_sound_at_rest()
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
-        syncer, self._life, self._late = None, forks.Owner("synced weights"), {}
+        thread, self._life, self._late = None, forks.Owner("synced weights"), {}
         try:
             with super().training():
-                syncer, self._fell_short = self._delegate, False
+                thread, self._fell_short = self._sync_thread, False
                 yield
         finally:
-            self._life, self._fell_short = None, bool(syncer and syncer.fell_short)
-            self._late, self._synced.trainer = syncer.uncollected if syncer else {}, None
+            self._life, self._fell_short = None, bool(thread and thread.fell_short)
+            self._late, self._synced.trainer = thread.uncollected if thread else {}, None
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
         """Waits only when a sync is more than `overlap` steps late."""
-        syncer, inner = self._delegate, self._inner
-        assert syncer
-        if syncer.lease and not self._borrower.holds(syncer.lease):
-            return self._finish_step(syncer, Header(), used=False)  # The batch is now another's.
+        thread, inner = self._sync_thread, self._inner
+        assert thread
+        if thread.lease and not self._borrower.holds(thread.lease):
+            return self._finish_step(thread, Header(), used=False)  # The batch is now another's.
         idle = all(param.grad is None for param in inner.params.values())
         batch = self._borrower.in_hand
         carried = batch.mask if batch else 0
@@ -272,77 +273,78 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             for part, work in enumerate(self._work):
                 self._work[part] = work if carried >> part & 1 else work.plus(step)
         header = Header(loss=math.nan if loss is None else loss, idle=idle, spoiled=not used)
-        return self._finish_step(syncer, header, used)
+        return self._finish_step(thread, header, used)
 
     def sit_out(self, core: api.Worker) -> Commit:
-        assert self._delegate
-        self._delegate.await_repair()
+        assert self._sync_thread
+        self._sync_thread.await_repair()
         if self.sampler and self._borrower.holds(Lease()):
-            self._delegate.await_lease()
-            news = self._merge(self._delegate)
-            self._resume(self._delegate)
+            self._sync_thread.await_lease()
+            news = self._merge(self._sync_thread)
+            self._resume(self._sync_thread)
             return Commit(self._step, False, (), news.reloaded)
-        return self._finish_step(self._delegate, Header(), False, not self._borrower.step())
+        return self._finish_step(self._sync_thread, Header(), False, not self._borrower.step())
 
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
-        trained = outcome.sync is not None and bool(outcome.contributors)
+        trained = bool(outcome.contributors)
         self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
-        if self._delegate:
-            self._delegate.applied(outcome)
-        elif outcome.sync is not None and not (update.partial or self._joining):
-            self._reset(self._schedule.part(outcome.sync))  # A standby is ready at any moment.
+        if self._sync_thread:
+            self._sync_thread.applied(outcome)
+        elif outcome.syncs and not (update.partial or self._joining):
+            for sync in outcome.syncs:  # A standby is ready at any moment.
+                self._reset(self._schedule.part(sync.number))
             self._wind(self._group_steps())
 
-    def _new_delegate(self, core: api.Worker) -> Syncer:
+    def _new_sync_thread(self, core: api.Worker) -> StreamingSyncThread:
         dealer, self._synced.trainer = self._dealer, core.name
         self._synced.meet()
-        return Syncer(
+        return StreamingSyncThread(
             *(core, self.state.complete, self._synced, self._schedule),
             lambda: dealer.hand(core.name) if dealer else None,
         )
 
-    def _begin(self, delegate: Syncer) -> None:
+    def _begin(self, thread: StreamingSyncThread) -> None:
         """A joiner does not wait for its lease here, but when it first finds no batch."""
         self._step = 0
         if self._core.report is None:
-            delegate.await_lease()
-        self._merge(delegate)
+            thread.await_lease()
+        self._merge(thread)
         self._round_began = time.monotonic()
-        self._resume(delegate)
+        self._resume(thread)
 
     def _finish_step(
-        self, syncer: Syncer, header: Header, used: bool, resting: bool = False
+        self, thread: StreamingSyncThread, header: Header, used: bool, resting: bool = False
     ) -> Commit:
         self._inner.zero_grad()
         self._step, self._commits = self._step + 1, self._commits + 1
         if ends_round := self._commits % self._schedule.inner_steps == 0:
             self._report_waits()
         if (ends_round and not resting) or header.spoiled:
-            self._mend(syncer, not header.spoiled)
+            self._mend(thread, not header.spoiled)
         self.state.keep_seeded()
-        before = self._merge(syncer)
+        before = self._merge(thread)
         pending, report = any(work.steps for work in self._work), self._borrower.report()
-        syncer.tell(header._replace(pending=pending, report=report), resting)
+        thread.tell(header._replace(pending=pending, report=report), resting)
         if report.reached == self._borrower.reached:  # No offer may hold more than was reported.
-            self._stage(syncer)
-        waited_s = syncer.reach(self._step)
-        syncer.await_lease()
+            self._stage(thread)
+        waited_s = thread.reach(self._step)
+        thread.await_lease()
         self._waited_s += 0.0 if resting else waited_s
-        syncer.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
-        after = self._merge(syncer)
-        self._resume(syncer)
+        thread.resume(self._step)  # A trainer can hang in the merge too, as on another rank.
+        after = self._merge(thread)
+        self._resume(thread)
         last = after.last or before.last
         contributors = last.contributors if last else ()
         reloaded = before.reloaded or after.reloaded  # One can also end inside `save`.
         return Commit(self._step, used and not reloaded, contributors, reloaded)
 
-    def _mend(self, syncer: Syncer, finite: bool) -> None:
+    def _mend(self, thread: StreamingSyncThread, finite: bool) -> None:
         if self._inner.reset_if_spoiled():
-            syncer.give_up_lease(ruined=True)
-            self._start_again(syncer)
+            thread.give_up_lease(ruined=True)
+            self._start_again(thread)
             self._inner.reset()
         elif finite:
             self._inner.keep_scale()
@@ -357,10 +359,10 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             )
         self._waited_s, self._round_began = 0.0, now
 
-    def _stage(self, syncer: Syncer) -> None:
+    def _stage(self, thread: StreamingSyncThread) -> None:
         while self._copied:  # Damage that the model was given would spoil its offer for any part.
             self._synced.check(self._copied.pop())
-        for sync in syncer.wanted(self._step, self._syncs):
+        for sync in thread.wanted(self._step, self._syncs):
             part = self._schedule.part(sync)
             if (work := self._work[part]).steps:
                 spare = self._spares.pop() if self._spares else self._synced.new_spare()
@@ -368,11 +370,11 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
                 self._live.read(part, copy)
                 self._synced.meet()
                 moves = self._averaged.offer(self._synced.windows.at(sync), sync)
-                if syncer.stage(sync, copy, spare, work, moves):
+                if thread.stage(sync, Staged(copy, spare, work, self._borrower.reached, moves)):
                     self._work[part] = Work()
 
-    def _merge(self, syncer: Syncer) -> News:
-        news = syncer.collect()
+    def _merge(self, thread: StreamingSyncThread) -> News:
+        news = thread.collect()
         schedule = self._schedule
         if news.reloaded and schedule.syncs_by(self._step - schedule.overlap) > news.syncs + 1:
             self._step = 0  # The group has gone back, as to the state of a recovery.
@@ -389,21 +391,21 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             self.loss = news.last.loss
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if news.held:
-            self._start_again(syncer)
+            self._start_again(thread)
         if news.renew:
             self._inner.reset()
-        if lease := syncer.lease:
+        if lease := thread.lease:
             if not self._borrower.holds(lease) and self._borrower.has_begun:
-                self._start_again(syncer)  # What it has yet to send is dealt again.
+                self._start_again(thread)  # What it has yet to send is dealt again.
                 self._inner.reset_if_spoiled()
             self._borrower.take(lease, anew=news.reloaded)
-        self._syncs, self._share = news.syncs, syncer.share
+        self._syncs, self._share = news.syncs, thread.share
         self._finished |= news.finished
         self._step = max(self._step, self._schedule.step_after(news.syncs))
         return news
 
-    def _start_again(self, syncer: Syncer) -> None:
-        syncer.cancel()
+    def _start_again(self, thread: StreamingSyncThread) -> None:
+        thread.cancel()
         self._restart()
 
     def _shift(self, shifts: Mapping[int, torch.Tensor | None]) -> None:
@@ -425,9 +427,9 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
             if reached and self._lender.lease(name).number != lease:
                 self._restart()  # What it had yet to send is of batches that are dealt again.
 
-    def _resume(self, syncer: Syncer) -> None:
+    def _resume(self, thread: StreamingSyncThread) -> None:
         self._wind(self._step)
-        syncer.resume(self._step)
+        thread.resume(self._step)
 
     def _may_hold_unsent_steps(self) -> bool:
         if not any(work.steps for work in self._work):
@@ -458,7 +460,7 @@ class StreamingDiLoCo(LocalTraining[Syncer]):
         because that sync causes another reset. With one it does not, so they are copied first.
         """
         synced = self._synced
-        if self._dealer and (self._delegate or part in synced.missed):
+        if self._dealer and (self._sync_thread or part in synced.missed):
             self._live.write(part, spare := synced.take_weights(part, spare))
         else:
             self._live.write(part, synced.weights(part))

@@ -14,7 +14,7 @@ import torch
 
 from swarmfill import shortage
 from swarmfill.outer.dealer import Dealer
-from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.outcome import Sync
 from swarmfill.outer.passes import Own, Rows, Step, blocks_in
 from swarmfill.outer.state import OuterState
 from swarmfill.torch import memory
@@ -66,7 +66,8 @@ class Synced(OuterState):
         """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
         """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
-        self._offer: Offer | None = None
+        self._offers: dict[int, Offer] = {}
+        """By sync, this worker's latest."""
 
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
@@ -143,9 +144,9 @@ class Synced(OuterState):
 
     # The thread that syncs.
 
-    def offer(self, copy: torch.Tensor, spare: torch.Tensor) -> Offer | None:
-        """For the coming sync, from a `copy_in` that spare. None if the part is damaged."""
-        part = self.syncs % len(self.names)
+    def offer(self, sync: int, copy: torch.Tensor, spare: torch.Tensor) -> Offer | None:
+        """From a `copy_in` that spare. None if the part is damaged."""
+        part = self.part(sync)
         weights, padding = self.weights(part), self.padding[part]
         still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
         hashes = None
@@ -157,9 +158,10 @@ class Synced(OuterState):
             hashes, size = self._passes.offer(self.arrays[part], live, rows, self.bits)
         else:
             rows, size = self._offer_on_device(weights, copy, padding * still)
-        sound = self.seals.check(self.names[part], hashes, prefix=True)
-        self._offer = Offer(self.syncs, rows, size, still, spare) if sound else None
-        return self._offer
+        self._offers = {at: each for at, each in self._offers.items() if self.syncs <= at != sync}
+        if self.seals.check(self.names[part], hashes, prefix=True):
+            self._offers[sync] = Offer(sync, rows, size, still, spare)
+        return self._offers.get(sync)
 
     def _offer_on_device(
         self, weights: torch.Tensor, copy: torch.Tensor, still: list[slice]
@@ -172,11 +174,10 @@ class Synced(OuterState):
         rows = rows.cpu()
         return rows.numpy(), float(scales(rows).double().norm())
 
-    def _step(self, part: int, step: Step, outcome: Outcome) -> None:
+    def _step(self, part: int, step: Step, sync: Sync) -> None:
         """With a sampler, a trainer keeps its own work through a sync that it misses."""
-        counted = self.trainer in outcome.contributors
-        offer = self._offer if counted and self._offer and self._offer.sync == self.syncs else None
-        self._offer = None
+        counted, made = self.trainer in sync.counted, self._offers.pop(sync.number, None)
+        offer = made if counted else None
         if self.dealer and self.trainer and not counted and part not in self.missed:
             self.missed[part] = self._on_host(part)
         if not self.arrays:

@@ -1,4 +1,4 @@
-"""Streaming DiLoCo's delegate.
+"""Streaming DiLoCo's sync thread.
 
 The trainer hands it copies of the parts that are due, and collects what to add to them.
 """
@@ -11,7 +11,6 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -19,51 +18,21 @@ import torch
 
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
-from swarmfill.outer import buffers
 from swarmfill.outer.dealer import Hand
-from swarmfill.outer.header import Header
-from swarmfill.outer.outcome import Outcome
+from swarmfill.outer.header import Entry, Header
+from swarmfill.outer.outcome import Outcome, Sync
 from swarmfill.outer.schedule import Schedule
-from swarmfill.outer.verdict import Claim, History, Offered
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
-from swarmfill.torch.schemes.local.delegate import Delegate
+from swarmfill.torch.schemes.local.sync_thread import SyncThread
+from swarmfill.torch.schemes.streaming.offers import Offers, Staged, Work
 from swarmfill.torch.schemes.streaming.pace import Pace
-from swarmfill.torch.schemes.streaming.synced import Offer, Synced
+from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.worker import api
 
 FLUSH_S = 30.0
 """How long a worker that leaves waits for each sync that is due."""
 _MAX_AHEAD = 16
 """Each copy that is made ahead of its sync takes a part's memory, in float32."""
-
-
-class Work(NamedTuple):
-    """The steps that a part has been through and has yet to offer."""
-
-    steps: int = 0
-    weight: float = 0.0
-    moves: int = 0
-    """Those of the steps that had a gradient."""
-    mark: float = 0.0
-    """The largest offer that was held back from any of their batches."""
-
-    def plus(self, other: Work) -> Work:
-        sums = self.steps + other.steps, self.weight + other.weight, self.moves + other.moves
-        return Work(*sums, max(self.mark, other.mark))
-
-
-@dataclass
-class _Staged:
-    copy: torch.Tensor
-    spare: torch.Tensor
-    work: Work
-    reached: int
-    """How many batches of the lease the trainer had been through."""
-    moves: buffers.Values
-    """Of the sync's window of the buffers."""
-    offer: Offer | None = None
-    encoded: bool = False
-    clipped_to: float = 0.0
 
 
 @dataclass
@@ -85,7 +54,7 @@ class News:
     """The sampler has nothing left, and all that was trained has been sent."""
 
 
-class Syncer(Delegate):
+class StreamingSyncThread(SyncThread):
     """`hand` reads this worker's from the state, and gives None without a sampler.
 
     With one, no step is dropped unless its lease ends too, so that the batch is dealt again.
@@ -104,15 +73,15 @@ class Syncer(Delegate):
         self.lease: Lease | None = None
         self._void: int | None = None
         self._ruined = False
-        self._history = History(core.step)
         self._outsized = False
         """It has been held, and the trainer has yet to start again."""
         self._lagging: tuple[str, ...] = ()
         self._take_hand()
         self.give_up_lease(ruined=False)  # One that it has already is from an earlier life.
+        self._offers = Offers(core.name, synced, schedule, self._history, self.lease is not None)
         self._pace = Pace(schedule.stride, time.monotonic(), founding=core.ranked)
         self._news = News(synced.syncs)
-        self._staged: dict[int, _Staged] = {}
+        self._staged: dict[int, Staged] = {}
         self._step = schedule.step_after(synced.syncs)
         self._header = Header()
         self._resting = False
@@ -164,13 +133,11 @@ class Syncer(Delegate):
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
             return [sync for sync in range(coming, end) if sync not in self._staged]
 
-    def stage(
-        self, sync: int, copy: torch.Tensor, spare: torch.Tensor, work: Work, moves: buffers.Values
-    ) -> bool:
-        """The part's `copy` lies in `spare`, which comes back as its shift. False if too late."""
+    def stage(self, sync: int, staged: Staged) -> bool:
+        """False if the copy comes too late."""
         with self._changed:
             if in_time := sync >= self._news.syncs and not self._outsized:
-                self._staged[sync] = _Staged(copy, spare, work, self._header.report.reached, moves)
+                self._staged[sync] = staged
             return in_time
 
     def give_up_lease(self, ruined: bool) -> None:
@@ -217,32 +184,38 @@ class Syncer(Delegate):
 
     def applied(self, outcome: Outcome) -> None:
         """Comes at the end of `apply`."""
-        shift, verdict, name = None, outcome.verdict, self._core.name
-        if (sync := outcome.sync) is not None:
-            with self._changed:
-                staged = self._staged.get(sync)
-            if staged and (offer := staged.offer) and name in outcome.contributors:
-                shift, part = None if staged.clipped_to else offer.shift, self._schedule.part(sync)
-                self._history.counted(part, offer.size, name in verdict.vouched)
+        name, put_off = self._core.name, outcome.put_off
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
-            self._pace.heard(time.monotonic(), timings, synced=sync is not None)
-            if verdict.put_off and (verdict.held or verdict.cleared or verdict.clipped):
+            self._pace.heard(time.monotonic(), timings, synced=bool(outcome.syncs))
+            if put_off and (put_off.held or put_off.cleared or put_off.clipped):
                 self._pace.put_off(time.monotonic())
-            if sync is not None:
-                part, waiting = self._schedule.part(sync), self._staged.pop(sync, None)
-                if self.lease is None or name in outcome.contributors:
-                    self._news.shifts[part] = shift if waiting is staged else None
-                elif waiting:
-                    self._news.unsent[part] = waiting.work
-                self._news.syncs, self._news.last = sync + 1, outcome
-            if name in verdict.held:
+            for sync in outcome.syncs:
+                self._pass_on(sync)
+                self._news.syncs, self._news.last = sync.number + 1, outcome
+            if name in outcome.held:
                 self._staged.clear()
                 self._outsized = self._news.held = True
-            self._news.renew |= self._history.renews_optimizer(verdict, name)
+            for verdict in outcome.verdicts:
+                self._news.renew |= self._history.renews_optimizer(verdict, name)
             self._take_hand()
             self._news.finished |= outcome.finished
             self._changed.notify_all()
+
+    def _pass_on(self, sync: Sync) -> None:
+        """Leaves word for the trainer of what the sync means for that part's live weights."""
+        name, part = self._core.name, self._schedule.part(sync.number)
+        staged = self._staged.pop(sync.number, None)
+        if name in sync.counted:
+            if offered := sync.counted[name].claim.offer:
+                self._history.counted(part, offered.size, name in sync.verdict.vouched)
+            # If the trainer has started again since the offer was made, its new copy has none.
+            offer = staged.offer if staged and not staged.clipped_to else None
+            self._news.shifts[part] = offer.shift if offer else None
+        elif self.lease is None:
+            self._news.shifts[part] = None
+        elif staged:
+            self._news.unsent[part] = staged.work
 
     def _take_hand(self) -> None:
         if hand := self._read_hand():
@@ -270,88 +243,47 @@ class Syncer(Delegate):
 
     def _commit(self) -> None:
         with self._changed:
-            sync, left, near = self._news.syncs, self._steps_left(), self._pace.near
-            # Once its lease has gone, its copies may hold batches that are now another's.
-            leased = not self.lease or self.lease.number == self._header.report.lease >= 0
-            staged = self._staged.get(sync) if near and leased else None
-            now = time.monotonic()
-            step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
-            report = self._header.report
-            lease = self.lease or Lease()
-            batch = lease.batch(report.reached if leased else lease.first)
-            hung = self._pace.hangs(now) and self._pace.busy_s(now) > quarantine.patience_s(batch)
-            header = self._header._replace(
-                report=report._replace(stuck_on=batch.start if batch and hung else -1),
-                lagging=self._lagging,
-                step_s=step_s,
-                left_s=left_s,
-                due=near and left <= 0,
-                hung=hung,
-                pending=self._header.pending or bool(self._staged),
-                offered=staged.reached if staged else 0,
-                lead=self._schedule.lead,
-            )
-            last = self._resting
-        offer, part = None, self._schedule.part(sync)
-        claim = self._history.claim(part, None)
-        if staged and self._core.ranked and (made := self._offer(staged)):
-            offer = made.rows if math.isfinite(made.size) else None
-            header = header._replace(spoiled=offer is None)
-            if offer is None:
+            sync, header, resting = self._news.syncs, self._trainers_state(), self._resting
+            sendable = self._pace.near and self._is_leased() and self._core.ranked
+            staged = self._staged.get(sync) if sendable else None
+        entry, rows = self._offers.make(sync, staged)
+        if staged and staged.offer and not self._synced.seals.damaged:
+            header = header._replace(spoiled=staged.spoiled)
+            if staged.spoiled:
                 self.give_up_lease(ruined=True)
-            else:
-                work = staged.work
-                claim = self._history.claim(part, Offered(made.size, work.moves), work.mark)
-                memory, name = self._synced.memory, self._core.name
-                held = memory.holds(name, claim.life)
-                if made.size and held and self.lease:
-                    offer = None  # With it, each sum would have to be made twice.
-                else:
-                    claim = self._finish_rows(staged, made, claim, held)
-                    weight = self._weight(work) * memory.discount(name, claim.life)
-                    loss = math.nan if held else header.loss
-                    header = header._replace(weight=weight, still=made.still, loss=loss)
-        header = header._replace(
-            claim=claim._replace(
-                sent=offer is not None,
-                last=last,
-                idle=header.idle and not (claim.offer and claim.offer.steps),
-                coming=not (header.due or hung or last),
-            )
-        )
+        if self._synced.memory.holds(self._core.name, self._history.life):
+            header = header._replace(loss=math.nan)
+        header = header._replace(entries=(_with_trainer(entry, header, header.due > 0, resting),))
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
-        if offer is None and self._sets_length:
-            offer = np.zeros(self._synced.update_bytes, np.uint8)
+        if rows is None and self._sets_length:
+            rows = np.zeros(self._synced.offer_bytes, np.uint8)
         note = msgspec.msgpack.encode(header)
-        if self._core.commit(offer, header.weight or NO_WEIGHT, note=note).used:
+        if self._core.commit(rows, entry.weight or NO_WEIGHT, note=note).used:
             self._sets_length = False
 
-    def _finish_rows(self, staged: _Staged, offer: Offer, claim: Claim, held: bool) -> Claim:
-        """Clips the offer if it must be, and adds the buffers' moves unless those must stay out."""
-        synced, name = self._synced, self._core.name
-        limit = synced.memory.limit(name, claim.life, self._schedule.part(offer.sync))
-        if 0 < limit < (staged.clipped_to or offer.size):
-            synced.clip(offer.rows, limit)
-            staged.clipped_to = limit
-        muted = held or name in buffers.strays(synced.buffers, synced.windows.at(offer.sync))
-        moves = np.zeros_like(staged.moves) if muted else staged.moves
-        buffers.write_rows(synced.buffer_rows(offer.rows, offer.sync), moves, synced.bits)
-        largest = float(np.abs(staged.moves).max(initial=0))
-        return claim._replace(buffers=largest, muted=muted, clipped_to=staged.clipped_to)
+    def _trainers_state(self) -> Header:
+        """All of the header that is not about the offers."""
+        now, left, report = time.monotonic(), self._steps_left(), self._header.report
+        step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
+        lease = self.lease or Lease()
+        batch = lease.batch(report.reached if self._is_leased() else lease.first)
+        hung = self._pace.hangs(now) and self._pace.busy_s(now) > quarantine.patience_s(batch)
+        return self._header._replace(
+            report=report._replace(stuck_on=batch.start if batch and hung else -1),
+            lagging=self._lagging,
+            step_s=step_s,
+            left_s=left_s,
+            due=int(self._pace.near and left <= 0),
+            hung=hung,
+            pending=self._header.pending or bool(self._staged),
+            lead=self._schedule.lead,
+        )
 
-    def _weight(self, work: Work) -> float:
-        """An offer grows with its steps already, so by their sum a slow worker's samples would
-        count for less than a fast one's. With a sampler, each counts the same."""
-        return work.weight * (self._schedule.inner_steps / work.steps if self.lease else 1)
-
-    def _offer(self, staged: _Staged) -> Offer | None:
-        """Made once, and sent until the sync has happened. None while any part is damaged, since
-        the model may have been trained with that."""
-        if not staged.encoded:
-            staged.offer, staged.encoded = self._synced.offer(staged.copy, staged.spare), True
-        return None if self._synced.seals.damaged else staged.offer
+    def _is_leased(self) -> bool:
+        """False once its lease has gone. Its copies may then hold batches that are another's."""
+        return not self.lease or self.lease.number == self._header.report.lease >= 0
 
     def _steps_left(self) -> int:
         """A trainer that is behind skips ahead to the last sync with its present step."""
@@ -361,3 +293,11 @@ class Syncer(Delegate):
     def _absent_s(self, now: float) -> float:
         missed = self._schedule.step_after(self._news.syncs) - self._step
         return self._pace.busy_s(now) if missed >= self._schedule.inner_steps else 0.0
+
+
+def _with_trainer(entry: Entry, header: Header, due: bool, resting: bool) -> Entry:
+    """Adds to the entry's claim what the verdict must know about the trainer."""
+    offer = entry.claim.offer
+    idle = header.idle and not (offer and offer.steps)
+    coming = not (due or header.hung or resting)
+    return entry._replace(claim=entry.claim._replace(last=resting, idle=idle, coming=coming))

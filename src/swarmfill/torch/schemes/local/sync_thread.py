@@ -18,6 +18,7 @@ import torch
 from swarmfill import shortage
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
+from swarmfill.outer.verdict import History
 from swarmfill.torch.device import devices
 from swarmfill.torch.member import GaveUp
 from swarmfill.worker import api, notice
@@ -38,13 +39,14 @@ def _start_helpers() -> None:
     torch.empty(_PARALLEL_ELEMENTS, dtype=torch.uint8, device="cpu").fill_(1)
 
 
-class Delegate(ABC):
+class SyncThread(ABC):
     """`settle` runs on its thread after each step, and a reload is complete once it returns."""
 
     def __init__(self, core: api.Worker, settle: Callable[[], None]) -> None:
         self._core, self._settle = core, settle
         self._owner = forks.Owner("worker")
         self._changed = threading.Condition()
+        self._history = History(core.step)
         self.share = self._share()
         """The rank and the group's size."""
         self._waiting = self._reloading = self._leaving = self._closed = self._raised = False

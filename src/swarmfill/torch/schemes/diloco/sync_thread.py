@@ -1,4 +1,4 @@
-"""Plain DiLoCo's delegate: it answers the roll calls, and sends the trainer's offer."""
+"""Plain DiLoCo's sync thread: it answers the roll calls, and sends the trainer's offer."""
 
 from __future__ import annotations
 
@@ -14,10 +14,10 @@ from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.lending import Report
 from swarmfill.data.spans import Span
-from swarmfill.outer.verdict import History, Memory, Offered, Verdict
+from swarmfill.outer.verdict import Memory, Offered, Verdict
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.schemes.diloco.roll_call import Answer, Timetable
-from swarmfill.torch.schemes.local.delegate import Delegate
+from swarmfill.torch.schemes.local.sync_thread import SyncThread
 from swarmfill.worker import api
 
 
@@ -59,7 +59,7 @@ class End(NamedTuple):
     """It must reset its inner optimizer, since its offer was too large."""
 
 
-class Caller(Delegate):
+class PlainSyncThread(SyncThread):
     """`standing` reads the state. `blank` gives what a worker with no offer must send, if any.
 
     `restrain` rewrites an offer's values as the last verdict asks, given its limit or 0.
@@ -86,7 +86,7 @@ class Caller(Delegate):
         self._ends = 0
         """Since the trainer last began a round."""
         self._resting = self._stopped = self._sent = False
-        self._history, self._renew = History(core.step), False
+        self._renew = False
 
     # The training thread.
 

@@ -1,0 +1,106 @@
+"""Turns the trainer's copies of parts into offers, each with its entry in the header."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+import torch
+
+from swarmfill.outer import buffers
+from swarmfill.outer.header import Entry
+from swarmfill.outer.passes import Rows
+from swarmfill.outer.schedule import Schedule
+from swarmfill.outer.verdict import Claim, History, Offered
+from swarmfill.torch.schemes.streaming.synced import Offer, Synced
+
+
+class Work(NamedTuple):
+    """The steps that a part has been through and has yet to offer."""
+
+    steps: int = 0
+    weight: float = 0.0
+    moves: int = 0
+    """Those of the steps that had a gradient."""
+    mark: float = 0.0
+    """The largest offer that was held back from any of their batches."""
+
+    def plus(self, other: Work) -> Work:
+        sums = self.steps + other.steps, self.weight + other.weight, self.moves + other.moves
+        return Work(*sums, max(self.mark, other.mark))
+
+
+@dataclass
+class Staged:
+    """A copy of one part's live weights, which waits for its sync."""
+
+    copy: torch.Tensor
+    spare: torch.Tensor
+    """The copy's memory, which goes back to the trainer as the part's shift."""
+    work: Work
+    reached: int
+    """How many batches of the lease the trainer had been through."""
+    moves: buffers.Values
+    """Of the sync's window of the buffers."""
+    offer: Offer | None = None
+    encoded: bool = False
+    clipped_to: float = 0.0
+
+    @property
+    def spoiled(self) -> bool:
+        """It has turned out not to be finite."""
+        return bool(self.offer and not math.isfinite(self.offer.size))
+
+
+class Offers:
+    """One worker's. Only its sync thread uses it. The batches are `dealt` if there is a sampler."""
+
+    def __init__(
+        self, name: str, synced: Synced, schedule: Schedule, history: History, dealt: bool
+    ) -> None:
+        self._name, self._synced, self._schedule = name, synced, schedule
+        self._history, self._dealt = history, dealt
+
+    def make(self, sync: int, staged: Staged | None) -> tuple[Entry, Rows | None]:
+        """What to say about that sync, and the rows to send for it, if any."""
+        part, memory = self._schedule.part(sync), self._synced.memory
+        offer = self._encode(sync, staged) if staged else None
+        if not (staged and offer) or staged.spoiled:
+            return Entry(claim=self._history.claim(part, None)), None
+        work = staged.work
+        claim = self._history.claim(part, Offered(offer.size, work.moves), work.mark)
+        held = memory.holds(self._name, claim.life)
+        if offer.size and held and self._dealt:
+            return Entry(claim=claim), None  # With the rows, each sum would have to be made twice.
+        claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
+        weight = self._weight(work) * memory.discount(self._name, claim.life)
+        return Entry(weight, staged.reached, offer.still, claim), offer.rows
+
+    def _encode(self, sync: int, staged: Staged) -> Offer | None:
+        """An offer is made once, and sent until its sync has happened.
+
+        None while any part is damaged, since the model may have been trained with that.
+        """
+        if not staged.encoded:
+            staged.offer, staged.encoded = self._synced.offer(sync, staged.copy, staged.spare), True
+        return None if self._synced.seals.damaged else staged.offer
+
+    def _finish_rows(self, staged: Staged, offer: Offer, claim: Claim, held: bool) -> Claim:
+        """Clips the offer if it must be, and adds the buffers' moves unless those must stay out."""
+        synced, name = self._synced, self._name
+        limit = synced.memory.limit(name, claim.life, self._schedule.part(offer.sync))
+        if 0 < limit < (staged.clipped_to or offer.size):
+            synced.clip(offer.rows, limit)
+            staged.clipped_to = limit
+        muted = held or name in buffers.strays(synced.buffers, synced.windows.at(offer.sync))
+        moves = np.zeros_like(staged.moves) if muted else staged.moves
+        buffers.write_rows(synced.buffer_rows(offer.rows, offer.sync), moves, synced.bits)
+        largest = float(np.abs(staged.moves).max(initial=0))
+        return claim._replace(buffers=largest, muted=muted, clipped_to=staged.clipped_to)
+
+    def _weight(self, work: Work) -> float:
+        """An offer grows with its steps already, so by their sum a slow worker's samples would
+        count for less than a fast one's. With a sampler, each counts the same."""
+        return work.weight * (self._schedule.inner_steps / work.steps if self._dealt else 1)
