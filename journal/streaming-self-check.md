@@ -31,5 +31,5 @@ Each now has a test in `tests/outer/test_flips.py`.
 
 ## What was left
 
-A repair of one part still costs much of what any reload does. The worker sets no copy aside, but it hashes its whole state, and drops its unsent
+After [the repair of one part](part-repair.md), as after any reload, the worker drops its unsent
 steps for every part. Keeping those would need proof that the model never saw the bad value, and flips are too rare to pay for that.

@@ -223,14 +223,11 @@ def test_it_reaches_no_checkpoint_and_no_joiner(lab, kind, size, row):  # noqa: 
 
 def interrupted_in_a_repair(config, row):
     trainer, worker = entered(config, LARGE, 2)
-    engine = worker.core._engine
-    pinned = engine._pinned
 
-    def failing(*arguments):
-        pinned(*arguments)
+    def failing(_):
         raise InterruptedError
 
-    engine._pinned = failing
+    worker.core._engine._pulls.replace_part = failing
     with pytest.raises(InterruptedError), worker:
         trainer.run(worker, 2 * PARTS)
         trainer.flip_soon(row)

@@ -11,6 +11,7 @@ import torch.distributed as dist
 
 from swarmfill import ConfigError, JoinRefused, NotReproducible, SwarmfillError, checkpoint, restore
 from swarmfill.checkpoint import file_format as form
+from swarmfill.worker.checking.self_check import SelfCheck
 from tests.outer.flipping import LARGE, MOMENTUM, PARTS, PATIENCE_S, WEIGHTS, Model, Trainer
 from tests.outer.workers import bystander, entered, finish, keep_files_here, name_the_end
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
@@ -19,13 +20,18 @@ from tests.torch.schemes.streaming import wait_for
 from tests.worker.rescue_files import rescue_files
 
 
+def cut_off(*_):
+    raise JoinRefused("no donor")
+
+
 def damaged(config, row, ahead):
-    """Both bits flip at the same step of the group. Gives the state from just before."""
+    """Both bits flip at one step, and neither can dial the other. Gives the state from before."""
     keep_files_here()
     trainer, worker = entered(config, LARGE, 2)
     before = []
     if not dist.get_rank():
         core, commit = worker.core, worker.core.commit
+        core._engine._pulls.fetch_part = cut_off
 
         def flipping(*arguments, **options):
             if core.step == 2 * PARTS:
@@ -59,7 +65,7 @@ def resumed(config):
 
 
 @pytest.mark.parametrize(("row", "ranks"), [(WEIGHTS, 1), (MOMENTUM, 2)])
-def test_a_pair_with_flips_in_different_parts_loses_no_step(lab, row, ranks):  # noqa: F811
+def test_a_pair_that_cannot_repair_itself_loses_no_step(lab, row, ranks):  # noqa: F811
     first = lab.start(1, damaged, lab.config("a"), row, 1)
     second = lab.start(ranks, damaged, lab.config("b", "a"), row, 2)
     before, other = lab.results(first)[0], lab.results(second)[0]
@@ -83,8 +89,9 @@ def test_a_lone_worker_that_cannot_save_keeps_its_copy(lab):  # noqa: F811
 
 
 def cut_off_in_its_repair(config):
-    """The pull has overwritten a sound part by then."""
+    """It pulls the state, as one that has fallen behind does, and overwrites a sound part."""
     keep_files_here()
+    SelfCheck.needs_parts = False
     trainer, worker = entered(config, LARGE, 2)
     engine, synced, marked = worker.core._engine, trainer.synced, []
     pinned = engine._pinned
@@ -117,15 +124,20 @@ def refused_a_repair(config):
     """It may be killed while it waits, so its file must be there by then."""
     keep_files_here()
     trainer, worker = entered(config, LARGE, 2)
-    engine, found = worker.core._engine, []
-    pull = engine._pull
+    pulls, found = worker.core._engine._pulls, []
+    fetch = pulls.fetch_part
 
-    def refused_once(_):
-        engine._pull = lambda effect: (found.extend(rescue_files(Path.cwd())), pull(effect))[1]
+    def second_try(*arguments):
+        pulls.fetch_part = fetch
+        found.extend(rescue_files(Path.cwd()))
+        return fetch(*arguments)
+
+    def refused_once(*_):
+        pulls.fetch_part = second_try
         assert not rescue_files(Path.cwd())
         raise JoinRefused("no donor")
 
-    engine._pull = refused_once
+    pulls.fetch_part = refused_once
     with worker:
         trainer.run(worker, 2 * PARTS)
         trainer.flip_soon(MOMENTUM)

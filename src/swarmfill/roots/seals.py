@@ -61,6 +61,8 @@ class Seals:
         self._scrub_at = 0.0
         self._written: dict[int, bytes | None] = {}
         self._broken: set[int] = set()
+        self._void: set[int] = set()
+        """The broken bundles that an update has written since, whose seals are wrong too."""
         self._unrepaired = False
         """A bundle was broken when a pull began, and no load has been completed since."""
 
@@ -104,8 +106,24 @@ class Seals:
 
     @property
     def broken(self) -> frozenset[int]:
-        """They stay so until the state is loaded again, whatever is applied to them."""
+        """They stay so until they are replaced or loaded, whatever is applied to them."""
         return frozenset(self._broken)
+
+    def damage(self) -> dict[int, bytes]:
+        """The root that each broken bundle should have, or nothing if this worker cannot know."""
+        with self._lock:
+            return {n: b"" if n in self._void else self._roots[n] for n in sorted(self.broken)}
+
+    def replaced(self, bundle: int, root: bytes) -> None:
+        """A broken bundle has been overwritten. It is sound again if it now has this root."""
+        with self._lock:
+            source = self._source
+            assert source
+            if source.root(hashes := source.scan([bundle])[bundle]) == root:
+                self._roots[bundle], self._hashes[bundle] = root, hashes
+                self._checked_at[bundle] = source.now()
+                self._broken.discard(bundle)
+                self._void.discard(bundle)
 
     @property
     def roots(self) -> dict[int, bytes]:
@@ -129,19 +147,20 @@ class Seals:
         with self._lock:
             self._unrepaired = self.damaged
             self._roots, self._hashes, self._checked_at = {}, {}, {}
-            self._written, self._broken = {}, set()
+            self._written, self._broken, self._void = {}, set(), set()
 
     def set_aside(self) -> Callable[[], None]:
         """Goes with a copy of the state. Gives what to call once that copy has been put back, since
         new seals would vouch for any damage that it has."""
         with self._lock:
             sealed = dict(self._roots), dict(self._hashes), dict(self._checked_at)
-            broken, unrepaired = set(self._broken), self._unrepaired
+            broken, void, unrepaired = set(self._broken), set(self._void), self._unrepaired
 
         def put_back() -> None:
             with self._lock:
                 self._roots, self._hashes, self._checked_at = sealed
                 self._written, self._broken, self._unrepaired = {}, broken, unrepaired
+                self._void = void
 
         return put_back
 
@@ -167,6 +186,7 @@ class Seals:
             for bundle, each in hashes.items():
                 self._roots[bundle], self._hashes[bundle] = source.root(each), each
                 self._checked_at[bundle] = source.now()
+            self._void |= self.broken & hashes.keys()
             self._unrepaired = False
 
     def verify(self, bundles: Iterable[int] | None = None, wary: bool = False) -> bool:

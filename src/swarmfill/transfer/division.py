@@ -57,6 +57,10 @@ class Shape:
             self.owners += [bundle] * (len(self.sizes) - first)
             self.shards.append(range(first, len(self.sizes)))
 
+    def runs(self, bundles: Iterable[int]) -> tuple[tuple[int, int], ...]:
+        """Their shards, as starts and stops."""
+        return runs_of(shard for bundle in bundles for shard in self.shards[bundle])
+
 
 class Bundle(NamedTuple):
     parts: tuple[str, ...]

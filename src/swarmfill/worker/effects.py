@@ -151,6 +151,34 @@ class Withdraw:
 
 
 @dataclass(frozen=True)
+class Withhold:
+    """Stops offering the state as a whole. Its sound parts stay on offer, as of this step."""
+
+    step: int
+
+
+@dataclass(frozen=True)
+class FetchPart:
+    """Pulls a bundle into spare memory, in this version or a later one. `Fetched`.
+
+    Raises `JoinRefused`.
+    """
+
+    bundle: int
+    version: int
+    avoided: frozenset[str]
+    """The workers whose copies had another root than the right one."""
+
+
+@dataclass(frozen=True)
+class ReplacePart:
+    """Writes the fetched copy over a damaged bundle, which must then have this root. `Sealed`."""
+
+    bundle: int
+    root: bytes
+
+
+@dataclass(frozen=True)
 class Hash:
     """The root of the trainer's own state. One that was begun earlier will do, unless `fresh`."""
 
@@ -172,13 +200,23 @@ class Inspect:
 
 
 @dataclass(frozen=True)
+class Damage:
+    """A bundle that has failed a check."""
+
+    bundle: int
+    label: str
+    version: int
+    seal: bytes
+    """The root that this worker computed for it. Empty if it was computed from damaged bytes."""
+
+
+@dataclass(frozen=True)
 class Sealed:
     root: bytes
     """The root that the group compares. For a guarded state it is made of those of its parts."""
     parts: dict[int, bytes] = field(default_factory=dict)
     """Empty unless the state is guarded: it says what each update writes, and nothing else may."""
-    broken: tuple[str, ...] = ()
-    """The parts that have failed a check since the state was loaded."""
+    damage: tuple[Damage, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -223,6 +261,9 @@ Effect = (
     | Publish
     | Reseed
     | Withdraw
+    | Withhold
+    | FetchPart
+    | ReplacePart
     | Hash
     | Seal
     | Inspect

@@ -29,6 +29,7 @@ from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Keeper, Progress, Puller
 from swarmfill.transfer.fetch.dialer import Dialer
+from swarmfill.transfer.fetch.part import Fetched
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.versions import UNVERSIONED
 from swarmfill.updates.results import Commit, JoinReport, Means, Statistics, Update
@@ -224,6 +225,7 @@ class Engine:
             self.closed, self.paused = True, None
             self.note_ending()
             self._release_puller()
+            self._pulls.spares.clear()
             self._backup.discard()
             self._exit.close()
             with contextlib.suppress(Exception):  # It must not hide why the worker stops.
@@ -268,7 +270,7 @@ class Engine:
 
         Nothing is served, hashed or saved meanwhile. Pulls under way go on from their copies.
         """
-        whole = self._published_step == self.life.step and not (self._repairing or self._torn)
+        whole = self._is_whole
         self._hasher.drop()
         self._saver.withdraw()
         self._keeper.pause()
@@ -342,6 +344,14 @@ class Engine:
                 self._publish(self.life.step, events.NOTHING)
             case effects.Withdraw():
                 self._withdraw()
+            case effects.Withhold(step=step):
+                self._withhold(step)
+            case effects.FetchPart():
+                return self._fetch_part(effect)
+            case effects.ReplacePart(bundle=bundle, root=root) if self._sealing:
+                self._keeper.pause()
+                self._pulls.replace_part(bundle)
+                return self._sealing.replaced(bundle, root, self.life.step)
             case effects.Pull():
                 return self._pull(effect)
             case effects.Keep(run=run):
@@ -434,15 +444,29 @@ class Engine:
             self._abandoning = True
             raise JoinRefused("a notice of preemption has come")
 
+    @property
+    def _is_whole(self) -> bool:
+        unsound = self._repairing or self._torn or self.life.check.damage
+        return self._published_step == self.life.step and not unsound
+
     def _show_differences(self) -> None:
-        whole = self._published_step == self.life.step and not (self._repairing or self._torn)
-        if whole and (own := self._differences.take(self._state, self.life.step, self.life.rank)):
+        life = self.life
+        if self._is_whole and (own := self._differences.take(self._state, life.step, life.rank)):
             self.sidecar.tell(own)
 
     def _withdraw(self) -> None:
         self._hasher.drop()
         self._saver.withdraw()
         self._keeper.withdraw()
+
+    def _withhold(self, step: int) -> None:
+        assert self._sealing
+        self._hasher.drop()
+        self._saver.withdraw()
+        capture = self._state.capture()
+        shape = self._versioning.look(step, capture).shape
+        lacking = shape.runs(self._sealing.seals.broken)
+        self._keeper.publish(step, capture, lacking, self._versioning.versions)
 
     def _revert(self) -> bool:
         self._release_puller()
@@ -554,6 +578,21 @@ class Engine:
             else:
                 self._torn &= loaded.root is None
                 return loaded
+
+    def _fetch_part(self, fetch: effects.FetchPart) -> Fetched:
+        self._release_puller()
+        self._account.begin_pull()
+        self.credentials.renew()
+        try:
+            if not (holders := self.sidecar.members(learners=True)):
+                raise JoinRefused("there is no other worker")
+            self._puller = self._open_puller(self.life.run, [*holders[:_REPAIR_DONORS]])
+            return self._pulls.fetch_part(self._puller, self._state, fetch)
+        except JoinRefused:
+            self._keep_damaged_parts()
+            raise
+        finally:
+            self._release_puller()
 
     def _roll(self, effect: effects.Rolling) -> object:
         touches = None

@@ -10,6 +10,8 @@ from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.lab.simulator.world import World
 
+GUARDED = {"claim": "exact", "part_bytes": (1 << 17,) * 8, "hash_s": 4.0}
+
 
 def unsealed(step_s=0.4):
     """A job whose every step is audited, though its state is too large to be sealed."""
@@ -81,6 +83,21 @@ def next_step(world):
 def flip(world, name):
     world.fault(name, "has a bit flipped")
     world.workers[name].flip_bit()
+
+
+def at_rest(world):
+    """Every worker has applied the last update, and has yet to give its gradient."""
+    next_step(world)
+    world.timeline.run(0.05)
+
+
+def flip_at(world, name, place):
+    world.fault(name, "has a bit flipped")
+    world.workers[name].flip_bit(place)
+
+
+def is_clean(world):
+    return keeps_its_first_state(world) and not world.checker.truth.excuses
 
 
 def flip_in_apply(world, name):

@@ -19,14 +19,18 @@ from swarmfill.worker.checking.self_check import SelfCheck
 from swarmfill.worker.life import Life
 from tests.lab.simulator.nats import unheard_standby
 from tests.lab.simulator.staging import (
+    GUARDED,
     LAB,
     assert_needs_its_rule,
+    at_rest,
     between_audits,
     contributors,
     flip,
+    flip_at,
     flip_in_apply,
     gaps_s,
     group,
+    is_clean,
     joined,
     keeps_its_first_state,
     listen,
@@ -36,23 +40,7 @@ from tests.lab.simulator.staging import (
     view,
 )
 
-GUARDED = {"claim": "exact", "part_bytes": (1 << 17,) * 8, "hash_s": 4.0}
 JOBS = {"small": {}, "guarded": GUARDED}
-
-
-def at_rest(world):
-    """Every worker has applied the last update, and has yet to give its gradient."""
-    next_step(world)
-    world.timeline.run(0.05)
-
-
-def flip_at(world, name, place):
-    world.fault(name, "has a bit flipped")
-    world.workers[name].flip_bit(place)
-
-
-def is_clean(world):
-    return keeps_its_first_state(world) and not world.checker.truth.excuses
 
 
 def pair_is_repaired_with_no_vote(job=None, name="w0", place=0):
@@ -229,8 +217,9 @@ def test_a_guarded_part_is_repaired_by_fetching_it_alone(name, place):
     at_rest(world)
     flip_at(world, name, place)
     world.settle()
-    fetched = sum(world.workers[name].pulls.pulled.bytes_by_source.values())
-    assert is_clean(world) and fetched <= world.job.part_bytes[0] * (1 if place else 8)
+    pulls = world.workers[name].pulls
+    fetched = pulls.repaired_bytes if place else sum(pulls.pulled.bytes_by_source.values())
+    assert is_clean(world) and 0 < fetched <= world.job.part_bytes[0] * (1 if place else 8)
 
 
 @pytest.mark.parametrize("place", [0, 4])
@@ -260,8 +249,8 @@ def test_a_pair_that_is_damaged_after_it_gave_its_roots_stops_and_does_not_wait_
     next_step(world)
     world.timeline.run(0.5)  # The roots are about to be logged between steps.
     pair, said = world.live(), listen(world)
-    for place, each in enumerate(pair, 1):
-        flip_at(world, each.name, place)
+    for each in pair:
+        flip_at(world, each.name, 1)
         each.seals.verify()
     world.timeline.run(110)
     assert sorted(said("with no update")) == ["w0", "w1"]

@@ -152,7 +152,7 @@ def test_a_flipped_part_is_repaired_by_fetching_that_part_alone(standby):
     world.fault("w2", "has a bit flipped")
     worker.flip_bit(3)
     world.run_until(lambda: not worker.corrupt, "it was not repaired")
-    assert worker.life.pulls == 2 and 0 < worker.pulls.pulled.wire_bytes <= PARTS[2] + 2000
+    assert worker.life.pulls == 2 and 0 < worker.pulls.repaired_bytes <= PARTS[2] + 2000
     world.settle()
 
 

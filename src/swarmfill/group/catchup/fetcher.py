@@ -99,6 +99,11 @@ class Fetcher:
             download.senders.add(peer.address)
             self.received_bytes += order.size
 
+    def serve(self, peer: Peer, fetch: Fetch) -> None:
+        entry = self._context.log.after(fetch.index - 1)
+        payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
+        self._context.send(peer, Slice(fetch.index, fetch.start, fetch.stop), payload)
+
     def finished(self) -> Iterator[tuple[Record, Payload]]:
         """Each record that follows the view, with an update that matches its digest."""
         while download := self._next():

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from swarmfill.group.catchup.fetcher import Fetcher
 from swarmfill.group.catchup.pace import Pace, Shortfall
 from swarmfill.group.context import Context
-from swarmfill.group.events import NEAR_SOURCES
+from swarmfill.group.events import NEAR_SOURCES, Pulling
 from swarmfill.group.failure_detector import SILENCE_S, Peer
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import ANY_BYTES, Listed, TooOld
@@ -83,6 +83,9 @@ class Follower:
         if update_bytes is not None:
             self._update_bytes = update_bytes or self._update_bytes
             self._step_s, self._stepped_at = now - self._stepped_at, now
+
+    def pulling(self, report: Pulling) -> None:
+        self.pace.pulled_bytes = report.bytes_by_source
 
     def finish_pull(self) -> None:
         pace, took_s = self.pace, self._context.clock.now - self._began

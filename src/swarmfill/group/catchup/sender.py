@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from swarmfill.group.context import Context, Proposal
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.store import Entry
-from swarmfill.group.messages import MAX_LISTED, Decided, Fetch, Listed, Offer, Slice, Start, TooOld
+from swarmfill.group.messages import MAX_LISTED, Decided, Listed, Offer, Start, TooOld
 from swarmfill.group.tree import FAN_OUT
 
 _WINDOW_BYTES = 4 << 20
@@ -114,9 +114,3 @@ def welcome(context: Context, entry: Entry) -> None:
         peer = context.peers.table.get(member.address)
         if peer and context.peers.confirms(member) and not peer.stance.feed:
             context.send(peer, Decided(entry.record))
-
-
-def serve(context: Context, peer: Peer, fetch: Fetch) -> None:
-    entry = context.log.after(fetch.index - 1)
-    payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
-    context.send(peer, Slice(fetch.index, fetch.start, fetch.stop), payload)

@@ -168,6 +168,9 @@ class GroupService:
     def addresses(self, own: bool = False) -> Sequence[str]:
         return self._node.addresses(own)
 
+    def learners(self) -> Sequence[str]:
+        return [peer.address for peer in self._node.context.learners()] if self._node.view else []
+
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._node, asker)
 

@@ -64,6 +64,12 @@ class Hearing:
             if self._is_current(each)
         ]
 
+    def damaged(self) -> set[str]:
+        """Those that were outvoted for a damaged part, and hold the rest of the state."""
+        context = self._context
+        holders = self.testimonies(ranked=True) if context.view.roots.parts else {}
+        return holders.keys() & context.conduct.dissenters
+
     def unheard(self) -> list[str]:
         return [name for name, each in self.testimonies().items() if not self._is_current(each)]
 

@@ -326,10 +326,12 @@ class Leader:
     def _unheard(self, round: Round) -> list[str]:
         """Those that hold a state and have not offered its root, and so may break a tie."""
         context, offered = self._context, round.collection.contributors
+        # One that repairs a damaged part keeps its state, and so its testimony, meanwhile.
+        stateless = context.conduct.dissenters - self._hearing.damaged()
         absent = [
             name
             for name in context.view.ranked
-            if name not in context.conduct.dissenters and not offered & context.topology.mask(name)
+            if name not in stateless and not offered & context.topology.mask(name)
         ]
         return [*absent, *self._hearing.unheard()] or self._hearing.expected()
 

@@ -75,7 +75,7 @@ class Petitioner:
         """A member in mid-repair has no root to give, and its repair may wait for that verdict."""
         context, waited_for = self._context, self._stalls.current.cause == "jury"
         has_say = context.ranked or context.me.name in context.view.jurors
-        return waited_for and self._trainer.repairing and has_say
+        return waited_for and self._trainer.repairing and has_say and not context.testimony
 
     def poll(self, replica: Replica, follower: Follower) -> None:
         context, wish, source = self._context, self._wish(), follower.source

@@ -17,7 +17,7 @@ from swarmfill.group.allreduce.attempts import Exchange, Headway
 from swarmfill.group.catchup.delivery import Delivery
 from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
 from swarmfill.group.catchup.pace import CLOSE_STEPS
-from swarmfill.group.catchup.sender import feed_all, serve, welcome
+from swarmfill.group.catchup.sender import feed_all, welcome
 from swarmfill.group.context import Context, Output
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log import records
@@ -164,10 +164,11 @@ class Node:
                     self._caught_up_to(step)
                 if self._delivery:
                     self._delivery.acknowledge(step)
-            case events.Reloading():
-                self._trainer.repairing, context.testimony = context.member, None
+            case events.Reloading(keeps_state=keeps_state):
+                self._trainer.repairing = context.member
+                context.testimony = context.testimony if keeps_state else None
             case events.Pulling():
-                self._follower.pace.pulled_bytes = command.bytes_by_source
+                self._follower.pulling(command)
             case events.Freezing(active=active):
                 self._trainer.freezing(active)
                 self.beats.stalls.freezing(active)
@@ -464,7 +465,7 @@ class Node:
             replica.learn(body.record.previous)
             self._follower.take_listed(body)
         elif isinstance(body, messages.Fetch):
-            serve(self.context, peer, body)
+            self._follower.fetcher.serve(peer, body)
         elif isinstance(body, messages.Slice):
             self._follower.fetcher.take_slice(peer, body, payload)
         elif isinstance(body, messages.Probe):

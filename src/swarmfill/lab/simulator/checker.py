@@ -181,6 +181,16 @@ class Checker:
         runs = self.runs.values()
         worker.corrupt = not any(run.is_right(worker.step, worker.state) for run in runs)
 
+    def replaced(self, worker: Worker, part: int) -> None:
+        """A damaged part is overwritten only with the right bytes, or with those it had before."""
+        run = self.runs[worker.life.run or b""]
+        self._world.trace(worker.name, f"repairs part {part}")
+        right, block = run.states.get(worker.step), worker.state[part]
+        as_before = model.root_of((block,)) == worker.seals.damage()[part]
+        if right and block != right[part] and not (as_before or self.truth.excuses):
+            raise Violation(f"{worker.name} repaired part {part} from a wrong copy")
+        worker.corrupt = not run.is_right(worker.step, worker.state)
+
     def outvoted(self, worker: Worker) -> None:
         """A verified copy that is right is never given up on one worker's word."""
         run = self.runs.get(worker.life.run or b"")

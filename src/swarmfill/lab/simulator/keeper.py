@@ -55,10 +55,16 @@ class Keeper:
     # The trainer.
 
     def publish(self, step: int) -> None:
+        self.offer(step, None, self.versions(step))
+
+    def withhold(self, step: int) -> None:
+        self.offer(step, self._own.shape.runs(self._worker.seals.broken), self.versions(step))
+
+    def versions(self, step: int) -> Versions:
         shape = self._own.shape
         if self._world.job.claim:
             self.tracker.divided(step, shape.layout, len(shape.shards))
-        self.offer(step, None, self.tracker.at(step))
+        return self.tracker.at(step)
 
     def offer(
         self, step: int, lacking: tuple[tuple[int, int], ...] | None, versions: Versions
@@ -227,7 +233,8 @@ class Keeper:
         """A slot gets the shard's bits and a receipt, which are checked as it is sent."""
         cut, shard, step = self._cut(copy.layout), copy.shards[at], window.version(copy)
         shape, bits = cut.shape, cut.read(self._worker.state, shard)
-        if refusal := self._refusal(copy.serial, [copy.bundle] * (cut is not self._whole)):
+        is_sound = cut is not self._whole and self._worker.seals.verify([copy.bundle])
+        if not is_sound and (refusal := self._refusal(copy.serial, ())):
             return refusal
         receipt = self._world.checker.parts.given(self._worker, shape, shard, step)
         content, start = bits + receipt, copy.slots[at] * shape.shard_bytes
@@ -240,7 +247,8 @@ class Keeper:
         """Unless these, or all, are as they were sealed."""
         if not (seals := self._worker.seals) or (not seals.broken and seals.verify(bundles)):
             return None
-        self._send(ipc.Unreadable(str(Damaged())))
+        damage = Damaged(self._own.shape.runs(seals.broken))
+        self._send(ipc.Unreadable(str(damage), damage.shards if seals.broken else None))
         return _Reading(_READ_S, ipc.Missed(serial))
 
     def _cut(self, layout: bytes) -> Cut:

@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.puller import Puller
-from swarmfill.lab.simulator.target import Target
+from swarmfill.lab.simulator.target import SpareTarget, Target
 from swarmfill.roots import Table
 from swarmfill.transfer.fetch.join import Calls, Restart, Task
+from swarmfill.transfer.fetch.part import Fetched, PartPull
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import Terms
 from swarmfill.transfer.fetch.setbacks import Setbacks
@@ -28,11 +30,20 @@ if TYPE_CHECKING:
 
 _REPAIR_DONORS = 8
 
-Effect = effects.Pull | effects.Rolling | effects.Witness
+Effect = effects.Pull | effects.Rolling | effects.Witness | effects.FetchPart
 
 
 class _FellBehind(Exception):
     pass
+
+
+@dataclass(eq=False)
+class _Spare:
+    """A copy of a worker's state, into which one part is pulled."""
+
+    name: str
+    state: model.Blocks
+    step: int
 
 
 class Pulls:
@@ -47,6 +58,9 @@ class Pulls:
         self.pulled: Pulled | None = None
         """The last that ended well."""
         self.hashes: dict[int, bytes] = {}
+        self.spares: dict[int, int] = {}
+        """The blocks that have been fetched to replace damaged ones."""
+        self.repaired_bytes = 0
         self.target: Target | None = None
         """Of the pull under way."""
 
@@ -64,6 +78,8 @@ class Pulls:
                     return (yield from self._pull(pull))
                 case effects.Witness() as witness, _:
                     return (yield from self._witness(witness))
+                case effects.FetchPart() as fetch, _:
+                    return (yield from self._fetch_part(fetch))
                 case effects.Fetch(), Rolling() as rolling:
                     yield from rolling.fetch()
                     return None
@@ -136,6 +152,30 @@ class Pulls:
         step, roots = yield from asking.roots(witness.count)
         self._end()
         return step, [world.roots[each] for each in roots]
+
+    def _fetch_part(self, fetch: effects.FetchPart) -> Task[Fetched]:
+        world, worker, node = self._world, self._worker, self._worker.sidecar.node
+        self.release()
+        learners = [peer.address for peer in node.context.learners()] if node.view else []
+        if not (holders := (*node.addresses(), *learners)):
+            raise JoinRefused("there is no other worker")
+        world.trace(worker.name, f"asks for part {fetch.bundle}")
+        terms = self._open(worker.life.run, (), 0)._replace(neighbors=holders[:_REPAIR_DONORS])
+        spare = _Spare(worker.name, worker.state, worker.step)
+
+        def progressed(progress: Progress) -> None:
+            self.repaired_bytes += progress.wire_bytes
+
+        target = SpareTarget(world, spare, whole=False)
+        pull = self._puller.start(PartPull, terms, target, Calls(progressed=progressed))
+        pull.roster.shunned |= fetch.avoided
+        try:
+            fetched = yield from pull.fetch(fetch.bundle, fetch.version)
+        finally:
+            world.checker.parts.ended(spare)
+        self.release()
+        self.spares[fetch.bundle] = spare.state[fetch.bundle]
+        return fetched
 
     def _end(self) -> None:
         self.rolling = self.target = None

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 
 from swarmfill.lab.simulator import model
 from swarmfill.roots import Seals
-from swarmfill.worker.effects import Sealed
+from swarmfill.worker.effects import Damage, Sealed
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.worker import Worker
@@ -45,13 +45,22 @@ class Sealing:
         self.seals.scrub()
         return self._sealed()
 
+    def replace(self, bundle: int, root: bytes) -> Sealed:
+        worker, block = self._worker, self._worker.pulls.spares.pop(bundle)
+        worker.state = (*worker.state[:bundle], block, *worker.state[bundle + 1 :])
+        self._world.checker.replaced(worker, bundle)
+        self.seals.replaced(bundle, root)
+        return self._sealed()
+
     def _sealed(self) -> Sealed:
         """The judge reads a state from a root, so a broken one gives one that nobody holds."""
-        roots, broken = self.seals.roots, sorted(self.seals.broken)
+        roots, broken = self.seals.roots, self.seals.damage()
         root = b"".join(roots.values())
         if broken:
             root = model.root_of((*self._worker.state[:-1], self._worker.state[-1] ^ _BROKEN))
-        return Sealed(root, roots, tuple(f"part {each}" for each in broken))
+        versions = self._worker.keeper.versions(self._worker.step).steps if broken else ()
+        damage = (Damage(n, f"part {n}", versions[n], seal) for n, seal in broken.items())
+        return Sealed(root, roots, tuple(damage))
 
     # As the seals' source.
 

@@ -140,3 +140,10 @@ class Target:
 
     def _with_common(self, outline: Outline) -> model.Blocks:
         return model.state_of(outline.description)[0], *self._holder.state[1:]
+
+
+class SpareTarget(Target):
+    """One part is pulled into it, which need not be of the step that the others are at."""
+
+    def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
+        return self._cut.roots(self._holder.state, of)

@@ -252,6 +252,10 @@ class Worker:
                     self._world.checker.outvoted(self)
                     self.owed = False
                 self.keeper.withdraw()
+            case effects.Withhold(step=step):
+                self.keeper.withhold(step)
+            case effects.ReplacePart(bundle=bundle, root=root):
+                return self.sealing.replace(bundle, root)
             case effects.Keep():
                 self._kept = (self.state, self.step)
             case effects.Revert():
@@ -278,6 +282,7 @@ class Worker:
                 | effects.Scope()
                 | effects.Check()
                 | effects.Witness()
+                | effects.FetchPart()
             ):
                 self.pulls.perform(effect, functools.partial(self._resume, self._wait))
                 return _BLOCKED

@@ -38,6 +38,7 @@ ROOM_S = 600.0
 """Live donors may have lent all of a tight budget to another pull, for as long as that takes."""
 _MAX_BAD_BLOCKS = 3
 _HELD_S = 0.05
+_MORE_DONORS_S = 2.0
 _REPORT_S = 0.5
 _LONGEST_TICK_S = 0.25
 """In a longer gap this process did not run, so the gap says nothing of the donors or the path."""
@@ -113,7 +114,7 @@ class Calls(NamedTuple):
 
     pinned: Callable[[bytes, int, Sequence[str], int], None] = lambda *_: None
     """Before the first write. Gets the run, the step, those who may have it, and the size."""
-    progressed: Callable[[Progress], None] = lambda _: None
+    progressed: Callable[[Progress], object] = lambda _: None
     offer: Callable[[int, tuple[tuple[int, int], ...] | None, Versions], None] = lambda *_: None
     """Serves other joiners this step, but for the shards that are lacking. None ends that."""
 
@@ -148,6 +149,7 @@ class Join:
         self._copied = False
         """Some donor has had shards to send."""
         self._crowded = False
+        self._reserved, self._covered_at = 0, now
         self._held_since = math.inf
         self._reported: tuple[float, int, bool] = now, 0, False
         self._suppliers: dict[str, Member] = {}
@@ -378,6 +380,28 @@ class Join:
                 member.fail("its streams failed", self.now)
                 line.close()
                 self.lost_streams |= not any(each.line.counters.threads for each in donors)
+
+    def _make_room(self, planner: Planner, donors: Sequence[Member]) -> None:
+        """For a part that the pools cannot hold, or if a checkpoint has taken them."""
+        roster, now = self.roster, self.now
+        self._reserved = max(self._reserved, planner.uncovered)
+        for member, shards in reservations(self._reserved, donors).items():
+            if member.position and member.opened and member.position.kept:
+                shards = max(shards, member.opened.usual_shards // 2)
+            if shards:
+                member.ask(wire.Reserve(shards))
+        most = sum(each.opened.most_shards for each in donors if each.opened)
+        if most >= planner.uncovered:
+            self._covered_at = now
+            return
+        roster.wanted_donors = max(roster.wanted_donors, len(roster.donors) + 1)
+        all_heard = roster.is_exhausted(now) and len(donors) == len(roster.members)
+        if now - self._covered_at > (_MORE_DONORS_S if all_heard else self.patience_s):
+            size = max(self._ledger.shape.bundle_bytes[each] for each in self._ledger.free)
+            raise self._refusal(
+                f"one part has {size:,} bytes, which is more than the snapshot budgets of the "
+                f"{len(donors)} donors that answer hold together"
+            )
 
     def _fetch(self, planner: Planner) -> None:
         ledger, now = self._ledger, self.now

@@ -19,8 +19,10 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.division import root_of
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.join import PATIENCE_S, Calls, Join, Task
+from swarmfill.transfer.fetch.part import Fetched, PartPull
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import Line, Terms
+from swarmfill.transfer.fetch.spare import SpareTarget
 from swarmfill.transfer.fetch.target import StateTarget
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.fetch.whole import Whole
@@ -215,6 +217,21 @@ class Puller:
         """Starts a pull in parts, whose tasks the caller runs between its updates, until `end`."""
         calls = self._calls(on_pinned, on_progress, state.capture)
         return self._start(Rolling, StateTarget(state), calls, min_step, shunned)
+
+    def fetch_part(
+        self,
+        spare: SpareTarget,
+        bundle: int,
+        version: int,
+        shunned: frozenset[str],
+        on_progress: Callable[[Progress], object],
+    ) -> Fetched:
+        """Pulls one bundle into spare memory, from any worker that holds it."""
+        drive = self._start(PartPull, spare, Calls(progressed=on_progress), version, shunned)
+        try:
+            return drive.run(drive.join.fetch(bundle, version))
+        finally:
+            self.end()
 
     def witness(self, min_step: int, count: int = 1) -> tuple[int, list[bytes]]:
         """A step from `min_step` on, and its root from `count` members, or all that answer."""

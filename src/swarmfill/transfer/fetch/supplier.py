@@ -89,13 +89,14 @@ class Supplier:
 
     @property
     def partial(self) -> bool:
-        """It is a joiner too."""
+        """It holds only some of the parts, as a joiner or a damaged worker does."""
         return bool(self.offer.position and self.offer.position.lacking is not None)
 
     @property
     def complete(self) -> bool:
-        """It can give any bundle."""
-        return not (self.partial or self._lags)
+        """It can give any bundle that is still wanted."""
+        lacking = self.offer.position.lacking if self.offer.position else None
+        return not (self._lags or any(map(self._ledger.left.__getitem__, lacking or ())))
 
     @property
     def fills_inlet(self) -> bool:

@@ -174,15 +174,23 @@ class Desk:
                 pool.resized(message.slots)
             case ipc.Copied():
                 self.orders.copied(message)
-            case ipc.Unreadable(reason=reason):
-                trouble = f"it cannot read its state: {reason}"
-                self._trouble = "" if self.orders.pool else trouble
-                for visit in list(self.visits):
-                    self.refuse(visit, trouble)
+            case ipc.Unreadable():
+                self._unreadable(message)
             case ipc.Rooted() | ipc.Described() | ipc.Missed():
                 self._inquiries.hear(message, bytes(memory or b""))
                 if isinstance(message, ipc.Missed):
                     self.orders.missed(message)
+
+    def _unreadable(self, message: ipc.Unreadable) -> None:
+        """Damage ends only the visits that need a whole state."""
+        trouble = f"it cannot read its state: {message.reason}"
+        self._trouble = "" if self.orders.pool else trouble
+        if message.damaged is not None and self._published:
+            self._published = msgspec.structs.replace(self._published, lacking=message.damaged)
+            self._membership.verified, self._told_at = False, 0.0
+        for visit in list(self.visits):
+            if message.damaged is None or not visit.request.fellow:
+                self.refuse(visit, trouble)
 
     def withdraw(self, reason: str) -> None:
         self._membership.verified, self._published, self.orders.step = False, None, None

@@ -84,7 +84,7 @@ class Resize(Message, frozen=True):
 class Published(Message, frozen=True):
     step: int
     lacking: tuple[tuple[int, int], ...] | None = None
-    """If it is still joining: the shards that it cannot give."""
+    """If it is still joining, or is damaged: the shards that it cannot give."""
     at: float | None = None
     """When, if that may be well before it is heard."""
     apply_s: float = 0.0
@@ -154,6 +154,8 @@ class Missed(Message, frozen=True):
 
 class Unreadable(Message, frozen=True):
     reason: str
+    damaged: tuple[tuple[int, int], ...] | None = None
+    """If a read has found damage: the shards that it cannot give. It can give the rest."""
 
 
 ToKeeper = Reads | Drop | Stay | Resize

@@ -90,7 +90,7 @@ class Keeper:
     ) -> None:
         """The state is at this step, and read-only until `changing` or `withdraw`.
 
-        A worker that is still joining names the shards that it lacks.
+        A worker that is still joining, or is damaged, names the shards that it lacks.
         """
         agenda = self._agenda
         if step < agenda.oldest:
@@ -252,7 +252,8 @@ class Keeper:
                     log.info("Could not read the state for now: %r", error)
                 elif not isinstance(error, Damaged):  # The trainer reports that, and repairs it.
                     log.exception("Could not read the state")
-                shared.send(self._channel, ipc.Unreadable(str(error)[:400]))
+                damaged = error.shards if isinstance(error, Damaged) else None
+                shared.send(self._channel, ipc.Unreadable(str(error)[:400], damaged))
                 ended = self._miss(job.serials)
             with self._lock:
                 for serial in ended:

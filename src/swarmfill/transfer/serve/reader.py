@@ -45,6 +45,9 @@ class Guard(Protocol):
 
 
 class Damaged(Exception):
+    def __init__(self, shards: tuple[tuple[int, int], ...]) -> None:
+        self.shards = shards
+
     def __str__(self) -> str:
         return "a part of it has changed with no update"
 
@@ -254,7 +257,11 @@ class Reader:
         if (guard := self._guard) and (
             guard.broken or (bundles != () and not guard.verify(bundles))
         ):
-            raise Damaged
+            raise self._damage(guard)
+
+    def _damage(self, guard: Guard) -> Damaged:
+        parted = self.layout.parted
+        return Damaged(parted.shape.runs(guard.broken) if parted else ())
 
     def _attest(self) -> bytes:
         """The root of the seals, if the state has any, once all of it has been checked."""
@@ -267,9 +274,10 @@ class Reader:
         """The copy was hashed as it was made, so this reads nothing. A shard of the state taken
         whole has other blocks, and its puller compares them with a root that has been checked."""
         guard, block = self._guard, span.start // blocks.BLOCK_BYTES
-        if guard and copy.layout == self._versions.layout and not is_swapped(self.capture):
-            guard.check_shard(copy.bundle, block, hashes)
-        self._require_sound(())
+        if not (guard and copy.layout == self._versions.layout) or is_swapped(self.capture):
+            self._require_sound(())
+        elif not guard.check_shard(copy.bundle, block, hashes):
+            raise self._damage(guard)
 
     def _unswapped(self, read: Callable[[], T]) -> T:
         """A loop that has swapped other values in will have undone that when the step ends."""

@@ -14,7 +14,7 @@ from swarmfill.roots.table import root_of_parts
 from swarmfill.state.layout import Capture, State, is_swapped
 from swarmfill.transfer.division import COMMON, Hashing
 from swarmfill.transfer.store import store_of
-from swarmfill.worker.effects import Sealed
+from swarmfill.worker.effects import Damage, Sealed
 from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.versioning import Versioning
 
@@ -66,6 +66,11 @@ class Sealing:
         self.seals.scrub()
         return self._sealed()
 
+    def replaced(self, bundle: int, root: bytes, step: int) -> Sealed:
+        self._bundles.look(step)
+        self.seals.replaced(bundle, root)
+        return self._sealed()
+
     def close(self) -> None:
         """A state's own seals stay bound, so that it can still check what it hands out."""
         self._overwritten = None
@@ -75,8 +80,9 @@ class Sealing:
     def require_sound(self) -> None:
         """Call it after the state has been read for a checkpoint."""
         if not self.seals.verify():
+            names = ", ".join(each.label for each in self._sealed().damage)
             raise SwarmfillError(
-                f"Cannot save: {', '.join(self._sealed().broken)} changed with no update, so a bit "
+                f"Cannot save: {names} changed with no update, so a bit "
                 "has flipped in this worker's memory. Take the checkpoint from another worker."
             )
 
@@ -87,9 +93,9 @@ class Sealing:
         return self._bundles.remains(self.seals) if self.seals.broken else None
 
     def _sealed(self) -> Sealed:
-        roots, broken = self.seals.roots, sorted(self.seals.broken)
+        roots, broken = self.seals.roots, self.seals.damage()
         root = root_of_parts({**roots, len(roots): b"broken"} if broken else roots)
-        return Sealed(root, roots, tuple(map(self._bundles.label, broken)))
+        return Sealed(root, roots, tuple(self._bundles.damage(*each) for each in broken.items()))
 
 
 class _Bundles:
@@ -114,9 +120,11 @@ class _Bundles:
             }
         return known
 
-    def label(self, bundle: int) -> str:
-        names = self._division.bundles[bundle].parts
-        return "the plain values" if bundle == COMMON else f"part {' or '.join(map(repr, names))}"
+    def damage(self, bundle: int, seal: bytes) -> Damage:
+        names = " or ".join(map(repr, self._division.bundles[bundle].parts))
+        version = self._versioning.at(self._step).of(self._layout, bundle, self._step)
+        label = "the plain values" if bundle == COMMON else f"part {names}"
+        return Damage(bundle, label, version, seal)
 
     def remains(self, seals: Seals) -> Remains:
         division, store, step = self._division, self._store, self._step

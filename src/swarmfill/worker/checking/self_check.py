@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 from msgspec.structs import replace
 
 from swarmfill.roots import Lineage
+from swarmfill.roots.seals import COMMON
 from swarmfill.worker import effects
 
 log = logging.getLogger(__name__)
@@ -31,7 +32,7 @@ class SelfCheck:
         self.root = self._seal = b""
         """Of this step: as it was last hashed, and as it was first."""
         self.parts: dict[int, bytes] = {}
-        self.broken: tuple[str, ...] = ()
+        self.damage: tuple[effects.Damage, ...] = ()
         """As `Sealed` has them."""
         self.is_sealed = False
         """It can be checked again at any moment, at little cost."""
@@ -44,6 +45,17 @@ class SelfCheck:
         self._applied = self._spoiled = self._lent = False
         self._restless = False
         """The run has gone on from a change of its, so the next may well be the program's too."""
+
+    @property
+    def broken(self) -> tuple[str, ...]:
+        """The names of the parts that have failed a check."""
+        return tuple(each.label for each in self.damage)
+
+    @property
+    def needs_parts(self) -> bool:
+        """It is damaged, and copies of some parts would repair it. Every update reads the plain
+        values, so damage to those may have spread, and calls for a pull of the state."""
+        return bool(self.damage) and all(each.bundle != COMMON for each in self.damage)
 
     @property
     def changed(self) -> bool:
@@ -72,7 +84,7 @@ class SelfCheck:
     def loaded(self) -> None:
         """It is another state from now on."""
         self._forget()
-        self.parts, self.broken = {}, ()
+        self.parts, self.damage = {}, ()
         self._applied = self._spoiled = self._lent = False
 
     def restart(self) -> None:
@@ -89,6 +101,11 @@ class SelfCheck:
         if (seal or self.parts) and (sealed := (yield effects.Seal())):
             self._take_seal(sealed)
             self._early = True
+
+    def repaired(self, sealed: effects.Sealed) -> None:
+        """A damaged part has been replaced. No other part was computed from it."""
+        self._seal, self._spoiled = b"", False
+        self._take_seal(sealed)
 
     def began_hash(self) -> None:
         self.is_beside = True
@@ -110,7 +127,7 @@ class SelfCheck:
 
     def inspect(self) -> _Flow[None]:
         sealed: effects.Sealed = yield effects.Inspect()
-        self.root, self.broken = sealed.root, sealed.broken
+        self.root, self.damage = sealed.root, sealed.damage
 
     def hash(self, again: bool = False, fresh: bool = False) -> _Flow[bytes]:
         """The root that the group compares. `fresh` is as in `Hash`."""
@@ -127,8 +144,8 @@ class SelfCheck:
 
     def _take_seal(self, sealed: effects.Sealed) -> None:
         self.root, self._seal = sealed.root, self._seal or sealed.root
-        self.parts, self.broken = sealed.parts, sealed.broken
-        self._spoiled |= bool(sealed.broken)
+        self.parts, self.damage = sealed.parts, sealed.damage
+        self._spoiled |= bool(sealed.damage)
         self.is_sealed = self.is_due = True
 
     def _forget(self) -> None:

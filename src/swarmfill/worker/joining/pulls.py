@@ -9,9 +9,11 @@ from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of
 from swarmfill.transfer import Progress, Puller
 from swarmfill.transfer.fetch.join import Restart
+from swarmfill.transfer.fetch.part import Fetched
 from swarmfill.transfer.fetch.puller import Drive, OnPinned
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.setbacks import Setbacks
+from swarmfill.transfer.fetch.spare import SpareTarget
 from swarmfill.worker import effects
 from swarmfill.worker.joining.account import JoinAccount
 from swarmfill.worker.joining.versioning import Versioning
@@ -28,6 +30,8 @@ class Pulls:
         self.hashes: dict[int, bytes] = {}
         """By bundle: the block hashes that the last pull verified, so that none is taken twice."""
         self._rolling: Drive[Rolling] | None = None
+        self.spares: dict[int, SpareTarget] = {}
+        """By bundle: the copies that have been fetched to replace damaged ones."""
 
     @property
     def fallback(self) -> str:
@@ -49,7 +53,7 @@ class Pulls:
             on_progress(progress)
 
         parts, self.parts, intact = parts_of(state) if may_roll else None, 1, pull.intact
-        self.hashes = {}
+        self.hashes, self.spares = {}, {}
         own = self._versioning.at(pull.min_step)
         while parts and (shunned := self._setbacks.begin()) is not None:
             self._rolling = drive = puller.roll(
@@ -97,6 +101,18 @@ class Pulls:
         except Restart as restart:
             return self._spoiled(restart)
         return None
+
+    def fetch_part(self, puller: Puller, state: State, fetch: effects.FetchPart) -> Fetched:
+        assert self._versioning.division
+        self.spares.pop(fetch.bundle, None)
+        spare = SpareTarget(state, self._versioning.division, fetch.bundle)
+        wanted = fetch.bundle, fetch.version, fetch.avoided
+        fetched = puller.fetch_part(spare, *wanted, self._account.progressed)
+        self.spares[fetch.bundle] = spare
+        return fetched
+
+    def replace_part(self, bundle: int) -> None:
+        self.spares.pop(bundle).write_back()
 
     def end(self) -> None:
         """Once this returns, no rolling pull writes to the state."""

@@ -159,9 +159,9 @@ class Launcher:
             self._uncrowded.wait(_HOLD_S)
         return self._behind
 
-    def members(self) -> tuple[str, ...]:
-        """The other members' addresses, as far as the sidecar knows them."""
-        self.tell(pipe.AskAddresses())
+    def members(self, learners: bool = False) -> tuple[str, ...]:
+        """The other members' addresses as far as the sidecar knows them, and then the learners'."""
+        self.tell(pipe.AskAddresses(learners))
         while not self._failures:
             with contextlib.suppress(queue.Empty):
                 return self._addresses.get(timeout=1.0)

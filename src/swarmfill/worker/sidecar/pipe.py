@@ -58,7 +58,7 @@ class Trainers(events.Event, frozen=True):
 
 
 class AskAddresses(events.Event, frozen=True):
-    pass
+    learners: bool = False
 
 
 class Addresses(events.Event, frozen=True):

@@ -154,8 +154,9 @@ class Relay:
                 self._trainers = message
             case pipe.Fingerprints(step=step, digests=digests, peers=names):
                 self._group.show(Fingerprints(step, digests), names)
-            case pipe.AskAddresses():
-                self._trainer.send(pipe.Addresses(tuple(self._group.addresses(own=True))))
+            case pipe.AskAddresses(learners=learners):
+                others = self._group.learners() if learners else ()
+                self._trainer.send(pipe.Addresses((*self._group.addresses(own=True), *others)))
             case _:
                 if isinstance(message, events.Follow):
                     self._group.in_order(lambda: self._trainer.send(pipe.Following()))

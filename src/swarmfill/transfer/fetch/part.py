@@ -1,0 +1,71 @@
+"""A pull of one bundle into spare memory, from any worker that holds it. Pure.
+
+The holder may be a member, a standby, a joiner or a worker that is damaged elsewhere. Nobody
+vouches for the copy: the caller knows the root that it must have.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from swarmfill.transfer.fetch.join import Calls, Join, Target, Task, outside
+from swarmfill.transfer.fetch.ledger import Ledger
+from swarmfill.transfer.fetch.roster import Line, Member, Terms
+
+
+class Fetched(NamedTuple):
+    root: bytes
+    step: int
+    """One at which its holders had these bytes. It may be ahead of the caller's."""
+    sources: frozenset[str]
+
+
+class PartPull(Join):
+    def __init__(
+        self, terms: Terms, dial: Callable[[str], Line], target: Target, calls: Calls, now: float
+    ) -> None:
+        super().__init__(terms._replace(any_holder=True), dial, target, calls, now)
+        self._shards = range(0)
+        self._held_at = now
+        """When some worker last offered the bundle."""
+
+    def fetch(self, bundle: int, version: int) -> Task[Fetched]:
+        """That version or a later one. Blocks that the target has already are not sent again.
+
+        Raises `JoinRefused`.
+        """
+        target = self._target
+        shape = yield from outside(lambda: target.open(None, False))
+        self._shards = shape.shards[bundle]
+        own = yield from outside(lambda: target.own_hashes(self._shards))
+        ledger = Ledger(shape, version)
+        ledger.presume()
+        ledger.discard(bundle)
+        self._stage(ledger).theirs = own
+        yield from self._attach()
+        self.changed = False
+        while not ledger.landed:
+            yield from self._wait()
+        yield from self._report(done=True)
+        roots = yield from outside(lambda: target.roots(None, [bundle]))
+        return Fetched(roots[bundle], ledger.held[bundle], ledger.sources[bundle])
+
+    def _may_supply(self, member: Member) -> bool:
+        position = member.position
+        has_it = position is not None and (position.lacking or frozenset()).isdisjoint(self._shards)
+        return has_it and member.name not in self.roster.shunned and super()._may_supply(member)
+
+    def _review(self) -> None:
+        """It gives up at once if everybody has answered, and otherwise waits for the silent."""
+        roster, now = self.roster, self.now
+        if not self._planner or self._ledger.landed:
+            return
+        if holders := [each for each in roster.open if self._may_supply(each)]:
+            self._held_at = roster.served_at = now
+            self._make_room(self._planner, holders)
+            super()._review()
+            return
+        answered = all(each.has_answered for each in roster.members.values())
+        if (answered and roster.is_exhausted(now)) or now - self._held_at > self.patience_s:
+            raise self._refusal("no worker that can be dialled holds a sound copy")
