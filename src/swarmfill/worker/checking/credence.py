@@ -87,7 +87,13 @@ class Credence:
             return
         if standing and self._since and (standing.step < self._since or not self._donor):
             self._since = self._since if standing.sole_juror else 0
-            self._donor = self._donor or standing.sole_juror
+            self._donor = self._donor or self._voucher(standing.sole_juror)
+
+    def _voucher(self, sole_juror: str) -> str:
+        """That juror, unless only former jurors vouched for this copy. It may differ from them."""
+        if sole_juror and self._witnesses and sole_juror not in self._witnesses:
+            return min(self._witnesses)
+        return sole_juror
 
     def matched(self, step: int, applied: bool, audit: bool = False) -> None:
         """A mere copy proves nothing of `apply`."""

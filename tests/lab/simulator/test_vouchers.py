@@ -1,0 +1,29 @@
+"""A copy is attributed to a juror that really vouched for it."""
+
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.staging import (
+    flip_in_apply,
+    group,
+    listen,
+    next_step,
+    run_briskly_until,
+    view,
+)
+
+GUARDED = {"part_bytes": (1 << 18,) * 4, "claim": "exact"}
+
+
+def test_a_copy_that_the_only_juror_contradicted_is_not_taken_for_a_copy_of_that_juror():
+    """An evicted member vouched for it. It differs from the juror's seal, but has no flip."""
+    world = group("ab", step_s=10.0, transfer_s=6.0, **GUARDED)
+    next_step(world)
+    world.timeline.run(9.5)
+    joiner = world.join(Host("joiner"), ("w0", "w1"))
+    flip_in_apply(world, "w0")
+    world.timeline.run(0.5)
+    world.cut(["w1"], ["w0"])
+    run_briskly_until(world, lambda: joiner.sidecar.donor.held)
+    assert view(world).jurors == ["w0"] and not joiner.corrupt
+    said = listen(world)
+    world.timeline.run(8)
+    assert joiner.life.pulls == 1 and said("Its state was left as it is") == ["joiner"]
