@@ -17,12 +17,12 @@ MEMBERS = {"w0", "w1", "w2", "w3", "w4"}
 NO_LAST_CHECK = """
 from types import SimpleNamespace
 from swarmfill.transfer.fetch.check import Check
-from swarmfill.worker.life import Life
+from swarmfill.worker.life.auditing import Auditing
 
-assert Check.judge and Life._judge
+assert Check.judge and Auditing.take_verdict
 Check.judge = lambda self, ours: SimpleNamespace(wrong=set())
 # An audit that happens to fall within the admission would catch the wrong state as well.
-Life._judge = lambda self, verdict: iter(())
+Auditing.take_verdict = lambda self, verdict: iter(())
 """
 
 

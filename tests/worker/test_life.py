@@ -8,6 +8,7 @@ from swarmfill.errors import CredentialsError, JoinRefused, NotReproducible, Wor
 from swarmfill.group import events
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
+from swarmfill.worker.life.phases import Phase
 from tests.worker.world import RUN, World, commit, member, root, standing, stepped
 
 
@@ -516,7 +517,7 @@ def test_a_promotion_outlasts_the_repair_that_it_meets():
 @pytest.mark.parametrize(("joining", "kind"), [(True, JoinRefused), (False, WorkerClosed)])
 def test_a_run_that_all_have_left_raises_a_public_error(joining, kind):
     life = Life()
-    life._joining = joining
+    life.phase = Phase.JOINING if joining else Phase.TRAINING
     with pytest.raises(kind, match="member has left") as raised:
-        next(life._take(events.Stalled("every member has left the run", "ended")))
+        next(life._following.take(events.Stalled("every member has left the run", "ended")))
     assert raised.type is kind

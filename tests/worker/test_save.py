@@ -34,8 +34,8 @@ def commit_until_used(worker):
 
 
 def await_backlog(worker, updates):
-    while (life := worker._engine.life)._backlog < updates:
-        life._news += worker._engine.sidecar.receive(1)
+    while (life := worker._engine.life).backlog < updates:
+        life.news += worker._engine.sidecar.receive(1)
 
 
 def assert_holds(path, step, trainer):
@@ -128,7 +128,7 @@ def test_a_notice_does_not_bring_back_a_state_from_before_a_recovery(group, noti
     group.start("ab")
     with group.enter("x", Trainer(seed=9)) as worker:
         commit_until_used(worker)
-        engine, custody, step = worker._engine, worker._engine.life._custody, worker.step
+        engine, custody, step = worker._engine, worker._engine.life.custody, worker.step
         custody.offered = custody.offered._replace(run=b"a former run")
         receive = engine.sidecar.receive
         behind = [[events.Behind("it was rejected", engine.life.run, ())]]
@@ -203,7 +203,7 @@ def test_a_copy_that_replays_a_recovered_run_takes_the_name_once_compared(group,
         run, step, sources = life.run, life.step, (group.workers["a"].address,)
         group.pass_steps(3)
         life.run = b"a former run"
-        life._custody.offered = life._custody.offered._replace(run=life.run)
+        life.custody.offered = life.custody.offered._replace(run=life.run)
         behind = [[events.Behind("it was recovered", run, sources, recovered_step=step)]]
         engine.sidecar.receive = lambda timeout_s: behind.pop() if behind else receive(timeout_s)
         engine._publish = publish_and_save
@@ -362,7 +362,7 @@ def test_a_step_that_was_only_applied_does_not_date_its_run(group, tmp_path, sta
         paused_ms, step = int(time.time() * 1000), worker.step
         group.pass_steps(2)
         while worker.step == step:
-            engine.run(engine.life._drain())
+            engine.run(engine.life._following.drain())
         dated_ms = checkpoint.read(worker.save(tmp_path / "own"), "read")[0].time_ms
         assert dated_ms <= paused_ms and (stands_by or dated_ms > entered_ms)
 

@@ -122,7 +122,7 @@ def test_a_last_standby_that_has_flipped_keeps_a_marked_copy(run, folder, monkey
     trainer, standby = run.peers["a"], run.jobs.pop()
 
     def flip_and_leave(_):
-        run.wait(lambda: run.peers["b"]._engine.life._told.step == trainer.step)
+        run.wait(lambda: run.peers["b"]._engine.life.last_report.step == trainer.step)
         run.states["b"]["w"][5] = 3
         raise SystemExit
 

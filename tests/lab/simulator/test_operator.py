@@ -10,7 +10,7 @@ from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.shelf import Shelf
 from swarmfill.lab.simulator.violation import Violation
-from swarmfill.worker.life import Life
+from swarmfill.worker.life.state import LifeState
 from tests.lab.simulator.staging import (
     flip,
     group,
@@ -68,7 +68,7 @@ def standby_is_promoted_as_it_is_outvoted():
 
 
 def drop_all_news(life):
-    life._news.clear()
+    life.news.clear()
 
 
 RULES = {
@@ -77,7 +77,7 @@ RULES = {
     "a former run is kept": (recovered_run_overtakes, production, "_supersedes", lambda *_: True),
     "NaN tensor": (lambda: run_diverges(True), copies, "worst", lambda *_: 0),
     "NaN value": (lambda: run_diverges(False), copies, "worst_values", lambda _: {}),
-    "promotion": (standby_is_promoted_as_it_is_outvoted, Life, "_forget_news", drop_all_news),
+    "promotion": (standby_is_promoted_as_it_is_outvoted, LifeState, "forget_news", drop_all_news),
 }
 
 

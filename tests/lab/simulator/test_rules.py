@@ -28,6 +28,7 @@ from swarmfill.transfer.division import whole_root
 from swarmfill.transfer.fetch.vote import Vote as RootVote
 from swarmfill.transfer.serve.pool import Pool
 from swarmfill.worker.life import Life
+from swarmfill.worker.life.verifying import Verifying
 from tests.lab.simulator.staging import (
     contributors,
     group,
@@ -481,7 +482,7 @@ RULES = {
     "freezes extend": (donor_freezes_for_long, TrainerWatch, "freezing", nothing),
     "the pin": (joins_overlap, Pool, "take", hand_out_slots_in_use),
     "the snapshot's digest": (nearest_donor_is_corrupt, RootVote, "poll", first_vote_decides),
-    "the replay's digest": (replay_goes_wrong, Life, "_compare_replay", nothing),
+    "the replay's digest": (replay_goes_wrong, Verifying, "_compare_replay", nothing),
     "the commit gate": (
         joiner_takes_its_time,
         Petitioner,

@@ -16,7 +16,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.roots import Seals, rule
 from swarmfill.worker.checking.self_check import SelfCheck
-from swarmfill.worker.life import Life
+from swarmfill.worker.life.auditing import Auditing
 from tests.lab.simulator.nats import unheard_standby
 from tests.lab.simulator.staging import (
     GUARDED,
@@ -174,7 +174,12 @@ RULES = {
         "_sole_trainer",
         lambda *_: "",
     ),
-    "its heir": (sole_trainer_changes_its_state_beside_a_standby, Life, "_await_heir", never),
+    "its heir": (
+        sole_trainer_changes_its_state_beside_a_standby,
+        Auditing,
+        "_await_successor",
+        never,
+    ),
     "a copy has no vote against a seal": (
         joiners_copy_a_flip_that_their_donor_has_yet_to_notice,
         rule,

@@ -12,9 +12,12 @@ from swarmfill.worker.checking.credence import Credence
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
     contributors,
+    flip,
     group,
+    next_step,
     run_briskly_until,
     take_steps,
+    unsealed,
     view,
 )
 
@@ -119,3 +122,18 @@ def test_juniors_wait_for_a_silent_senior_if_a_newcomer_contradicts_them():
     take_steps(world, 1)
     world.timeline.run(0.1)
     assert contributors(world, 9) == {"w0", "new"} and not world.checker.truth.excuses
+
+
+def test_a_flipped_senior_that_missed_its_audit_beside_another_does_not_inherit_the_run():
+    world = group("aaaaa", **unsealed())
+    spare = world.join(Host("spare"), standby=True)
+    world.timeline.run(3)
+    next_step(world)
+    flip(world, "w0")
+    world.pause("w0", 4.5, trainer_only=True)
+    world.kill("w1")
+    next_step(world)
+    for name in ("w2", "w3", "w4"):
+        world.leave(name)
+    world.timeline.run(30)
+    assert spare.training and world.workers["w0"].life.pulls == 1

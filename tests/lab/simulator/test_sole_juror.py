@@ -13,7 +13,7 @@ from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.roots import Lineage
-from swarmfill.worker.life import Life
+from swarmfill.worker.life.state import LifeState
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
     flip,
@@ -170,8 +170,8 @@ RULES = {
     "no lone origin": (last_juror_is_corrupt_beside_two_standbys, recovery, "_best", most_jurors),
     "the last copies are asked back": (
         outvoted_voter_is_cut_off_from_the_last_copies,
-        Life,
-        "_needed",
+        LifeState,
+        "is_needed",
         False,
     ),
     "the heir": (last_juror_leaves_a_misfit_and_a_sound_newcomer, heir.Seating, "_flaws", no_flaws),

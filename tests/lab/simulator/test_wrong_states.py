@@ -23,7 +23,7 @@ from swarmfill.roots import Lineage, rule
 from swarmfill.transfer.fetch.roster import Roster
 from swarmfill.worker.checking.credence import Credence, Remedy
 from swarmfill.worker.checking.self_check import SelfCheck
-from swarmfill.worker.life import Life
+from swarmfill.worker.life.state import LifeState
 from swarmfill.worker.saving.custody import Custody
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
@@ -371,8 +371,13 @@ RULES = {
         "after",
         lambda conduct, slots, update, _, after=Conduct.after: after(conduct, slots, update, None),
     ),
-    "standbys take over": (standbys_outvote_the_only_member, Life, "_needed", False),
-    "the dropped are asked in": (last_right_copy_is_a_dropped_members, Life, "_needed", False),
+    "standbys take over": (standbys_outvote_the_only_member, LifeState, "is_needed", False),
+    "the dropped are asked in": (
+        last_right_copy_is_a_dropped_members,
+        LifeState,
+        "is_needed",
+        False,
+    ),
     "no seat without a state": (
         juror_is_outvoted_in_its_absence_and_left_alone,
         heir.Seating,

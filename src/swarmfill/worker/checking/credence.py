@@ -47,6 +47,7 @@ class Credence:
         self.disputes = self._lone = False
         self._since, self._matched, self._donor = 0, 0, ""
         self._witnesses: set[str] = set()
+        self._overruled = False
         self._parted = False
         """It has differed from the group's state since it last matched it."""
 
@@ -61,6 +62,11 @@ class Credence:
     def unchecked(self) -> bool:
         """Its gradients may count only on an audited step."""
         return self.disputes or self._check.changed or not (self.confirmed and self.proven)
+
+    @property
+    def is_overruled(self) -> bool:
+        """Two voices were against its state, which it keeps only in case another has the same."""
+        return self._overruled and self.disputes
 
     def founded(self, step: int) -> None:
         """A run starts from this state."""
@@ -97,7 +103,8 @@ class Credence:
 
     def matched(self, step: int, applied: bool, audit: bool = False) -> None:
         """A mere copy proves nothing of `apply`."""
-        self.disputes, self._parted, self._matched = False, False, step
+        self.disputes = self._parted = self._overruled = False
+        self._matched = step
         if audit:  # Unlike one juror's word, a verdict is the same for everybody.
             self._since, self.confirmed = min(self._since, step), True
         if applied:
@@ -127,7 +134,8 @@ class Credence:
         # Two who have each computed the root since this state was last right cannot share a flip.
         seconded = verdict.seconded is not None and verdict.seconded <= self._matched
         # But they may run another program than a senior whom the group has dropped since.
-        seconded &= not (self.confirmed and self._matched < senior_missed)
+        if seconded and self.confirmed and self._matched < senior_missed:
+            seconded, self._overruled = False, True
         return Remedy.REPAIR if seconded or self._name in verdict.outvoted else Remedy.DISPUTE
 
     def parts_from(self, root: bytes) -> bool:

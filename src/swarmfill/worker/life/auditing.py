@@ -1,0 +1,225 @@
+"""Publishes a worker's state, reports its root, and acts on the group's verdicts about it."""
+
+from __future__ import annotations
+
+import logging
+
+import msgspec
+
+from swarmfill.group import events
+from swarmfill.worker import effects
+from swarmfill.worker.checking import credence
+from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
+from swarmfill.worker.saving.custody import Copy
+
+log = logging.getLogger(__package__)
+
+_SUCCESSOR_S = 5.0
+UNHEARD_STEPS, _UNHEARD_S = 10, 10.0
+"""A proposer that hears of a dispute holds an audit within two."""
+UNHEARD = (
+    "its state differs from a juror's, and the group trains on without hearing of that, as when "
+    "the proposer cannot be reached from here"
+)
+_PARTED = "Step {step} was taken without this worker, from another state than the one it holds"
+_DAMAGED = (
+    "At step %d, this worker found that %s had changed with no update: a bit has flipped in its "
+    "memory. It gives no gradient until another worker's copy has repaired that."
+)
+
+
+class Auditing:
+    def __init__(self, life: LifeState) -> None:
+        self._life = life
+
+    def publish(self) -> Flow[None]:
+        life = self._life
+        if life.check.broken:
+            yield from self._withhold()
+            return
+        life.custody.offered = Copy(life.run or b"", life.step, life.verified_step is not None)
+        spot = events.NOTHING if life.is_joining else life.spots.spot
+        spot = events.EVERYTHING if life.is_audited else spot
+        if life.check.is_sealed and spot == events.EVERYTHING:
+            spot = events.NOTHING
+        if (yield effects.Publish(life.step, spot)) and spot == events.EVERYTHING:
+            life.check.began_hash()
+
+    def inspect(self) -> Flow[None]:
+        life = self._life
+        yield from life.check.inspect()
+        if life.check.broken and life.custody.offered:
+            yield from self._withhold()
+
+    def _withhold(self) -> Flow[None]:
+        """A damaged state reaches no checkpoint, and only its sound parts are offered."""
+        life = self._life
+        if life.custody.offered:
+            log.error(_DAMAGED, life.step, ", ".join(life.check.broken))
+        life.custody.offered = None
+        yield effects.Withhold(life.step)
+
+    def repair_parts(self, may_fetch: bool = True) -> Flow[bool]:
+        """Whether it has replaced any. It comes before the group hears of the damage, since a step
+        at which everybody reports damage stops the run."""
+        life = self._life
+        if not (life.is_verified and life.check.needs_parts):
+            return False
+        if not (yield from life.part_repair.repair(life.step, life.table, may_fetch)):
+            return False
+        life.pulls += 1
+        life.fate.setback = life.fate.setback or "a damaged part of its state was repaired"
+        yield from self.publish()
+        yield effects.Tell(events.Applied(life.step))
+        if not life.check.damage:
+            yield from self.report_root()
+        return True
+
+    @property
+    def _root_report(self) -> events.Testimony:
+        """Until a standing says on whose word it was copied, its root could pass for a second."""
+        life = self._life
+        own, root = life.credence, life.check.root if life.standing else b""
+        parts = life.check.parts if root else {}
+        return events.Testimony(life.step, root, own.proven, own.lineage, own.disputes, parts)
+
+    def report_root(self) -> Flow[None]:
+        self._life.last_report = self._root_report
+        yield effects.Tell(self._life.last_report)
+
+    def answer_audit(self) -> Flow[None]:
+        """Without a rank, a worker gives its root by itself. A join hashes no more than it must."""
+        life = self._life
+        standing = life.standing
+        if not (standing and life.is_verified) or standing.step > life.step:
+            return
+        if not standing.audited:
+            # An audit that has waited for it in vain is held again only once it has moved on.
+            told = life.last_report
+            if standing.rank is None and told and told.disputes and told.step < life.step:
+                yield from self.report_root()
+            return
+        hurried = life.is_joining and not (standing.sole_juror or life.credence.disputes)
+        if standing.rank is None and (life.check.root or not hurried):
+            yield from self.inspect() if life.check.is_sealed else life.check.hash()
+            yield from self.repair_parts()
+            if self._root_report != life.last_report:
+                yield from self.report_root()
+        if standing.rank is None and standing.member and life.is_needed and life.check.changed:
+            # No trainer is left, so no verdict will come.
+            if not (yield from self._await_successor()):
+                life.custody.offered = None
+                raise credence.changed_at_rest(life.step, life.check.broken)
+            raise self.require_repair(life.step)
+
+    def take_verdict(self, verdict: events.Verdict) -> Flow[None]:
+        life = self._life
+        step = verdict.step
+        if life.is_joining:  # It has few tries, so the misbuilt cannot excuse each other for ever.
+            life.credence.heard(verdict)
+        if not life.is_verified or step != life.step:
+            return
+        told = life.last_report
+        if life.is_joining and not (told and told.root and told.step == step):
+            # It has not heard this worker, so it can name only an earlier one of the same name.
+            verdict = msgspec.structs.replace(verdict, against=(), outvoted=())
+        disputed = life.credence.disputes
+        yield from self.inspect() if life.check.is_sealed else life.check.hash()
+        yield from self.repair_parts(may_fetch=False)
+        if life.check.needs_parts:  # It follows on, and fetches them when it has caught up.
+            return
+        if life.check.root == verdict.root:
+            life.check.accepted(step)
+            life.credence.matched(step, life.has_applied, audit=True)
+            if not life.credence.strikes:
+                yield from life.custody.discard()
+            credence.name_the_stopped(verdict)
+        elif verdict.changed and life.name in verdict.against:
+            yield from self._await_successor()
+            raise credence.changed_beside_a_copy(step)
+        elif (remedy := (yield from self._choose_remedy(verdict))) is credence.Remedy.REPAIR:
+            shared = life.credence.lineage.donor in verdict.outvoted
+            reload = self.require_repair(step)
+            reload.shared = shared
+            raise reload
+        elif remedy is credence.Remedy.DISPUTE:
+            life.credence.disputes = True
+        if life.credence.disputes != disputed:
+            yield from self.report_root()
+
+    def _choose_remedy(self, verdict: events.Verdict) -> Flow[credence.Remedy]:
+        life = self._life
+        standing = life.standing
+        if standing and standing.needed and life.name in verdict.against:
+            yield from self._await_successor()
+        missed = standing.senior_missed if standing else 0
+        return life.credence.remedy(verdict, life.rank is not None, missed)
+
+    def _await_successor(self) -> Flow[bool]:
+        """It holds the only seat and a changed state, so it lets in whoever has the right one."""
+
+        def has_successor() -> bool:
+            return not (latest := self._life.latest_standing) or not latest.needed
+
+        yield effects.Tell(events.Reloading())
+        yield from self._life.listen(has_successor, (yield effects.Clock()) + _SUCCESSOR_S)
+        return has_successor()
+
+    def require_repair(self, step: int) -> Reload:
+        life = self._life
+        life.fate.sent &= step != life.fate.step  # The group has left that gradient out.
+        what = f"this worker's state differs from the group's at step {step}"
+        if broken := life.check.broken:
+            what += f", since {', '.join(broken)} changed with no update"
+            life.is_verified = (
+                False  # So no copy of the whole state is set aside for one part's sake.
+            )
+        loaded = life.loaded and (life.loaded.step, life.loaded.root)
+        reload = life.count_mismatch(what, inherited=loaded == (step, life.check.root))
+        reload.intact = True
+        return reload
+
+    def keep_if_parting(self, stepped: events.Stepped) -> Flow[None]:
+        """Saves a trainer's state before it takes gradients that came from a different one.
+
+        The step was taken without its root. If the others turn out to run another program, the
+        file is the last state that they had no part in.
+        """
+        life = self._life
+        own, table = life.credence, life.table
+        root = table.root if table.step == life.step else stepped.root
+        trains = life.is_verified and not (life.is_joining or life.standing_by)
+        if root and trains and own.proven and own.confirmed and not stepped.used:
+            yield from life.check.hash()
+            if own.parts_from(root):
+                yield effects.Rescue(_PARTED.format(step=stepped.step))
+
+    def limit_dispute(self, stepped: events.Stepped) -> Flow[None]:
+        """A standby that no audit hears must not keep a state that differs while steps go on.
+
+        It gives way sooner to a root that two have computed than to one worker's.
+        """
+        life = self._life
+        if not (life.standing_by and life.is_verified and life.credence.disputes):
+            life.dispute = None
+            return
+        now = yield effects.Clock()
+        step, since = life.dispute = life.dispute or (life.step, now)
+        patience_s = _UNHEARD_S if len(stepped.contributors) > 1 else PATIENCE_S
+        if now > since + patience_s and life.step > step + UNHEARD_STEPS:
+            life.credence.strike(UNHEARD)  # It was not outvoted, so a failed pull puts it back.
+            raise Reload(UNHEARD)
+
+    def compare_spot(self, root: bytes) -> Flow[None]:
+        """Whoever differs asks for an audit. A join hashes no more than it must."""
+        life = self._life
+        own = life.credence
+        if life.is_joining or not life.is_verified:
+            life.spots.skip()
+            return
+        before = own.proven, own.disputes
+        yield from life.spots.compare(life.step, root, life.has_applied)
+        if (own.proven, own.disputes) != before:
+            yield from self.report_root()
+        if own.proven and not own.disputes:
+            yield from life.custody.discard()

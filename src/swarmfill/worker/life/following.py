@@ -1,0 +1,138 @@
+"""Takes the group's news in order, and applies each update."""
+
+from __future__ import annotations
+
+import logging
+from collections.abc import Callable
+
+from swarmfill.errors import CredentialsError, JoinRefused, WorkerClosed
+from swarmfill.group import events
+from swarmfill.worker import effects
+from swarmfill.worker.checking import credence
+from swarmfill.worker.checking.spots import Spots
+from swarmfill.worker.life.auditing import Auditing
+from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
+from swarmfill.worker.saving.custody import Copy
+
+log = logging.getLogger(__package__)
+
+
+class Following:
+    def __init__(self, life: LifeState, auditing: Auditing) -> None:
+        self._life = life
+        self._auditing = auditing
+
+    def until(self, done: Callable[[], bool], patience_s: float | None = None) -> Flow[None]:
+        """A standing that belongs to the next step counts only once that step is applied."""
+        life = self._life
+        while not done() or (life.standing and life.standing.step > life.step):
+            if not life.news:
+                yield from self._auditing.answer_audit()
+                life.news += yield effects.Receive(patience_s)
+            if life.news:
+                yield from self.take(life.news.popleft())
+            elif patience_s:
+                raise JoinRefused(life.stalled or f"the group was silent for {patience_s:.0f} s")
+
+    def reach(self, step: int) -> Flow[None]:
+        yield from self.until(lambda: self._life.step >= step, PATIENCE_S)
+
+    def take_up_to_update(self) -> Flow[None]:
+        life = self._life
+        life.news += yield effects.Receive(0)
+        while life.news and not isinstance(life.news[0], events.Stepped):
+            yield from self.take(life.news.popleft())
+
+    def drain(self) -> Flow[None]:
+        self._life.news += yield effects.Receive(0)
+        yield from self.until(lambda: not self._life.news)
+
+    def take(self, news: object) -> Flow[None]:
+        life = self._life
+        match news:
+            case events.Stepped():
+                yield from self.apply(news)
+            case events.Standing():
+                if life.is_verified and news.run != life.run:  # The run starts from this state.
+                    life.verified_step, life.custody.offered = (
+                        life.step,
+                        Copy(news.run, life.step),
+                    )
+                    life.credence.founded(life.step)
+                    life.check.restart()
+                    life.spots = Spots(life.credence)
+                if life.standing_by and life.standing and life.standing.needed and not news.needed:
+                    # Another standby was quicker, and would be left as the only right member.
+                    life.is_promoted |= life.is_verified and not life.stable
+                life.standing, life.run = news, news.run
+                life.credence.note(news)
+            case events.Verdict(step=step, root=None):
+                if life.check.changed:
+                    raise credence.changed_at_rest(step, life.check.broken)
+                raise credence.tie(step)
+            case events.Verdict(step=step, root=bytes(root)):
+                life.table = life.table.after(step, root, news.by, news.parts)
+                yield from self._auditing.take_verdict(news)
+            case events.Roots(table=table):
+                life.table = table
+            case events.Rejected(step=step) if step == life.fate.step and life.rank is not None:
+                life.fate.outcome = news
+            case events.Behind():
+                raise life.fall_behind(news)
+            case events.Stalled(cause="ended"):
+                yield from self._outlast_the_run()
+            case events.Stalled(cause="majority") if life.is_joining:
+                # It may well be this worker's own links, and `recover` would then split the run.
+                life.stalled = "it reaches too few of the group's members"
+                log.warning("This worker's join is held up: %s.", life.stalled)
+            case events.Stalled(reason=reason):
+                life.stalled = reason
+                log.warning(
+                    "The group has stopped: %s" if reason else "The group goes on.%s", reason
+                )
+            case events.Twinned():
+                raise CredentialsError(
+                    f"Another live worker keeps taking the place of {life.name}. Two workers "
+                    "cannot share a certificate: issue one for each."
+                )
+            case effects.Promoted():
+                life.is_promoted = True
+
+    def _outlast_the_run(self) -> Flow[None]:
+        """A standby's copy may be the last, so it is kept until an operator ends the worker."""
+        life = self._life
+        ended = f"Every member has left the run, whose last step was {life.step}."
+        if life.is_joining:
+            raise JoinRefused("every member has left the run", state_changed=True)
+        if not life.standing_by:
+            raise WorkerClosed(ended)
+        log.warning("%s `pull` and `recover` can use this copy until it is stopped.", ended)
+        life.stalled, kinds = ended, (events.Standing, events.Behind)
+        while not any(isinstance(news, kinds) and news.run != life.run for news in life.news):
+            life.news += yield effects.Receive(None)
+        life.stalled = ""
+
+    def apply(self, stepped: events.Stepped, scope: tuple[str, ...] | None = None) -> Flow[None]:
+        life = self._life
+        if stepped.step != life.step + 1:
+            raise Reload(f"update {stepped.step} arrived at step {life.step}")
+        yield from self._auditing.limit_dispute(stepped)
+        if stepped.spot_root:
+            yield from self._auditing.compare_spot(stepped.spot_root)
+        if life.check.is_due:
+            yield from self._auditing.inspect()
+        yield from self._auditing.keep_if_parting(stepped)
+        yield effects.Apply(stepped, scope)
+        if life.step == life.fate.step and not life.fate.outcome:
+            life.fate.outcome = stepped
+        life.step = stepped.step
+        yield from life.check.applied(seal=life.is_verified)
+        life.spots.stepped(stepped)
+        life.omissions.name_others(stepped)
+        if life.is_verified:
+            yield from self._auditing.publish()
+        yield effects.Tell(events.Applied(life.step, pulling=scope is not None))
+        # A tie waits for a ranked worker's repair, but for any other only until it gives a root.
+        repairs_first = life.check.needs_parts and life.rank is None
+        if life.is_verified and life.check.is_sealed and not repairs_first:
+            yield from self._auditing.report_root()  # Its root then counts even if it hangs.

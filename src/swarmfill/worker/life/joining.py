@@ -1,0 +1,189 @@
+"""The stages of a join: pull, replay, verify and be admitted. A repair goes through them again."""
+
+from __future__ import annotations
+
+import logging
+import math
+from typing import TypeVar, cast
+
+from swarmfill.errors import JoinRefused
+from swarmfill.group import events
+from swarmfill.transfer.fetch.join import RunReplaced
+from swarmfill.worker import effects
+from swarmfill.worker.life.following import Following
+from swarmfill.worker.life.phases import Phase
+from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
+from swarmfill.worker.life.verifying import Verifying
+
+log = logging.getLogger(__package__)
+
+T = TypeVar("T")
+
+MAX_JOIN_PULLS = 4
+_GAIN_STEPS = 80
+"""A replay that takes 95% of a step gains one in 20, and rounds see that only roughly."""
+_RETRY_S = 1.0
+
+
+class Joining:
+    def __init__(self, life: LifeState, following: Following, verifying: Verifying) -> None:
+        self._life = life
+        self._following = following
+        self._verifying = verifying
+
+    def join(self, standby: bool = False) -> Flow[None]:
+        """Ends as a verified member, or for a standby as a verified learner."""
+        life = self._life
+        trouble: Reload | None = None
+        changed = False
+        life.enter(Phase.JOINING)
+        for _ in range(MAX_JOIN_PULLS):
+            try:
+                yield from self._pull_as_joiner(trouble)
+                yield from self.catch_up(admit=not standby)
+                yield from self._following.until(lambda: life.standing is not None, PATIENCE_S)
+                life.enter(Phase.LEARNER if standby else Phase.TRAINING)
+                return
+            except JoinRefused as refusal:
+                changed |= refusal.state_changed or life.pulls > 0
+                if not isinstance(refusal, RunReplaced):
+                    raise JoinRefused(refusal.reason, changed) from None
+                trouble, life.run, life.step = Reload(refusal.reason), None, 0
+                log.warning("Pulling the state again: %s.", trouble)
+            except Reload as reload:
+                trouble = reload
+                if reload.hopeless:
+                    break
+                log.warning("Pulling the state again: %s.", reload)
+        raise JoinRefused(str(trouble), state_changed=True)
+
+    def _pull_as_joiner(self, trouble: Reload | None) -> Flow[None]:
+        """One that was outvoted together with its donor has to wait until that is a juror again."""
+        give_up_at = (yield effects.Clock()) + 2 * PATIENCE_S
+        while True:
+            try:
+                return (yield from self.pull(trouble))
+            except JoinRefused as refusal:
+                waits = trouble and trouble.shared and not isinstance(refusal, RunReplaced)
+                if not (trouble and waits) or (yield effects.Clock()) > give_up_at:
+                    raise
+                trouble.intact = False
+                yield from self.back_off()
+
+    def back_off(self) -> Flow[None]:
+        """Before another try. A mere step changes nothing about a refusal, but other news may."""
+        end = (yield effects.Clock()) + _RETRY_S
+        while (left_s := end - (yield effects.Clock())) > 0:
+            self._life.news += (news := (yield effects.Receive(left_s)))
+            if not news or not all(isinstance(n, events.Stepped | events.Verdict) for n in news):
+                return
+
+    def pull(self, trouble: Reload | None) -> Flow[None]:
+        life = self._life
+        standing = life.latest_standing
+        life.is_verified, life.verified_step, life.standing = False, None, None
+        life.forget_news()
+        life.is_cleared, life.custody.offered = False, None
+        life.check.loaded()
+        if trouble and not trouble.salvageable:
+            yield effects.Withdraw()
+            yield effects.Tell(events.Reloading())
+        if standing and standing.needed and life.credence.strikes:
+            yield from self._await_donor()
+        sources, intact = (trouble.sources, trouble.intact) if trouble else ((), False)
+        loaded = yield effects.Pull(life.run, sources, life.step, intact)
+        life.pulls += 1
+        self._require_going(loaded)
+        life.loaded, life.run, life.step = loaded, loaded.run, loaded.step
+        life.credence.copied(life.step, loaded.witnesses)
+        life.has_one_witness = len(loaded.witnesses) == 1
+        if loaded.root is None:
+            yield from self._pull_in_parts()
+        else:
+            yield effects.Clock("pull")
+
+    def _await_donor(self) -> Flow[None]:
+        """Those that outvoted this worker are not members yet, and so cannot serve it."""
+        life = self._life
+        log.warning("No member holds the state. Waiting for a standby or a dropped worker.")
+        while not any(isinstance(n, events.Standing) and not n.needed for n in life.news):
+            if behind := next((n for n in life.news if isinstance(n, events.Behind)), None):
+                raise life.fall_behind(behind)
+            life.news += yield effects.Receive(None)
+        life.forget_news()
+
+    def _pull_in_parts(self) -> Flow[None]:
+        """Applies each update to the parts that have come, until the whole has been checked."""
+        life = self._life
+        while not (checked := self._require_going((yield effects.Check(table := life.table)))):
+            yield from self._following.take_up_to_update()
+            if life.table is not table and life.table.parts:
+                continue  # A step's roots are logged just before the update that ends it.
+            scope = None
+            if life.news:
+                stepped = cast(events.Stepped, life.news[0])
+                scope = self._require_going((yield effects.Scope(stepped)))
+            if scope is None:
+                self._require_going((yield effects.Fetch()))
+            else:
+                yield from self._following.apply(cast(events.Stepped, life.news.popleft()), scope)
+        # The last part may have come at this very step, so only a later audit proves `apply`.
+        life.loaded, life.is_cleared = effects.Loaded(life.run or b"", life.step, None), True
+        witnesses = life.table.by if checked.logged else checked.witnesses
+        life.credence.copied(life.step, witnesses, backed=not (checked.alone or checked.logged))
+        life.credence.note(life.standing)
+        life.credence.matched(life.step, checked.applied, audit=checked.logged)
+        life.has_one_witness = checked.alone and len(witnesses) == 1 and not checked.logged
+        yield from self._verifying.accept_copy()
+
+    def _require_going(self, answer: T) -> T:
+        if isinstance(answer, events.Behind):
+            raise self._life.fall_behind(answer)
+        if isinstance(answer, effects.Spoiled):
+            raise Reload(answer.reason)
+        return answer
+
+    def catch_up(self, admit: bool) -> Flow[None]:
+        life = self._life
+        if admit and life.is_cleared:  # One last update is applied while the group votes.
+            yield from self._following.take_up_to_update()
+            if life.backlog <= 1 and not (life.member or life.credence.disputes):
+                yield effects.Clock("replay")
+                yield from self.admit()
+        while True:
+            yield from self._replay()
+            yield from self._verifying.verify()
+            if life.member or not admit:
+                return
+            yield from self.admit()
+
+    def _replay(self) -> Flow[None]:
+        """Applies what has arrived, in rounds, for as long as the backlog shrinks at all."""
+        life = self._life
+        began, first_step = (yield effects.Clock()), life.step
+        least, least_at, last, growths = math.inf, life.step, math.inf, 0
+        while True:
+            life.news += yield effects.Receive(0)
+            backlog = life.backlog
+            if backlog < least:
+                least, least_at = backlog, life.step
+            growths, last = growths + 1 if backlog > last else 0, backlog
+            if growths >= 3 or (backlog > 1 and life.step - least_at > _GAIN_STEPS):
+                each_s = ((yield effects.Clock()) - began) / (life.step - first_step)
+                reason = (
+                    f"replay does not gain on the group: an update takes {each_s * 1e3:.0f} ms to "
+                    f"apply here, and the backlog went from {least} to {backlog} steps"
+                )
+                raise Reload(reason, events.Behind(reason, b"", (), True, life.member))
+            while life.news:
+                yield from self._following.take(life.news.popleft())
+            if backlog <= 1:
+                yield effects.Clock("replay")
+                return
+
+    def admit(self) -> Flow[None]:
+        life = self._life
+        yield effects.Tell(events.Admit())
+        yield from self._following.until(lambda: life.member, PATIENCE_S)
+        yield from self._following.until(lambda: bool(life.standing and life.standing.started))
+        yield effects.Clock("admit")

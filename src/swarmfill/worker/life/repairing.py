@@ -1,0 +1,95 @@
+"""Brings back a worker that was dropped, fell behind or was outvoted."""
+
+from __future__ import annotations
+
+import itertools
+import logging
+from typing import cast
+
+from swarmfill.errors import JoinRefused
+from swarmfill.group import events
+from swarmfill.worker import effects
+from swarmfill.worker.life.auditing import Auditing
+from swarmfill.worker.life.joining import Joining
+from swarmfill.worker.life.state import Flow, LifeState, Reload
+
+log = logging.getLogger(__package__)
+
+
+class Repairing:
+    def __init__(self, life: LifeState, auditing: Auditing, joining: Joining) -> None:
+        self._life = life
+        self._auditing = auditing
+        self._joining = joining
+
+    def come_back(self, trouble: Exception | None, admit: bool) -> Flow[None]:
+        """Replays if it can and pulls if it must, for as long as it takes."""
+        with self._life.repairing():
+            yield from self._try_until_back(trouble, admit)
+
+    def _try_until_back(self, trouble: Exception | None, admit: bool) -> Flow[None]:
+        life = self._life
+        must_pull = life.is_cleared = False
+        for attempt in itertools.count(1):
+            # Refusals may go on for days, so ever fewer are shown.
+            level = logging.DEBUG if attempt > 4 and attempt.bit_count() > 1 else logging.WARNING
+            log.log(level, "Catching up with the group: %s.", trouble or "this worker was dropped")
+            try:
+                if isinstance(trouble, Reload) and trouble.replayable:
+                    must_pull = False
+                    yield from self._rejoin(trouble.sources)
+                else:
+                    must_pull |= isinstance(trouble, Reload)
+                if must_pull:
+                    yield from life.custody.keep(life.is_verified)
+                    yield from self._joining.pull(trouble if isinstance(trouble, Reload) else None)
+                    must_pull = False
+                yield from self._joining.catch_up(admit)
+                return
+            except (Reload, JoinRefused) as error:
+                trouble = error
+                if isinstance(error, JoinRefused) or error.hopeless:
+                    must_pull |= yield from self._revert()
+                    yield from self._joining.back_off()
+                if must_pull and self._starts_recovered_run():
+                    trouble, must_pull = Exception("the run starts again from this copy"), False
+                for news in life.news if must_pull else ():
+                    if isinstance(news, events.Behind):  # It may name a recovered run.
+                        trouble = life.fall_behind(news)
+
+    def _revert(self) -> Flow[bool]:
+        life = self._life
+        if kept := (yield from life.custody.revert()):
+            life.loaded = None
+            life.check.loaded()
+            yield from life.check.seal(parts_only=True)
+            life.step = kept.step if kept.run == life.run else 0
+        return kept is not None
+
+    def _starts_recovered_run(self) -> bool:
+        """An operator has recovered the run from the old state that this worker offers."""
+        life = self._life
+        copy = life.custody.offered
+        for place, news in enumerate(life.news):
+            founded = isinstance(news, events.Standing) and news.member and news.run != life.run
+            if copy and founded and cast(events.Standing, news).step == copy.step:
+                later = [*life.news][place:]
+                life.forget_news()
+                life.news += later
+                life.step, life.is_verified = copy.step, True
+                life.fate.sent &= copy.step != life.fate.step  # The new run lacks that gradient.
+                return True
+        return False
+
+    def _rejoin(self, sources: tuple[str, ...]) -> Flow[None]:
+        """Keeps its copy, which a pull from the one member of a new run would put at risk."""
+        life = self._life
+        life.verified_step, life.standing, life.sources = None, None, sources
+        # What its `apply` has made since its last load still proves that, once it has matched.
+        loaded_step = min(life.loaded.step, life.step) if life.loaded else life.step
+        life.loaded, life.is_verified = effects.Loaded(life.run or b"", loaded_step, None), True
+        life.credence.copied(life.step)
+        life.check.restart()
+        life.forget_news()
+        yield effects.Rejoin(life.run or b"", life.step, sources)
+        yield from self._auditing.report_root()

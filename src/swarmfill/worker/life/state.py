@@ -1,0 +1,163 @@
+"""What the parts of a worker's life share: its phase, its state's step, and its unread news."""
+
+from __future__ import annotations
+
+import contextlib
+from collections import deque
+from collections.abc import Callable, Generator, Iterator
+from typing import Any, TypeVar
+
+from swarmfill.group import events
+from swarmfill.roots import Table
+from swarmfill.worker import effects
+from swarmfill.worker.checking import credence
+from swarmfill.worker.checking.part_repair import PartRepair
+from swarmfill.worker.checking.self_check import SelfCheck
+from swarmfill.worker.checking.spots import Spots
+from swarmfill.worker.life.phases import TRANSITIONS, Phase
+from swarmfill.worker.saving.custody import Copy, Custody
+from swarmfill.worker.training.omissions import Fate, Omissions
+
+T = TypeVar("T")
+Flow = Generator[effects.Effect, Any, T]
+
+PATIENCE_S = 60.0
+"""How long a joiner waits for a group that says nothing."""
+
+
+class Reload(Exception):
+    """The state cannot be brought up to date by replay."""
+
+    def __init__(self, reason: str, behind: events.Behind | None = None) -> None:
+        super().__init__(reason)
+        self.sources = behind.sources if behind else ()
+        self.replayable = False
+        """The run was recovered from this very step, so the state may well be right for it."""
+        self.intact = False
+        """It was outvoted at its own step, and so may well be right but for one part."""
+        self.shared = False
+        """So was the one juror that it had copied."""
+        self.hopeless = bool(behind and behind.hopeless)
+        self.salvageable = bool(behind and not behind.member)
+        """It stays on offer until a pull begins to overwrite it, since it may be the last copy."""
+
+
+class LifeState:
+    def __init__(
+        self, wanted_size: int | None = None, name: str = "", stable: bool = False
+    ) -> None:
+        self.step = 0
+        self.run: bytes | None = None
+        self.standing: events.Standing | None = None
+        self.stalled = ""
+        self.pulls = 0
+        self.wanted_size, self.name, self.stable = wanted_size, name, stable
+        self.phase = Phase.NEW
+        self.is_promoted = False
+        self.news: deque[object] = deque()
+        """Notices that have been received, and not yet acted on."""
+        self.loaded: effects.Loaded | None = None
+        self.is_verified = False
+        """The state is whole, and has been compared with the group's since it was loaded."""
+        self.custody = Custody()
+        self.verified_step: int | None = None
+        self.is_cleared = False
+        """It passed a rolling check or an audit, so that an update needs no check of its own."""
+        self.has_one_witness = False
+        """Its copy rests on one juror's word, and no second has been asked."""
+        self.check = SelfCheck()
+        self.part_repair = PartRepair(self.check)
+        self.credence = credence.Credence(name, self.check)
+        self.table = Table()
+        """The logged roots, as of the last verdict that it has taken."""
+        self.dispute: tuple[int, float] | None = None
+        """The step and the time at which a standby's open dispute was first seen."""
+        self.spots = Spots(self.credence)
+        self.last_report: events.Testimony | None = None
+        self.sources: tuple[str, ...] = ()
+        self.omissions = Omissions(name)
+        self.fate = Fate()
+
+    def enter(self, phase: Phase) -> None:
+        if phase is not self.phase and phase not in TRANSITIONS[self.phase]:
+            raise RuntimeError(f"A worker cannot go from {self.phase.name} to {phase.name}.")
+        self.phase = phase
+
+    @contextlib.contextmanager
+    def repairing(self) -> Iterator[None]:
+        before = self.phase
+        self.enter(Phase.STANDBY_REPAIRING if self.standing_by else Phase.REPAIRING)
+        try:
+            yield
+        finally:
+            self.phase = before
+
+    @property
+    def is_joining(self) -> bool:
+        return self.phase is Phase.JOINING
+
+    @property
+    def standing_by(self) -> bool:
+        return self.phase in (Phase.STANDBY, Phase.STANDBY_REPAIRING)
+
+    @property
+    def member(self) -> bool:
+        return bool(self.standing and self.standing.member)
+
+    @property
+    def rank(self) -> int | None:
+        return self.standing.rank if self.standing else None
+
+    @property
+    def held(self) -> Copy | None:
+        """The last state that was published. It is still whole while a repair only dials."""
+        return self.custody.offered or self.custody.kept
+
+    @property
+    def has_applied(self) -> bool:
+        return not self.loaded or self.loaded.step < self.step
+
+    @property
+    def is_audited(self) -> bool:
+        return bool(self.standing and self.standing.audited)
+
+    @property
+    def is_needed(self) -> bool:
+        """There is no juror to compare with, and this copy is all that the group could have."""
+        return self.is_verified and bool(self.standing and self.standing.needed) and not self.news
+
+    @property
+    def latest_standing(self) -> events.Standing | None:
+        newest_first = (each for each in reversed(self.news) if isinstance(each, events.Standing))
+        return next(newest_first, self.standing)
+
+    @property
+    def backlog(self) -> int:
+        return sum(isinstance(news, events.Stepped) for news in self.news)
+
+    def listen(self, done: Callable[[], bool], end: float) -> Flow[None]:
+        """Gathers news until `end` at the latest, and takes none."""
+        while not done() and (left_s := end - (yield effects.Clock())) > 0:
+            self.news += yield effects.Receive(left_s)
+
+    def forget_news(self) -> None:
+        """The group's news is of a state that is given up. A promotion still holds."""
+        self.is_promoted |= any(isinstance(news, effects.Promoted) for news in self.news)
+        self.news.clear()
+        self.spots, self.dispute, self.table = Spots(self.credence), None, Table()
+        self.part_repair = PartRepair(self.check)
+
+    def count_mismatch(self, what: str, inherited: bool = False) -> Reload:
+        self.custody.offered = None
+        self.credence.strike(what, inherited)
+        return Reload(what)
+
+    def fall_behind(self, behind: events.Behind) -> Reload:
+        reload = Reload(behind.reason, behind)
+        if self.run != behind.run:
+            copy = self.custody.offered
+            reload.replayable = bool(copy and behind.recovered_step == copy.step)
+            # A recovered run may be at any step, and its operator has chosen whose state counts.
+            self.run, self.step = behind.run, copy.step if copy and reload.replayable else 0
+            self.credence.proven &= reload.replayable
+        return reload

@@ -1,0 +1,187 @@
+"""Compares a pulled or replayed state with the group's, before the worker may use or serve it."""
+
+from __future__ import annotations
+
+from swarmfill.errors import JoinRefused
+from swarmfill.group import events
+from swarmfill.worker import effects
+from swarmfill.worker.life.auditing import UNHEARD, UNHEARD_STEPS, Auditing
+from swarmfill.worker.life.following import Following
+from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState
+
+_WITNESSES, _WITNESS_S = 3, 10.0
+_SECOND_S = 3.0
+_ASK_AGAIN_S = 0.05
+
+
+class Verifying:
+    def __init__(self, life: LifeState, auditing: Auditing, following: Following) -> None:
+        self._life = life
+        self._auditing = auditing
+        self._following = following
+
+    def verify(self) -> Flow[None]:
+        """Compares the trainer's own arrays with the members', since equal steps prove nothing."""
+        life = self._life
+        if life.credence.disputes:
+            yield from self._await_verdict()
+        elif life.verified_step == life.step or life.is_cleared:
+            return
+        elif life.loaded and life.loaded.root and life.loaded.step == life.step:
+            if (yield from life.check.whole_root()) != life.loaded.root:
+                raise life.count_mismatch("the state changed as it was loaded")
+            life.credence.matched(life.step, applied=False)
+        elif not (life.is_needed or self._follows_the_log):
+            yield from self._compare_replay()
+        yield from self.accept_copy()
+
+    @property
+    def _follows_the_log(self) -> bool:
+        """Its parts have the last logged roots, so no witness has to hash the whole state."""
+        life = self._life
+        check, table = life.check, life.table
+        if not (check.parts and life.is_verified) or check.changed:
+            return False
+        if table.step == life.step:
+            return table.root == check.root
+        return life.credence.lineage.matched == table.step == life.step - 1
+
+    def accept_copy(self) -> Flow[None]:
+        life = self._life
+        yield from life.check.seal()
+        doubted = life.has_one_witness and not (yield from self._second_juror_agrees())
+        life.is_verified, life.verified_step, life.sources = True, life.step, ()
+        yield from self._auditing.publish()
+        yield effects.Tell(events.Applied(life.step))
+        yield from self._auditing.report_root()
+        if (life.custody.kept or not life.credence.strikes) and not doubted:
+            yield from life.custody.discard()
+        if (doubted or life.is_joining) and life.credence.disputes:
+            yield from self._await_verdict()
+        yield effects.Clock("verify")
+
+    def _second_juror_agrees(self) -> Flow[bool]:
+        """True too if the group has no second juror. If one differs, only an audit can rule.
+
+        No wait is long or fails, since this copy may have become the last.
+        """
+        life = self._life
+        life.has_one_witness = False
+        wait_s = _SECOND_S + 3 * (yield effects.Cost())[0]
+        end = (yield effects.Clock()) + wait_s
+        yield from life.listen(lambda: life.latest_standing is not None, end)
+        if (latest := life.latest_standing) and latest.logged and latest.step == life.step:
+            life.credence.disputes = (yield from life.check.hash()) != latest.logged
+            return not life.credence.disputes
+        yield from self._ask_other_jurors(end)
+        if events.Stalled("") in life.news and not any(each.root for each in self._answers):
+            # The group has got together again, so a juror may now be within reach.
+            yield from self._ask_other_jurors(end := (yield effects.Clock()) + wait_s)
+        if not (second := next((each for each in self._answers if each.root), None)):
+            return self._has_one_juror
+        yield from life.listen(lambda: life.step + life.backlog >= second.step, end)
+        if life.step + life.backlog < second.step:
+            return False
+        while life.step < second.step:
+            yield from self._following.take(life.news.popleft())
+        if (yield from life.check.whole_root(again=False)) == second.root:
+            life.credence.seconded(life.step, life.has_applied)
+        else:
+            life.credence.disputes = True
+        return not life.credence.disputes
+
+    def _ask_other_jurors(self, end: float) -> Flow[None]:
+        """A few jurors in turn, each once the last has declined or been silent for a while."""
+        life = self._life
+        asked, earlier = 0, len(self._answers)
+
+        def is_settled() -> bool:
+            return self._has_one_juror or any(each.root for each in self._answers)
+
+        def is_answered() -> bool:
+            return is_settled() or len(self._answers) >= earlier + asked
+
+        while asked < _WITNESSES and not is_settled():
+            yield effects.Tell(events.AskSecond(life.step, life.credence.lineage.donor, asked))
+            asked += 1
+            next_at = (yield effects.Clock()) + _SECOND_S / _WITNESSES
+            yield from life.listen(is_answered, min(next_at, end) if asked < _WITNESSES else end)
+
+    @property
+    def _answers(self) -> list[events.Seconded]:
+        return [
+            n
+            for n in self._life.news
+            if isinstance(n, events.Seconded) and n.step >= self._life.step
+        ]
+
+    @property
+    def _has_one_juror(self) -> bool:
+        return bool((standing := self._life.latest_standing) and standing.sole_juror)
+
+    def _compare_replay(self) -> Flow[None]:
+        life = self._life
+        # One match is enough: it and this replay of a majority's snapshot are independent.
+        for count in (1, _WITNESSES):
+            if not (witnessed := (yield from self._fetch_roots(count))):
+                return
+            step, roots = witnessed
+            yield from self._following.reach(step)
+            if life.step == step and (yield from life.check.whole_root()) in roots:
+                life.credence.matched(step, life.has_applied)
+                return
+        last = life.is_joining and life.credence.on_last_copy
+        if (life.has_one_witness or last) and not self._has_one_juror:
+            life.credence.disputes = True  # Its witnesses may be the ones that are misbuilt.
+            return
+        if not life.is_verified:
+            raise life.count_mismatch(
+                f"replay gave other bytes than the members hold at step {life.step}"
+            )
+        life.credence.disputes = True
+        yield from self._auditing.report_root()
+        yield from self._await_verdict()
+
+    def _fetch_roots(self, count: int) -> Flow[tuple[int, list[bytes]] | None]:
+        """None once no witness is needed. It answers audits between tries, and may break a tie."""
+        life = self._life
+        give_up_at = (yield effects.Clock()) + _WITNESS_S
+        while True:
+            yield from self._auditing.answer_audit()
+            try:
+                step, roots = yield effects.Witness(life.step, count, life.sources)
+                return step, roots
+            except JoinRefused:
+                life.news += yield effects.Receive(_ASK_AGAIN_S)  # It may have had nobody to ask.
+                yield from self._following.drain()
+                if life.is_needed:
+                    return None
+                if (yield effects.Clock()) > give_up_at:
+                    raise
+            if life.credence.disputes:
+                yield from self._await_verdict()
+                return None
+
+    def _await_verdict(self) -> Flow[None]:
+        """A verified copy is not given up on what a few jurors say, but only after an audit.
+
+        One with a rank is heard only through its gradients, so it must go on to compute one.
+        """
+        life = self._life
+        first = step = life.step
+        give_up_at = (yield effects.Clock()) + PATIENCE_S
+
+        def is_over() -> bool:
+            return not life.credence.disputes or life.rank is not None
+
+        def has_news() -> bool:
+            return is_over() or life.step > step
+
+        while True:
+            yield from self._following.until(has_news, PATIENCE_S)
+            if is_over():
+                break
+            step, late = life.step, (yield effects.Clock()) > give_up_at
+            if life.is_joining and late and step > first + UNHEARD_STEPS:
+                raise JoinRefused(UNHEARD)
+        life.is_cleared = True

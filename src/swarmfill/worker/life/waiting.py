@@ -1,0 +1,60 @@
+"""A standby follows the run until it is promoted."""
+
+from __future__ import annotations
+
+from swarmfill.errors import JoinRefused
+from swarmfill.group import events
+from swarmfill.worker import effects
+from swarmfill.worker.life.following import Following
+from swarmfill.worker.life.joining import Joining
+from swarmfill.worker.life.phases import Phase
+from swarmfill.worker.life.repairing import Repairing
+from swarmfill.worker.life.state import Flow, LifeState, Reload
+
+
+class Waiting:
+    def __init__(
+        self, life: LifeState, following: Following, joining: Joining, repairing: Repairing
+    ) -> None:
+        self._life = life
+        self._following = following
+        self._joining = joining
+        self._repairing = repairing
+
+    def stand_by(self) -> Flow[None]:
+        """Follows until promoted, and ends as a member. Audits keep the state verified."""
+        life = self._life
+        life.enter(Phase.STANDBY)
+        while not (life.member and self._is_wanted()):
+            try:
+                while life.stable and not self._is_wanted():
+                    yield from self._keep_vote()
+                yield from self._following.until(self._is_wanted)
+                yield effects.Clock("promoted")
+                yield from self._joining.admit()
+            except (Reload, JoinRefused) as trouble:
+                yield from self._repairing.come_back(trouble, admit=False)
+        life.enter(Phase.TRAINING)
+        yield effects.Reseed()
+
+    def _keep_vote(self) -> Flow[None]:
+        """A stable standby is a member with no rank. It is no founding member, so it waits."""
+        life = self._life
+
+        def may_ask() -> bool:
+            started = bool(life.standing and life.standing.started)
+            return started and not (life.member or life.credence.disputes)
+
+        yield from self._following.until(lambda: self._is_wanted() or may_ask())
+        if not self._is_wanted():
+            yield effects.Tell(events.Admit(standby=True))
+            yield from self._following.until(lambda: self._is_wanted() or life.member)
+
+    def _is_wanted(self) -> bool:
+        life = self._life
+        if life.wanted_size and life.standing:
+            vacancies = life.wanted_size - life.standing.members
+            life.is_promoted |= vacancies > life.standing.shortfall_rank
+        if life.stable:  # It has a rank if a run was recovered from it.
+            return life.rank is not None or (life.is_promoted and not life.credence.disputes)
+        return life.member or ((life.is_promoted or life.is_needed) and not life.credence.disputes)
