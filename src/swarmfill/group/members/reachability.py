@@ -7,6 +7,7 @@ Until a knock fails, a member is taken to be reachable, and a wrong guess costs 
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
@@ -21,6 +22,8 @@ _AGAIN_S = 1.0
 _RENEW_S, _LEASE_S = 10.0, 30.0
 """A member stays hidden only while somebody goes on finding it so."""
 _AT_ONCE = 4
+_RENEWERS = 8
+"""So many hidden members of each region try all other hidden members."""
 _VERDICT_S, _TRIAL_S = 2.5, 4.0
 """Time for one knock to fail, and for two."""
 
@@ -44,8 +47,9 @@ class Knocker:
         context, view, now = self._context, self._context.view, self._context.clock.now
         doors = {m: door for m, door in self._doors.items() if view.has(m.name, m.incarnation)}
         first_s = _FIRST_S if view.started else 0.0
-        newcomers, near = self._newcomers(), self._near()
-        for name in view.members if context.voter else (*view.voters, *newcomers, *near):
+        newcomers = self._newcomers()
+        marked = dict.fromkeys((*self._near(), *self._marks_to_renew()))
+        for name in view.members if context.voter else (*view.voters, *newcomers, *marked):
             if name != context.me.name and view.members[name] not in doors:
                 doors[view.members[name]] = _Door(now + first_s - _AGAIN_S)
         self._doors, hidden, healed_at = doors, {*view.hidden}, context.peers.returned_at
@@ -55,7 +59,7 @@ class Knocker:
             (member, door)
             for member, door in doors.items()
             if now - door.since >= _RENEW_S
-            or (not door.knocked_at and member.name in near)
+            or (not door.knocked_at and member.name in marked)
             or (
                 now - door.since >= _AGAIN_S
                 and (member.name not in hidden or healed_at > door.knocked_at)
@@ -72,6 +76,14 @@ class Knocker:
         if known is view.members or not known or self._context.me.name not in view.hidden:
             return []
         return [name for name, member in view.members.items() if known.get(name) != member]
+
+    def _marks_to_renew(self) -> tuple[str, ...]:
+        """The voters may share a hidden member's NAT, and whoever found it hidden may have died."""
+        context, view = self._context, self._context.view
+        if not context.hidden:
+            return ()
+        local = (name for name in view.hidden if view.members[name].region == context.me.region)
+        return view.hidden if context.me.name in itertools.islice(local, _RENEWERS) else ()
 
     def _near(self) -> list[str]:
         """While hidden members vote beside the only other one, they find out who shares a lab."""
@@ -101,7 +113,7 @@ class Knocker:
         # Unless it was heard meanwhile, it may be dead. It is then evicted before a second fails.
         lasted = context.clock.now - door.knocked_at > _AGAIN_S
         again, door.failed = door.failed, True
-        return again or (lasted and context.peers.confirms(member))
+        return again or hidden or (lasted and context.peers.confirms(member))
 
 
 class Reports:

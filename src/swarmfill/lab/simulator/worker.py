@@ -78,6 +78,7 @@ class Worker:
         self.owed = False
         """It has held a verified state, and nobody has outvoted that."""
         self._sent_wrong_length = False
+        self._strikes_when_published, self._fell_behind = 0, False
         self.flips_in_apply: int | None = None
         self._checkable = self._has_applied = False
         """It could have hashed this state when it was right, and could afford to hash it again."""
@@ -124,6 +125,13 @@ class Worker:
     def damaged(self) -> bool:
         """It has found its own state changed, and a fault that was played bears that out."""
         return bool(self.seals.broken and self.corrupt and self.flips)
+
+    @property
+    def _is_struck(self) -> bool:
+        """It gives up its state as a wrong one, and not merely as one that is out of date."""
+        strikes = self.life.credence.strikes
+        outdated = self._fell_behind and strikes == self._strikes_when_published
+        return bool(strikes) and not (self.proven or outdated)
 
     @property
     def _is_small(self) -> bool:
@@ -243,12 +251,13 @@ class Worker:
                 self._world.checker.published(self)
                 self.verified_at, self.owed = self.verified_at if donor.held else now, True
                 self.keeper.publish(step)
+                self._strikes_when_published = self.life.credence.strikes
                 self._checkable = job.guarded or (self._has_applied and self._is_small)
                 return bool(early)
             case effects.Withdraw():
-                if self.life.credence.strikes and not self.proven and not donor.held:
+                if self._is_struck and not donor.held:
                     self.owed &= not self.damaged
-                elif self.life.credence.strikes and not self.proven:
+                elif self._is_struck:
                     self._world.checker.outvoted(self)
                     self.owed = False
                 self.keeper.withdraw()
@@ -365,6 +374,7 @@ class Worker:
 
     def _take_news(self) -> list[object]:
         news, self._news = self._news, []
+        self._fell_behind |= any(isinstance(each, events.Behind) for each in news)
         return news
 
     # Pulling.
@@ -378,4 +388,5 @@ class Worker:
 
     def _follow(self, run: bytes, step: int, sources: tuple[str, ...]) -> None:
         self._news = [news for news in self._news if isinstance(news, effects.Promoted)]
+        self._fell_behind = False
         self.tell(events.Follow(run, step, sources, _BACKLOG_BYTES))

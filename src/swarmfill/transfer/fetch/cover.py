@@ -151,9 +151,13 @@ class Cover:
 
     def _shared(self, choice: Choice, oldest_s: float) -> Choice | None:
         roster, found = self._roster, dict[int, dict[str, list[int]]]()
+        oldest = self.oldest
+        if roster.terms.run and not roster.terms.salvage:
+            # A worker that pulls again may have found the updates after an old copy gone.
+            oldest = max(oldest, choice.step - 1)
         for member in roster.donors:
             for kept in member.position.kept if member.position else ():
-                if self.oldest <= kept.step <= choice.step + 1:
+                if oldest <= kept.step <= choice.step + 1:
                     holds = found.setdefault(kept.step, {})
                     if kept.age_s < oldest_s:
                         holds[member.name] = sorted(shards_of(kept.shards))
