@@ -2,7 +2,7 @@
 
 Subject: Group. Rank 4. Fixed.
 
-**Found by** a run of fresh seeds, by a model: seed 1200025617.
+**Found by** a run of fresh seeds, by a model: seeds 1200025617 and 1200031355.
 
 **How it showed.** A join failed in a healthy run whose log was very short.
 

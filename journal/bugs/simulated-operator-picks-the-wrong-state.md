@@ -13,4 +13,6 @@ An audit uses that lineage, but a survivor told `recover` only whether its `appl
 **Fix.** A survivor reports its lineage, and `recover` weighs the same claims as an audit. It still overwrites nobody unasked where several agree on another state, but its question names the state that an audit would choose.
 The simulated operator follows that advice. The judge is unchanged.
 
-**Test.** `tests/lab/simulator/test_operator.py::test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its_copy`, and the test after it for the opposite case.
+**What failed.** The lineage at first included the worker's check of itself. But a survivor's root is hashed later than that check. In seed 1200027295 a juror flipped in between, its right copy seemed to differ from its seal, and the run began from the flipped state unasked.
+
+**Test.** `tests/lab/simulator/test_operator.py::test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its_copy`, and the two tests after it.

@@ -6,7 +6,6 @@ from tests.lab.simulator.staging import (
     group,
     next_step,
     run_briskly_until,
-    take_steps,
     view,
 )
 
@@ -42,7 +41,9 @@ def test_the_judge_does_not_take_falling_behind_after_a_repair_for_being_outvote
     flip(world, "w2")
     run_briskly_until(world, lambda: worker.life.pulls == 2 and worker.sidecar.donor.held)
     assert not worker.proven
+    outvoted = []
+    world.checker.outvoted = outvoted.append
     world.cut(["w2"], ["w0", "w1"])
     world.timeline.run(1.9)
     world.settle()
-    assert worker.life.pulls == 3
+    assert worker.life.pulls == 3 and not outvoted

@@ -189,3 +189,13 @@ def test_an_operator_is_advised_to_take_the_senior_if_two_jurors_vouched_for_its
 def test_and_the_juniors_if_the_copy_only_repeats_the_senior():
     question, _ = senior_and_a_newcomer_against_two_juniors(senior_flips=True)
     assert "An audit would choose j0's." in question
+
+
+def test_a_juror_that_flips_after_its_last_check_does_not_beat_its_copy_unasked():
+    world = group("aa")
+    world.kill("w0")
+    copy = world.join(Host("w0"), ("w1",))  # Under that name, it needs no second juror.
+    run_briskly_until(world, lambda: copy.sidecar.donor.held)
+    world.timeline.run(8)
+    flip(world, "w1")
+    assert "none has a majority" in str(world.recover(world.live()))

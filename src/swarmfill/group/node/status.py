@@ -171,8 +171,14 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         single_point=_single_point(view),
         independent=context.proven and context.lineage.compared and not context.lineage.changed,
         formers=tuple(each.run.hex() for each in view.formers),
-        lineage=context.lineage if context.testimony else None,
+        lineage=_descent(context.lineage) if context.testimony else None,
     )
+
+
+def _descent(lineage: Lineage) -> Lineage | None:
+    """Without what the worker's last check of itself found. An operator has the state hashed anew,
+    and a bit may have flipped since that check."""
+    return None if lineage.changed else msgspec.structs.replace(lineage, sealed=False)
 
 
 def _single_point(view: View) -> str:
