@@ -11,7 +11,6 @@ import socket
 import subprocess
 import sys
 import threading
-import time
 from pathlib import Path
 
 import numpy as np
@@ -47,6 +46,8 @@ def lift(*_):
     for pid, former in formers.items():
         resource.prlimit(pid, limit, former)
     formers.clear()
+    if role == "standby":
+        print("lifted", flush=True)
 
 peer = getattr(swarmfill, role)(state, apply, config)
 print(peer.address, flush=True)
@@ -57,12 +58,12 @@ processes = [psutil.Process(), *psutil.Process().children()]
 least = 3 if kind == "NOFILE" else 0  # The standard streams have those three numbers.
 sizes = {each.pid: each.memory_info().vms if kind == "AS" else least for each in processes}
 formers = {pid: resource.prlimit(pid, limit) for pid in sizes}
+signal.signal(signal.SIGUSR2, lambda *_: peer.promote())
 signal.signal(signal.SIGALRM, lift)
 signal.alarm(3)
 for pid, size in sizes.items():
     resource.prlimit(pid, limit, (size, formers[pid][1]))
 if role == "standby":
-    signal.signal(signal.SIGUSR2, lambda *_: peer.promote())
     peer = peer.wait()
 said = False
 while True:
@@ -116,7 +117,7 @@ def test_a_standby_outlives_a_shortage(start, kind):
     _, address = start("a", "found", "", "CORE", 2_000_000)
     start.go()
     standby, _ = start("b", "standby", address, kind, 2_000_000)
-    time.sleep(4)
+    assert next_line(standby) == "lifted"
     standby.send_signal(signal.SIGUSR2)
     assert next_line(standby) == "trains"
 
