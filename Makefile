@@ -3,6 +3,8 @@ BIN := .venv/bin
 NATIVE := $(wildcard native/*/*.c native/*/*.h)
 # A test uses under one core on average, but many start several processes at once.
 TEST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 8 ? n / 2 : 4)))
+# Without the lab's faults and their time limits, the tests can fill more of the machine.
+FAST_JOBS ?= $(shell n=$$(nproc); echo $$((n > 5 ? n * 3 / 4 : 4)))
 SLOW_TESTS := tests/faults tests/known tests/torch/test_stand_in.py \
 	tests/torch/integrations tests/torch/ranks
 
@@ -23,7 +25,7 @@ test: .venv/.torch .venv/triton
 
 # It leaves out the lab's faults, the open bugs, and the tests that start ranks or a training tool.
 test-fast: .venv/.torch
-	$(BIN)/pytest -q -n $(TEST_JOBS) --dist worksteal $(addprefix --ignore=,$(SLOW_TESTS))
+	$(BIN)/pytest -q -n $(FAST_JOBS) --dist worksteal $(addprefix --ignore=,$(SLOW_TESTS))
 
 # Every test and measurement that needs a GPU, in about three minutes. It uses $(PYTHON), which must
 # have this package, pytest, pytest-xdist, pytest-timeout, hypothesis, psutil and a PyTorch for CUDA.
