@@ -77,6 +77,24 @@ def test_a_notice_to_one_rank_in_a_long_step_reaches_them_all(lab, chosen):
     assert lab.run(3, notice_to_one_rank, lab.config("a"), chosen) == [True] * 3
 
 
+def relayed_notice_waits_for_the_main_thread():
+    """The mask stands for a pause of the process, after which any thread may run first."""
+
+    def relay():
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+        heard.hears()
+
+    _, heard = listen(), notice.Notice()
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    (thread := threading.Thread(target=relay)).start()
+    thread.join()
+    return signal.SIGTERM in signal.sigpending()
+
+
+def test_another_ranks_notice_goes_to_the_thread_that_can_run_the_handler(lab):
+    assert lab.run(1, relayed_notice_waits_for_the_main_thread) == [True]
+
+
 def notice_to_a_waiting_rank(config, path):
     job, calls, notice.HOLD_S = Job("replica", "ddp"), [], 1.0
     signal.signal(signal.SIGTERM, lambda *_: calls.append(None))

@@ -77,7 +77,7 @@ class Notice:
         """From any thread. Another rank's handler is about to run, and so must this one's."""
         if not self._knows and isinstance(signal.getsignal(signal.SIGTERM), _Handler):
             self._knows, self._held_at, self.held = True, -math.inf, True
-            os.kill(os.getpid(), signal.SIGTERM)
+            _signal_main_thread()
 
     def meet(self) -> None:
         """All ranks have been in one call, so whatever one `hears` from now on is a new notice."""
@@ -106,7 +106,14 @@ class Notice:
 
     def _let_go(self) -> None:
         self.tell_others()
-        os.kill(os.getpid(), signal.SIGTERM)
+        _signal_main_thread()
+
+
+def _signal_main_thread() -> None:
+    """A signal to the process may go to any thread, and would then not end the main one's wait."""
+    main = threading.main_thread().ident
+    assert main is not None
+    signal.pthread_kill(main, signal.SIGTERM)
 
 
 class _Handler:
