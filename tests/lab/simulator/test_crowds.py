@@ -13,6 +13,7 @@ from tests.lab.simulator.staging import (
     gaps_s,
     group,
     listen,
+    next_step,
     run_briskly_until,
     take_steps,
     tight_group,
@@ -184,3 +185,29 @@ def test_a_joiner_waits_for_the_room_that_a_slow_checkpoint_holds():
     assert not (said("fails") or checkpoint.lane.dead)
     world.job = dataclasses.replace(world.job, transfer_s=0.2)
     world.run_until(lambda: checkpoint.pulled and joiner.training, "the join did not end")
+
+
+def test_a_joiner_does_not_wait_for_each_silent_member_in_turn_to_be_its_third_witness():
+    world = group("a" * 16, part_bytes=PARTS, transfer_s=1.5, step_s=20.0, discovery=False)
+    world.cut(["joiner"], [name for name in world.workers if name not in ("w0", "w1")])
+    joiner = world.join(Host("joiner"), ("w0", "w1"))
+    world.timeline.run(0.8)
+    joiner.flip_bit(max(joiner.pulls.rolling._ledger.held))
+    world.timeline.run(5)
+    assert joiner.life.member and not joiner.corrupt
+
+
+def test_a_far_joiner_that_has_missed_a_step_learns_so_from_all_donors_at_once():
+    """They keep that step's shards for another joiner, whose describer this one cannot reach."""
+    world = group("a" * 9, step_s=0.4, transfer_s=3.0, discovery=False)
+    *donors, describer = world.workers
+    world.cut(["far"], [describer])
+    next_step(world)
+    world.join(Host("near"), (describer, *donors))
+    world.timeline.run(0.5)
+    far, choices = world.join(Host("far", "b"), donors), []
+    for _ in range(200):
+        world.timeline.run(0.01)
+        choices.append(far.pulls._puller._join._choice)
+    lost_s = 0.01 * sum(bool(each and each.shared) for each in choices)
+    assert 0 < lost_s < 3 * world.network.far_s

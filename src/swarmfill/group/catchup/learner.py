@@ -213,9 +213,9 @@ class Follower:
         if self._refusals and (not usable or len(self._refusals) >= _MAX_REFUSALS):
             self._too_old(view.step if view else step)
             return
-        # Somebody who is known to be ahead beats somebody who failed.
-        table = context.peers.table
-        working = (each for each in usable if each not in table or self._promising(table[each]))
+        # A peer that is ahead has records to give even if it has stalled. It may be waiting for
+        # this very worker.
+        working = (each for each in usable if each in options or self._promising(each))
         self.source = next(working, usable[0] if usable else None)
         self._progress_at = context.clock.now
 
@@ -229,8 +229,10 @@ class Follower:
             listed = [each for each in self.sources if each in addresses]
             self.sources = list(dict.fromkeys([*listed, *addresses]))[:_MAX_SOURCES]
 
-    def _promising(self, peer: Peer) -> bool:
-        return self._context.peers.reachable(peer) and not peer.stance.stalled
+    def _promising(self, address: str) -> bool:
+        peers = self._context.peers
+        peer = peers.table.get(address)
+        return peer is None or (peers.reachable(peer) and not peer.stance.stalled)
 
     def _fetch(self, view: View) -> None:
         context, now = self._context, self._context.clock.now

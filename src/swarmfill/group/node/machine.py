@@ -111,7 +111,8 @@ class Node:
         """The other members that can be dialled: jurors first, and among them those of this region.
 
         If no such juror is left, hidden ones are worth a try. For its `own` pull, it is none,
-        and they follow the rest if every such juror missed the last step, as a hung one does.
+        and they follow the rest if every such juror missed the last step, as a hung one does,
+        or may have left since this worker lost track of the run.
         """
         me, view = self.context.me, self.last_view
         if view is None:
@@ -119,7 +120,8 @@ class Node:
         others, unproven = [m for m in view.members.values() if m.name != me.name], {*view.unproven}
         witnesses = view.witnesses(me.name if own else "")
         hidden = {*view.hidden}.difference(witnesses)
-        if not (own and witnesses and self.context.absentees.issuperset(witnesses)):
+        absent = self.view is None or self.context.absentees.issuperset(witnesses)
+        if not (own and witnesses and absent):
             others = [each for each in others if each.name not in hidden]
         order = sorted(
             others, key=lambda m: (m.name in hidden, m.name in unproven, m.region != me.region)

@@ -344,14 +344,19 @@ class Join:
     # Each tick.
 
     def _ask_description(self) -> None:
-        """From the nearest member, and from the next whenever that one is late."""
+        """From the nearest member, and from the next whenever that one is late.
+
+        Once one has left the step, the rest are about to, so they are all asked at once.
+        """
         if not self._describe or self._outline:
             return
         asked = [(m, at) for m, at in self._describers.items() if not m.failure]
         if all(self.now - at > 0.05 + 3 * member.line.rtt_s for member, at in asked):
             members = (m for m in self.roster.members.values() if m.greeted and m.promising)
             fresh = [m for m in members if m not in self._describers and self._may_describe(m)]
-            if member := min(fresh, key=lambda each: each.line.rtt_s, default=None):
+            fresh.sort(key=lambda each: each.line.rtt_s)
+            passed = -math.inf in self._describers.values()
+            for member in fresh if passed else fresh[:1]:
                 self._describers[member] = self.now
                 member.line.send(self._describe)
 

@@ -1,0 +1,43 @@
+"""A worker that has fallen behind finds the members that have gone on."""
+
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.staging import (
+    flip,
+    group,
+    run_briskly_until,
+    take_steps,
+)
+
+GUARDED = {"part_bytes": (1 << 18,) * 4, "claim": "exact"}
+
+
+def test_a_learner_asks_a_member_that_is_ahead_although_that_one_has_stalled():
+    """The damaged leader waits for the standby's root. Only it knows that the updates are gone."""
+    world = group("aa", log_steps=1, **GUARDED)
+    spare = world.join(Host("spare"), standby=True)
+    take_steps(world, 3)
+    world.cut(["w1", "spare"], ["w0"])
+    take_steps(world, 20)
+    flip(world, "w0")
+    run_briskly_until(world, lambda: world.workers["w0"].sidecar.stalled)
+    world.network.cuts -= {("w0", "w1"), ("w1", "w0")}
+    run_briskly_until(world, lambda: world.workers["w1"].sidecar.node.view is None)
+    world.heal()
+    world.timeline.run(10)
+    assert spare.sidecar.node.view is None
+    world.settle()
+    assert world.checker.recoveries == 1
+
+
+def test_a_worker_that_fell_behind_tries_the_hidden_members_once_the_open_one_has_left():
+    world = group([Host("w0"), *(Host(f"w{n}", nat="A") for n in (1, 2, 3))], log_steps=1)
+    spare = world.join(Host("spare", nat="B"), standby=True)
+    take_steps(world, 5)
+    world.cut(["spare"], ["w0"])
+    take_steps(world, 20)
+    world.heal()
+    run_briskly_until(world, lambda: spare.sidecar.node.view is None)
+    world.cut(["spare"], ["w0"])
+    world.leave("w0")
+    world.timeline.run(5)
+    world.settle()  # The operator opens the ports.
