@@ -35,6 +35,12 @@ class Line:
         return [(answer, b"") for answer in inbox]
 
 
+class Unanswered(Line):
+    def __init__(self, address):
+        super().__init__(address)
+        self.name, self.rtt_s = "", math.inf
+
+
 def terms(neighbors, **options):
     return Terms("me", tuple(neighbors), b"join", **options)
 
@@ -93,6 +99,18 @@ def test_a_member_of_another_run_neither_serves_nor_votes():
     answer(roster, "b", run=b"other")
     assert [each.name for each in roster.donors] == roster.jurors == ["a"]
     assert "another run" in roster.explain("no")
+
+
+def test_a_certificate_of_another_run_is_named_even_while_its_address_is_dialled_again():
+    roster = start(["stranger", "dead"], salvage=True)
+    roster.members["stranger"].line.error = CredentialsError("it is of another run")
+    roster.members["dead"].line.rtt_s = math.inf
+    poll(roster)
+    roster._dial = Unanswered
+    poll(roster, LATER_S)
+    assert isinstance(roster.members["stranger"].line, Unanswered)
+    with pytest.raises(CredentialsError, match="another run"):
+        roster.explain("no member can serve")
 
 
 def test_a_new_juror_is_asked_before_the_dead_that_an_earlier_pull_heard_of():
