@@ -7,7 +7,7 @@ from swarmfill.roots.seals import SCRUB_S
 
 
 class Memory:
-    """Its bytes are their own hashes. The last bundle holds two tensors."""
+    """Its bytes are their own hashes. The last part group holds two tensors."""
 
     def __init__(self):
         self.held, self.scanned, self.pulled = [b"v", b"a", b"b", b"cd"], [], {}
@@ -16,15 +16,15 @@ class Memory:
     def now(self):
         return self.time_s
 
-    def bundles(self):
+    def part_groups(self):
         return len(self.held)
 
     def home(self, tensor):
         return {"a": (1, True), "b": (2, True)}.get(tensor, (3, False))
 
-    def scan(self, bundles):
-        self.scanned += bundles
-        return {each: self.held[each] for each in bundles}
+    def scan(self, part_groups):
+        self.scanned += part_groups
+        return {each: self.held[each] for each in part_groups}
 
     def is_swapped(self):
         return False
@@ -32,8 +32,8 @@ class Memory:
     def root(self, hashes):
         return b"root of " + hashes
 
-    def known(self, bundle):
-        return self.pulled.get(bundle)
+    def known(self, part_group):
+        return self.pulled.get(part_group)
 
 
 @pytest.fixture
@@ -71,7 +71,7 @@ def test_a_part_stays_broken_through_an_apply(sealed):
     assert seals.check("b")
 
 
-def test_hashes_of_a_tensor_that_shares_its_bundle_are_not_taken(sealed):
+def test_hashes_of_a_tensor_that_shares_its_part_group_are_not_taken(sealed):
     seals, memory = sealed
     assert not seals.takes("c") and seals.check("c", b"c")
     memory.held[3] = b"cD"

@@ -14,7 +14,7 @@ from torch import nn
 
 from swarmfill.torch import DiLoCo, Replica
 from tests.torch.optimizers import SEPARABLE
-from tests.worker.trickle import one_bundle_at_a_time
+from tests.worker.trickle import one_part_group_at_a_time
 
 BUDGET_BYTES = 3 << 20
 """Under the size of the weights alone, so that the state has to roll."""
@@ -116,7 +116,7 @@ class Group:
         self.wait_for(lambda: founder.step >= goal)
 
     def moment(self):
-        """A pull gets one bundle for each step."""
+        """A pull gets one part group for each step."""
         return self.members[0][1].core.step if self.members else 0
 
     def assert_trains_alike(self, trainer, worker):
@@ -137,7 +137,7 @@ class Group:
 def group(configs, monkeypatch):
     with contextlib.ExitStack() as stack:
         group = Group(configs, stack)
-        one_bundle_at_a_time(monkeypatch, lambda: group.moment())
+        one_part_group_at_a_time(monkeypatch, lambda: group.moment())
         yield group
 
 

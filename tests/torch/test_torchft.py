@@ -135,7 +135,7 @@ def test_the_state_is_not_read_while_nobody_heals(transports):
     for step in range(20):  # noqa: B007
         transport.metadata()
         wait_until(lambda: reads)
-        transport._server.statistics()  # The keeper's thread gets its turn.
+        transport._server.statistics()  # The state reader's thread gets its turn.
         transport.disallow_checkpoint()
     assert reads == [0]
 

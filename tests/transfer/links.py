@@ -47,11 +47,11 @@ class Donor:
     pauses: float = 0.0
     """The share of the time in which it sends nothing, for up to 0.3 s, as a crowded one does."""
     lag_steps: int = 0
-    """A fellow is so far behind the group."""
+    """A peer is so far behind the group."""
 
 
 def lognormal(state_bytes: int, count: int = 600, seed: int = 0) -> list[int]:
-    """Bundles as the lab's state has them."""
+    """Part groups as the lab's state has them."""
     chance = random.Random(seed)
     weights = [chance.lognormvariate(0, 1.5) for _ in range(count)]
     sizes, small = [], 0
@@ -104,7 +104,7 @@ class Path:
         with mock.patch("swarmfill.bulk.blocks.cores", lambda: CORES):
             self.streams = stream_count(self.rtt_s, run.shape.nbytes, donor.tuned)
         self.window = self.streams * (4e6 if donor.tuned else 14e3)
-        self.up_at = self.rtt_s * (2 if donor.lacking is None else 3)  # A fellow must answer first.
+        self.up_at = self.rtt_s * (2 if donor.lacking is None else 3)  # A peer must answer first.
         self.slots = donor.pool_bytes // run.shape.shard_bytes
         self.steering, self.holds = Steering(), dict[int, int | None]()
         self.takes: list[wire.Take] = []
@@ -209,13 +209,13 @@ class Path:
 class Run:
     """One pull, from the first dial. Links are up two round trips later."""
 
-    def __init__(self, bundles, donors, seed=0, nic_gbps=math.inf, late_s=0.0, queue_s=0.01):
+    def __init__(self, part_groups, donors, seed=0, nic_gbps=math.inf, late_s=0.0, queue_s=0.01):
         """The joiner's turns come up to `late_s` late, as they do while it is short of a core."""
         self.chance, self.now = random.Random(seed), 0.0
         self.nic_rate, self._late_s, self.queue_s = nic_gbps * GBPS, late_s, queue_s
         self.nic_free_at = self._turn_at = 0.0
         self.phase_s = self.chance.uniform(0, STEP_S)
-        self.shape = Shape(b"", [0, *bundles])
+        self.shape = Shape(b"", [0, *part_groups])
         self.ledger = Ledger(self.shape, 0)
         self.sink, self.planner = Sink(self.ledger), Planner(self.ledger, 1)
         self.ledger.attach(self.sink)

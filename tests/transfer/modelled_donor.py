@@ -1,4 +1,4 @@
-"""A donor's orders and pool, with a model of its keeper and of its streams."""
+"""A donor's orders and pool, with a model of its state reader and of its streams."""
 
 import itertools
 import struct
@@ -38,7 +38,7 @@ class Outlet:
 
 
 class Donor:
-    """The keeper hears late, and is heard late."""
+    """The state reader hears late, and is heard late."""
 
     def __init__(self, slots):
         self.told, self.replies, self.reads, self.step, self.now = [], [], {}, 0, 0.0

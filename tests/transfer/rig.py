@@ -60,7 +60,7 @@ class Member:
 
     @property
     def pool(self):
-        return self.server._donor._desk.orders.pool
+        return self.server._donor._server.orders.pool
 
     def run_id(self) -> bytes | None:
         return self.run

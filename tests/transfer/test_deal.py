@@ -1,4 +1,4 @@
-"""Who holds which shards of a bundle that several donors share."""
+"""Who holds which shards of a part group that several donors share."""
 
 import itertools
 from collections import Counter

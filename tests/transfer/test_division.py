@@ -27,16 +27,16 @@ def draw(seed):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_every_tensor_and_part_is_in_one_bundle_and_shards_tile_it(seed):
+def test_every_tensor_and_part_is_in_one_part_group_and_shards_tile_it(seed):
     _, division, parts, buffers = draw(seed)
-    bundles = division.bundles
-    assert sorted(at for each in bundles for at in each.tensors) == list(range(len(buffers)))
-    assert sorted(name for each in bundles for name in each.parts) == sorted(parts.names)
-    for number, bundle in enumerate(bundles):
-        owners = {parts.of(division.tensors[at].name) for at in bundle.tensors}
-        assert owners <= {*bundle.parts, *[None] * (number == COMMON)}
-        whole = b"".join(buffers[at] for at in bundle.tensors)
-        assert len(whole) == bundle.nbytes and (whole or number == COMMON)
+    part_groups = division.part_groups
+    assert sorted(at for each in part_groups for at in each.tensors) == list(range(len(buffers)))
+    assert sorted(name for each in part_groups for name in each.parts) == sorted(parts.names)
+    for number, part_group in enumerate(part_groups):
+        owners = {parts.of(division.tensors[at].name) for at in part_group.tensors}
+        assert owners <= {*part_group.parts, *[None] * (number == COMMON)}
+        whole = b"".join(buffers[at] for at in part_group.tensors)
+        assert len(whole) == part_group.nbytes and (whole or number == COMMON)
         if number != COMMON:
             spans = list(map(division.shard, division.shape.shards[number]))
             copies = [memoryview(bytearray(size)) for *_, size in spans]
@@ -45,13 +45,13 @@ def test_every_tensor_and_part_is_in_one_bundle_and_shards_tile_it(seed):
 
 
 @pytest.mark.parametrize("seed", range(30))
-def test_a_root_depends_on_all_of_its_bundle_and_on_nothing_else(seed):
+def test_a_root_depends_on_all_of_its_part_group_and_on_nothing_else(seed):
     dice, division, _, buffers = draw(seed)
-    every = range(len(division.bundles))
+    every = range(len(division.part_groups))
 
     def changed(values=b""):
         now = Hashing(division, HostStore(buffers), values, every).run()
-        return {bundle for bundle in every if now[bundle] != roots[bundle]}
+        return {part_group for part_group in every if now[part_group] != roots[part_group]}
 
     roots = Hashing(division, HostStore(buffers), b"", every).run()
     some = dice.sample(every, dice.randint(1, len(every)))
@@ -59,8 +59,8 @@ def test_a_root_depends_on_all_of_its_bundle_and_on_nothing_else(seed):
         each: roots[each] for each in some
     }
     assert changed(b"other values") == {COMMON}
-    for number, bundle in enumerate(division.bundles):
-        if own := [buffers[at] for at in bundle.tensors if buffers[at]]:
+    for number, part_group in enumerate(division.part_groups):
+        if own := [buffers[at] for at in part_group.tensors if buffers[at]]:
             buffer, at = dice.choice(own), dice.choice((0, -1))
             buffer[at] ^= 1
             assert changed() == {number}
@@ -68,11 +68,11 @@ def test_a_root_depends_on_all_of_its_bundle_and_on_nothing_else(seed):
 
 
 @pytest.mark.parametrize("size", [1, 1 << 20, 1 << 24])
-def test_many_parts_make_few_enough_bundles(size):
+def test_many_parts_make_few_enough_part_groups(size):
     tensors = tuple(Tensor(str(n), "uint8", (size,), size) for n in range(10_000))
     division = Division(tensors, Parts({each.name: each.name for each in tensors}))
-    assert len(division.bundles) <= len(division.shape.sizes) + 1 <= wire.MAX_SHARDS
-    assert size == 1 or len(division.bundles) >= 64
+    assert len(division.part_groups) <= len(division.shape.sizes) + 1 <= wire.MAX_SHARDS
+    assert size == 1 or len(division.part_groups) >= 64
 
 
 def pool_of(state_bytes, parted, budget_bytes):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper
+from swarmfill.transfer import StateReader
 from swarmfill.transfer.serve import ipc, shared
 from tests.transfer.modelled_donor import Donor, joiner
 from tests.transfer.rig import make_state
@@ -15,19 +15,19 @@ from tests.transfer.streams import wait_until
 
 
 class Bench:
-    """A keeper at step 5, whose reads hang until the trainer wants to go on."""
+    """A state reader at step 5, whose reads hang until the trainer wants to go on."""
 
     def __init__(self):
         self.channel, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.channel.settimeout(30)
-        self.keeper, self.reading = Keeper(theirs), threading.Event()
+        self.state_reader, self.reading = StateReader(theirs), threading.Event()
         self._capture = Tree(make_state()).capture()
         self.describe = self._capture.describe
-        self.keeper.publish(5, self)
+        self.state_reader.publish(5, self)
         self._made = self.hear(ipc.PoolMade)
 
     def buffers(self):
-        reader = self.keeper._agenda.window.reader
+        reader = self.state_reader._queue.window.reader
         self.reading.set()
         wait_until(lambda: reader._ending)
         return self._capture.buffers()
@@ -44,9 +44,9 @@ class Bench:
     def step_while_it_reads(self, step):
         assert self.reading.wait(30)
         self.reading.clear()
-        with self.keeper.changing():
+        with self.state_reader.changing():
             pass
-        self.keeper.publish(step, self)
+        self.state_reader.publish(step, self)
 
     def copied_at(self):
         answer = self.hear(ipc.Copied, ipc.Missed)
@@ -56,7 +56,7 @@ class Bench:
 @pytest.fixture
 def bench():
     yield (bench := Bench())
-    bench.keeper.close()
+    bench.state_reader.close()
     bench.channel.close()
 
 
@@ -76,8 +76,8 @@ def test_a_copy_of_any_step_gives_way_only_once(bench):
 
 def test_a_copy_that_was_ordered_ahead_of_its_step_is_waited_for(bench):
     bench.order(6, exact=True)
-    wait_until(lambda: bench.keeper._agenda.reads)
-    bench.keeper.publish(6, bench)
+    wait_until(lambda: bench.state_reader._queue.reads)
+    bench.state_reader.publish(6, bench)
     bench.step_while_it_reads(7)
     assert bench.copied_at() == 6
 

@@ -10,7 +10,7 @@ from swarmfill.state import restoring
 from swarmfill.state.layout import Description, Tensor, require_same
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, Puller, Server, standalone
+from swarmfill.transfer import Puller, Server, StateReader, standalone
 from swarmfill.transfer.fetch.join import Restart
 from swarmfill.transfer.fetch.planner import Planner
 from swarmfill.worker.saving.backup import Backup
@@ -65,7 +65,7 @@ def serve(rig, monkeypatch):
     servers = []
 
     def start(state, parts=None):
-        monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=parts))
+        monkeypatch.setattr(standalone, "StateReader", functools.partial(StateReader, parts=parts))
         servers.append(server := Server(rig.credentials("w0"), "127.0.0.1:0"))
         server.publish(0, state)
         return server

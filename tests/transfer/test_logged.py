@@ -5,11 +5,11 @@ import pytest
 
 from swarmfill.roots import Table
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper
+from swarmfill.transfer import StateReader
 from swarmfill.transfer.division import COMMON, Hashing, divided
 from swarmfill.transfer.fetch.join import Restart
 from swarmfill.transfer.fetch.rolling import Unrollable
-from swarmfill.transfer.serve.reader import Reader
+from swarmfill.transfer.serve.step_reader import StepReader
 from swarmfill.transfer.store import store_of
 from tests.transfer.rig import blank, make_state, same
 
@@ -25,17 +25,17 @@ def table_of(state):
     tree = Tree(state, parts=PARTS)
     description = (capture := tree.capture()).describe()
     division = divided(description.tensors, tree.parts)
-    bundles = range(len(division.bundles))
-    roots = Hashing(division, store_of(capture), description.values, bundles).run()
+    part_groups = range(len(division.part_groups))
+    roots = Hashing(division, store_of(capture), description.values, part_groups).run()
     return Table().after(state["step"], b"root", ("w8", "w9"), roots)
 
 
 @pytest.fixture
 def donors(rig, monkeypatch):
     """They serve in parts, and never answer as witnesses."""
-    start, parts = Keeper.__init__, Tree(state_at(), parts=PARTS).parts
-    monkeypatch.setattr(Keeper, "__init__", lambda *given: start(*given, parts=parts))
-    monkeypatch.setattr(Reader, "witness", lambda *_: True)
+    start, parts = StateReader.__init__, Tree(state_at(), parts=PARTS).parts
+    monkeypatch.setattr(StateReader, "__init__", lambda *given: start(*given, parts=parts))
+    monkeypatch.setattr(StepReader, "witness", lambda *_: True)
     return rig.start
 
 

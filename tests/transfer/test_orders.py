@@ -1,4 +1,4 @@
-"""A donor's orders and pool, against a model of its keeper and of its streams."""
+"""A donor's orders and pool, against a model of its state reader and of its streams."""
 
 import itertools
 import random

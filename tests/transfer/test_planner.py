@@ -9,8 +9,8 @@ from tests.transfer.links import Donor, Run, lognormal
 from tests.transfer.planning import STATE_BYTES, draw, hosts
 
 
-def play(donors, seed, bundles=None):
-    run = Run(bundles or lognormal(STATE_BYTES, seed=seed), donors, seed).finish()
+def play(donors, seed, part_groups=None):
+    run = Run(part_groups or lognormal(STATE_BYTES, seed=seed), donors, seed).finish()
     assert run.ledger.landed
     assert all(path.most_held <= path.slots for path in run.paths.values())
     return run
@@ -69,11 +69,11 @@ def test_what_a_lone_donor_sent_into_a_broken_stream_is_ordered_again(tuned):
 
 
 @hosts
-def test_a_fellow_is_asked_only_for_what_it_has(tuned):
-    bundles = [shard_bytes(STATE_BYTES)] * (STATE_BYTES // shard_bytes(STATE_BYTES))
-    lacking = frozenset(range(len(bundles) // 2))
+def test_a_peer_is_asked_only_for_what_it_has(tuned):
+    part_groups = [shard_bytes(STATE_BYTES)] * (STATE_BYTES // shard_bytes(STATE_BYTES))
+    lacking = frozenset(range(len(part_groups) // 2))
     donors = [Donor(0.1, 10, tuned=tuned), Donor(0.1, 10, tuned=tuned, lacking=lacking)]
-    run = play(donors, 0, bundles)
+    run = play(donors, 0, part_groups)
     assert run.paths["w1"].ever_held.isdisjoint(lacking)
     assert run.paths["w1"].received > STATE_BYTES / 5
 

@@ -40,17 +40,17 @@ def test_a_fast_pull_wastes_little_however_late_its_turns(seed, tuned):
 
 
 @hosts
-def test_a_fellow_that_is_steps_behind_does_not_hold_the_joiner_back(tuned):
-    fellow = Donor(0.1, 10, tuned=tuned, lacking=frozenset(), lag_steps=4)
-    run = Run([200_000] * 100, [Donor(0.05, 10, tuned=tuned), fellow])
+def test_a_peer_that_is_steps_behind_does_not_hold_the_joiner_back(tuned):
+    peer = Donor(0.1, 10, tuned=tuned, lacking=frozenset(), lag_steps=4)
+    run = Run([200_000] * 100, [Donor(0.05, 10, tuned=tuned), peer])
     assert run.finish().most_lag <= 2 and not run.paths["w1"].ever_held
 
 
 def test_a_near_donor_makes_up_for_a_far_ones_last_blocks_when_they_only_trickle_in():
-    bundles, donors = [700_000] * 400, [Donor(2, 4), Donor(2, 70)]
-    clear_s = Run(bundles, donors).finish().now
+    part_groups, donors = [700_000] * 400, [Donor(2, 4), Donor(2, 70)]
+    clear_s = Run(part_groups, donors).finish().now
     donors[1].slows_at = clear_s - 0.08
-    assert Run(bundles, donors).finish().now < clear_s + 0.1
+    assert Run(part_groups, donors).finish().now < clear_s + 0.1
 
 
 @pytest.mark.parametrize(
@@ -154,16 +154,16 @@ def test_bytes_that_waited_to_be_read_do_not_raise_the_pace():
 
 
 @pytest.mark.parametrize(("restarts", "again"), [(0, True), (1000, False)])
-def test_a_bundle_that_was_often_begun_again_is_at_last_left_to_finish(restarts, again):
+def test_a_part_group_that_was_often_begun_again_is_at_last_left_to_finish(restarts, again):
     run = Run([30_000_000], [Donor(1, 10), Donor(1, 10)])
     while not run.ledger.drafts:
         run.tick()
     (draft,) = run.ledger.drafts.values()
-    run.planner._restarts[draft.bundle] = restarts
+    run.planner._restarts[draft.part_group] = restarts
     run.planner._take_over(draft, 10.0, list(run.planner.donors.values()))
     assert (not run.ledger.drafts) == again
 
 
-def test_the_last_bundles_do_not_go_to_a_donor_that_would_end_later():
+def test_the_last_part_groups_do_not_go_to_a_donor_that_would_end_later():
     run = Run([60_000] * 8, [Donor(0.1, 4), Donor(0.002, 4), Donor(0.002, 4)]).finish()
     assert run.now < 0.27  # Without that rule, 0.294.

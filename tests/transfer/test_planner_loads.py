@@ -1,4 +1,4 @@
-"""The planner with a large state, with a step held in stripes, and among fellows."""
+"""The planner with a large state, with a step held in stripes, and among peers."""
 
 import itertools
 import math
@@ -122,20 +122,20 @@ def test_the_best_holder_of_a_step_freezes_slows_or_speeds_up(seed, factor, tune
     assert run.now - began_s < 1.15 * bound_s + 0.4 and run.waste < 0.05
 
 
-def swarm(fellow_gbps, tuned):
+def swarm(peer_gbps, tuned):
     members = [Donor(0.04, 10, tuned=tuned) for _ in range(3)]
-    fellows = [Donor(fellow_gbps, 10, tuned=tuned, lacking=frozenset()) for _ in range(4)]
+    peers = [Donor(peer_gbps, 10, tuned=tuned, lacking=frozenset()) for _ in range(4)]
     each = shard_bytes(STATE_BYTES)
-    return Run([each] * (STATE_BYTES // each), members + fellows), fellows
+    return Run([each] * (STATE_BYTES // each), members + peers), peers
 
 
 @hosts
-def test_members_take_over_from_fellows_that_freeze(tuned):
-    run, fellows = swarm(0.04, tuned)
+def test_members_take_over_from_peers_that_freeze(tuned):
+    run, peers = swarm(0.04, tuned)
 
     def change():
-        for fellow in fellows if run.now > 1 else ():
-            fellow.gbps = 1e-9
+        for peer in peers if run.now > 1 else ():
+            peer.gbps = 1e-9
 
     bound_s = play(run, change)
     assert run.now < 1.2 * bound_s + 1
@@ -143,7 +143,7 @@ def test_members_take_over_from_fellows_that_freeze(tuned):
 
 @hosts
 @pytest.mark.parametrize("gbps", [0.0008, 0.016, 0.04])
-def test_slow_fellows_do_not_hold_a_join_up(gbps, tuned):
+def test_slow_peers_do_not_hold_a_join_up(gbps, tuned):
     run, _ = swarm(gbps, tuned)
     bound_s = play(run)
     assert run.now < 1.1 * bound_s + 0.3 and run.waste < 0.05

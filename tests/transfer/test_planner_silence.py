@@ -14,10 +14,10 @@ def test_silence_holds_no_donor_to_a_trickle():
     assert min(ceiling, *(each.told.rate for each in flows)) > 4 * BLOCK_BYTES
 
 
-def test_donors_do_not_rest_while_only_an_empty_fellow_is_left():
-    bundles = [1_000_000] * 10
-    everything = frozenset(range(len(Run(bundles, []).shape.sizes)))
-    run = Run(bundles, [Donor(0.2, 2), Donor(0.2, 2, lacking=everything)]).finish(0.05)
+def test_donors_do_not_rest_while_only_an_empty_peer_is_left():
+    part_groups = [1_000_000] * 10
+    everything = frozenset(range(len(Run(part_groups, []).shape.sizes)))
+    run = Run(part_groups, [Donor(0.2, 2), Donor(0.2, 2, lacking=everything)]).finish(0.05)
     run.planner.donors["w0"].rests_until = 30
     assert run.finish(10).ledger.landed
 
@@ -50,5 +50,5 @@ def test_donors_that_have_all_stopped_behind_the_joiner_are_not_tried_in_turn():
     assert max(run.planner._restarts.values(), default=0) < 5
 
 
-def test_a_bundle_may_have_been_begun_any_number_of_times():
+def test_a_part_group_may_have_been_begun_any_number_of_times():
     assert held_up_at(0.1, [Position(3, 0.0, 0.4, 4)], tries=5000) is None

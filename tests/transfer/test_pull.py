@@ -246,7 +246,7 @@ def test_a_pull_lets_go_of_its_load_without_the_collector(rig, request):
 def test_a_pull_outlasts_a_pause_in_which_its_donor_holds_other_values(rig):
     def pause(_):
         if not paused:
-            paused.append(server.keeper.pause())
+            paused.append(server.state_reader.pause())
             for _ in range(2):
                 for array in state["arrays"]:
                     array.view(np.uint8)[:] ^= 1

@@ -13,7 +13,7 @@ from swarmfill.net import listener, tcp
 from swarmfill.net.link import Service, connect
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, standalone, wire
+from swarmfill.transfer import StateReader, standalone, wire
 from swarmfill.transfer.division import Division
 from swarmfill.transfer.fetch import rolling
 from swarmfill.transfer.fetch.check import Check
@@ -32,7 +32,9 @@ def layout_of(state):
 
 @pytest.fixture
 def rig(rig, monkeypatch):
-    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(
+        standalone, "StateReader", functools.partial(StateReader, parts=Parts(PARTS))
+    )
     return rig
 
 
@@ -124,17 +126,19 @@ def test_joiners_that_left_while_waiting_for_a_later_step_hold_no_place(rig):
     asyncio.run(ask())
 
 
-def test_a_keeper_that_does_not_read_for_a_while_loses_no_message(rig):
+def test_a_reader_that_does_not_read_for_a_while_loses_no_message(rig):
     (member,), count = rig.start(STATE), 1500
-    keeper = member.server.keeper
+    state_reader = member.server.state_reader
 
     async def flood():
         async with opened(rig, member) as (link, _):
-            with keeper._lock:
+            with state_reader._lock:
                 for last in range(count - 300, count + 1):
                     link.send(wire.Watch(layout_of(STATE), tuple(range(last))))
                     await asyncio.sleep(0.002)
-            while [len(each.terms.bundles) for each in keeper._agenda.reads.values()] != [count]:
+            while [len(each.terms.part_groups) for each in state_reader._queue.reads.values()] != [
+                count
+            ]:
                 await asyncio.sleep(0.005)
 
     asyncio.run(flood())
@@ -148,7 +152,7 @@ def test_only_a_checkpoint_can_have_the_trainer_stay(rig):
             link.send(wire.Stay(5))
             link.send(take(0))
             await heard(link, wire.Taken)
-            assert not member.server.keeper._agenda.stay
+            assert not member.server.state_reader._queue.stay
 
     asyncio.run(ask())
 
@@ -203,9 +207,11 @@ def test_random_requests_between_steps_leave_the_donor_whole(rig, caplog, seed):
 
     asyncio.run(misbehave())
     join(rig, [member], member.state)
-    desk = member.server._donor._desk
+    server = member.server._donor._server
     wait_until(
-        lambda: not (desk.visits or desk.orders.busy) and member.pool.free == member.pool.ready
+        lambda: (
+            not (server.sessions or server.orders.busy) and member.pool.free == member.pool.ready
+        )
     )
     assert not [each for each in caplog.records if each.exc_info], caplog.text
 

@@ -33,28 +33,28 @@ class Sink:
         return [(shard, step, [(1, BLOCK_BYTES)]) for shard, step in news.items()]
 
 
-def ledger_of(bundles, step, describer="a"):
-    """Every bundle but the common one has two shards."""
-    ledger = Ledger(Shape(b"", [10, *[2 * BLOCK_BYTES] * (bundles - 1)]), step)
+def ledger_of(part_groups, step, describer="a"):
+    """Every part group but the common one has two shards."""
+    ledger = Ledger(Shape(b"", [10, *[2 * BLOCK_BYTES] * (part_groups - 1)]), step)
     ledger.start_at(step, describer)
     ledger.attach(Sink())
     return ledger
 
 
-def land(ledger, bundle, *donors):
-    draft = ledger.open(bundle)
-    ledger.sources[bundle] = frozenset(donors)
-    for shard in ledger.shape.shards[bundle]:
+def land(ledger, part_group, *donors):
+    draft = ledger.open(part_group)
+    ledger.sources[part_group] = frozenset(donors)
+    for shard in ledger.shape.shards[part_group]:
         ledger._sink.store(shard, draft.version, ledger.step)
     ledger.collect()
-    assert bundle in ledger.held
+    assert part_group in ledger.held
 
 
 def landed(*sources):
-    """Each source is the letters of one bundle's donors."""
+    """Each source is the letters of one part group's donors."""
     ledger = ledger_of(len(sources), 5, sources[0])
-    for bundle, donors in enumerate(sources[1:], 1):
-        land(ledger, bundle, *donors)
+    for part_group, donors in enumerate(sources[1:], 1):
+        land(ledger, part_group, *donors)
     return ledger
 
 
@@ -81,7 +81,7 @@ def verdict(check, ours, theirs, jurors, alone=False):
     for _ in range(len(ours) + 2):
         check.assign(jurors, [name for name in theirs if name not in jurors], alone)
         for name, of in check.watched.items():
-            check.heard(name, 5, {bundle: theirs[name][bundle] for bundle in of})
+            check.heard(name, 5, {part_group: theirs[name][part_group] for part_group in of})
         if check.outlook() is not Outlook.READY:
             return None
         if faults := check.judge(dict(enumerate(ours))):
@@ -90,13 +90,13 @@ def verdict(check, ours, theirs, jurors, alone=False):
 
 
 @pytest.mark.parametrize("seed", range(60))
-def test_every_bundle_gets_each_later_update_once_whatever_the_donors_do(seed):
+def test_every_part_group_gets_each_later_update_once_whatever_the_donors_do(seed):
     dice, donors = random.Random(seed), dict.fromkeys("abc", 3)
     ledger = ledger_of(dice.randint(2, 9), 3)
     shards, sink, ordered, flying = ledger.shape.shards, ledger._sink, [], []
 
-    def steps_of(bundle):
-        return {sink.steps.get(shard) for shard in shards[bundle]}
+    def steps_of(part_group):
+        return {sink.steps.get(shard) for shard in shards[part_group]}
 
     for _ in range(20_000):
         if ledger.landed and ledger.closing:
@@ -107,31 +107,40 @@ def test_every_bundle_gets_each_later_update_once_whatever_the_donors_do(seed):
             if dice.random() < 0.7:
                 ledger.reached[name] = donors[name]
         elif deed == 1 and ledger.free:
-            names, bundle = dice.sample("abc", dice.choice((1, 1, 2))), dice.choice([*ledger.free])
+            names, part_group = (
+                dice.sample("abc", dice.choice((1, 1, 2))),
+                dice.choice([*ledger.free]),
+            )
             exact = max(donors.values()) if names[1:] else None
-            draft = ledger.open(bundle, exact, "" if names[1:] else names[0])
-            ordered += [(draft, shard, names[shard % len(names)]) for shard in shards[bundle]]
+            draft = ledger.open(part_group, exact, "" if names[1:] else names[0])
+            ordered += [(draft, shard, names[shard % len(names)]) for shard in shards[part_group]]
         elif deed == 2 and ordered:  # It may be of any step, ordered or not.
             draft, shard, name = ordered.pop(dice.randrange(len(ordered)))
             flying.append((shard, draft.version, step := donors[name] - (dice.random() < 0.1)))
             told = dice.random() < 0.5  # The bytes may come before the word of their step.
-            if told and ledger.drafts.get(draft.bundle) is draft and not ledger.date(draft, step):
-                ledger.discard(draft.bundle)
+            if (
+                told
+                and ledger.drafts.get(draft.part_group) is draft
+                and not ledger.date(draft, step)
+            ):
+                ledger.discard(draft.part_group)
         elif deed == 3 and flying:
             sink.store(*flying.pop(dice.randrange(len(flying))))
             for draft in ledger.collect()[1]:
-                ledger.discard(draft.bundle)
+                ledger.discard(draft.part_group)
         elif deed == 4 and ledger.step < max(donors.values()):
             due = [b for b in range(1, len(shards)) if steps_of(b) == {ledger.step}]
             if (scope := ledger.advance()) is not None:
                 assert sorted(scope) == [COMMON, *due]
-                sink.steps |= {shard: ledger.step for bundle in due for shard in shards[bundle]}
-        elif deed == 5 and (bundle := dice.choice([*ledger.sources])) != COMMON:
-            ledger.discard(bundle)
+                sink.steps |= {
+                    shard: ledger.step for part_group in due for shard in shards[part_group]
+                }
+        elif deed == 5 and (part_group := dice.choice([*ledger.sources])) != COMMON:
+            ledger.discard(part_group)
         elif deed == 6:
             ledger.lose(name)
-        for bundle in ledger.held.keys() - {COMMON}:
-            assert steps_of(bundle) == {max(ledger.held[bundle], ledger.step)}
+        for part_group in ledger.held.keys() - {COMMON}:
+            assert steps_of(part_group) == {max(ledger.held[part_group], ledger.step)}
     assert (
         ledger.landed
         and ledger.closing
@@ -139,7 +148,7 @@ def test_every_bundle_gets_each_later_update_once_whatever_the_donors_do(seed):
     )
 
 
-def test_the_joiner_waits_at_its_step_while_a_bundle_of_that_step_may_land():
+def test_the_joiner_waits_at_its_step_while_a_part_group_of_that_step_may_land():
     ledger = ledger_of(3, 5)
     ledger.open(1, step=6)
     ledger.open(2, opener="a")
@@ -149,7 +158,7 @@ def test_the_joiner_waits_at_its_step_while_a_bundle_of_that_step_may_land():
 
 
 @pytest.mark.parametrize("seed", range(300))
-def test_one_corrupt_member_gets_no_wrong_bundle_through_and_is_the_one_blamed(seed):
+def test_one_corrupt_member_gets_no_wrong_part_group_through_and_is_the_one_blamed(seed):
     dice = random.Random(seed)
     names, count = "abcdef"[: dice.randint(2, 6)], dice.randint(2, 8)
     jurors, bad = dice.sample(names, dice.randint(2, len(names))), dice.choice(names)
@@ -158,7 +167,7 @@ def test_one_corrupt_member_gets_no_wrong_bundle_through_and_is_the_one_blamed(s
     theirs = {name: [b"right"] * count for name in names}
     theirs[bad] = [dice.choice((b"right", b"wrong")) for _ in range(count)]
     ours = [theirs[bad][b] if bad in sources[b] else b"right" for b in range(count)]
-    wrong = {bundle for bundle in range(count) if ours[bundle] == b"wrong"}
+    wrong = {part_group for part_group in range(count) if ours[part_group] == b"wrong"}
     faults = verdict(Check(landed(*sources)), ours, theirs, jurors, alone=dice.random() < 0.3)
     assert faults.wrong >= wrong and not faults.own
     if len(jurors) > 2:
@@ -213,8 +222,8 @@ def test_bytes_that_cannot_be_traced_to_a_member_need_two_jurors(own):
     assert (faults.wrong, faults.own, faults.remedy) == ({1}, set(), Remedy.REFETCH)
 
 
-def test_a_witness_that_is_wrong_about_one_bundle_vouches_alone_for_no_other():
-    """It runs the same wrong program as the donor of the last bundle."""
+def test_a_witness_that_is_wrong_about_one_part_group_vouches_alone_for_no_other():
+    """It runs the same wrong program as the donor of the last part group."""
     right, other = [b"right"] * 3, [b"other"] * 3
     ledger, ours = landed("c", "c", "a"), [*right[:2], b"other"]
     check, theirs = Check(ledger), {"a": other, "b": other, "c": right, "d": right, "e": right}
@@ -254,12 +263,12 @@ def test_apply_is_not_blamed_for_what_a_donor_gave_before_it_was_repaired(wrong,
     ledger, theirs = landed("a", "a", "a"), {name: [b"right"] * 3 for name in "abc"}
     if lost:
         ledger.lose("a")
-    ours = [b"wrong" if bundle in wrong else b"right" for bundle in range(3)]
+    ours = [b"wrong" if part_group in wrong else b"right" for part_group in range(3)]
     faults = verdict(Check(ledger), ours, theirs, [*"abc"])
     assert (faults.wrong, faults.remedy) == (wrong, remedy)
 
 
-def test_a_bundle_that_is_wrong_time_after_time_ends_the_rolling():
+def test_a_part_group_that_is_wrong_time_after_time_ends_the_rolling():
     check, theirs = Check(landed("a", "ab")), {name: [b"right"] * 2 for name in "abc"}
     remedies = [verdict(check, [b"right", b"wrong"], theirs, [*"abc"]).remedy for _ in range(3)]
     assert remedies == [Remedy.REFETCH, Remedy.REFETCH, Remedy.PULL_WHOLE]
@@ -309,8 +318,8 @@ def test_a_small_state_needs_no_new_question_whoever_sends_its_tail():
     land(ledger, 1, "a")
     assert check.is_due(0.05) and not check.is_due(1)
     check.assign(list("abcd"), [], False, far="cd")
-    for name, bundles in check.asked.items():
-        check.heard(name, 5, dict.fromkeys(bundles, b"root"))
+    for name, part_groups in check.asked.items():
+        check.heard(name, 5, dict.fromkeys(part_groups, b"root"))
     land(ledger, 2, "a", "b")
     land(ledger, 3, "d")
     check.assign(list("abcd"), [], False, far="cd")

@@ -11,7 +11,7 @@ import pytest
 
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, standalone
+from swarmfill.transfer import StateReader, standalone
 from swarmfill.transfer.fetch import rolling
 from swarmfill.transfer.fetch.check import Check, Outlook
 from swarmfill.transfer.fetch.target import StateTarget
@@ -42,7 +42,9 @@ def rig(rig, monkeypatch):
         assert faults and not faults.wrong
         return faults
 
-    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(
+        standalone, "StateReader", functools.partial(StateReader, parts=Parts(PARTS))
+    )
     monkeypatch.setattr(Check, "judge", judge)
     return rig
 
@@ -113,7 +115,7 @@ def test_a_long_hash_stops_once_its_step_cannot_be_checked(rig, monkeypatch):
         assert len(hashed) == 1 and len(hashed[0]) < len(ledger.held)
         passing = False
         assert drive.run(drive.join.check())
-        assert sorted(bundle for batch in hashed for bundle in batch) == sorted(ledger.held)
+        assert sorted(part_group for batch in hashed for part_group in batch) == sorted(ledger.held)
 
 
 def test_a_lone_donor_that_comes_back_while_the_pull_is_held_is_ordered_from_again(rig):

@@ -57,7 +57,7 @@ def poll(roster, now=0):
 
 def say(roster, address, kind, *fields, **more):
     member = roster.members[address]
-    member.line.inbox.append(kind(member.visit, *fields, **more))
+    member.line.inbox.append(kind(member.session, *fields, **more))
 
 
 def answer(roster, address, size=3, step=5, members=(), run=b"run", lacking=None, **credit):
@@ -85,7 +85,7 @@ class Ballot(vote.Vote):
 
     def cast(self, address, word, step=5, sealed=b""):
         member = self._roster.members[address]
-        self.hear(member, wire.Roots(member.visit, step, b"layout", roots(word), b"", sealed), 0)
+        self.hear(member, wire.Roots(member.session, step, b"layout", roots(word), b"", sealed), 0)
         return self.poll(0)
 
 
@@ -122,10 +122,10 @@ def test_a_new_juror_is_asked_before_the_dead_that_an_earlier_pull_heard_of():
     assert "new" in roster.members
 
 
-def test_an_answer_to_an_earlier_visit_counts_for_nothing():
+def test_an_answer_to_an_earlier_session_counts_for_nothing():
     roster = start("a")
     member = roster.members["a"]
-    member.line.inbox.append(wire.Refused(member.visit - 1, "too late"))
+    member.line.inbox.append(wire.Refused(member.session - 1, "too late"))
     assert not poll(roster) and not member.failure
 
 
@@ -319,7 +319,7 @@ def test_a_root_from_before_the_replay_is_no_witness():
         witnessed("xxx", 1, step=4)
 
 
-def test_a_juror_that_is_visited_again_has_one_vote():
+def test_a_juror_that_is_contacted_again_has_one_vote():
     roster = group("abc")
     ballot = Ballot(roster)
     ballot.cast("a", "wrong")

@@ -13,7 +13,7 @@ import pytest
 from swarmfill.errors import JoinRefused
 from swarmfill.state.parts import Parts
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, Server, root_of, standalone, wire
+from swarmfill.transfer import Server, StateReader, root_of, standalone, wire
 from swarmfill.transfer.division import Shape
 from swarmfill.transfer.fetch import join, whole
 from swarmfill.transfer.fetch.check import LAST_VOTE_S, Outlook
@@ -23,7 +23,7 @@ from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.roster import Terms
 from swarmfill.transfer.serve import ipc, pool
-from swarmfill.transfer.serve.agenda import Agenda, Window
+from swarmfill.transfer.serve.read_queue import ReadQueue, Window
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, resident_bytes, same, stamp, training
 from tests.transfer.saving import SIZE, STATE, save
@@ -36,7 +36,9 @@ PARTS = {str(n): f"arrays.{n}" for n in range(len(STATE["arrays"]))}
 def test_a_checkpoint_takes_no_more_memory_than_a_join_and_says_if_training_waits(
     rig, monkeypatch, caplog, count, waits
 ):
-    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(
+        standalone, "StateReader", functools.partial(StateReader, parts=Parts(PARTS))
+    )
     monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 6)
     members = rig.start(*[STATE] * count)
     with training(members, 0.05):
@@ -44,12 +46,14 @@ def test_a_checkpoint_takes_no_more_memory_than_a_join_and_says_if_training_wait
         save(rig, members, blank(STATE))
     assert ("training waits for this checkpoint" in caplog.text) == waits
     for member in members:
-        assert resident_bytes(member.server.keeper._layouts.latest._memory) < SIZE // 5
+        assert resident_bytes(member.server.state_reader._layouts.latest._memory) < SIZE // 5
 
 
 @pytest.mark.parametrize("slow", [False, True])
 def test_only_a_slow_checkpoint_takes_free_memory_so_that_training_goes_on(rig, monkeypatch, slow):
-    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(
+        standalone, "StateReader", functools.partial(StateReader, parts=Parts(PARTS))
+    )
     monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 6)
     monkeypatch.setattr(whole, "_TRIAL_S", 0.0 if slow else math.inf)
     monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0)
@@ -92,7 +96,9 @@ def test_a_stay_is_long_if_its_recent_pace_leaves_ten_more_seconds(lefts, long):
 
 
 def test_donors_that_share_a_host_leave_half_of_its_free_memory(rig, monkeypatch):
-    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, parts=Parts(PARTS)))
+    monkeypatch.setattr(
+        standalone, "StateReader", functools.partial(StateReader, parts=Parts(PARTS))
+    )
     monkeypatch.setattr(pool, "_LEAST_BYTES", SIZE // 12)
     monkeypatch.setattr(whole, "_TRIAL_S", 0.0)
     monkeypatch.setattr(whole, "_LONG_STAY_S", 0.0)
@@ -114,12 +120,12 @@ def test_donors_that_share_a_host_leave_half_of_its_free_memory(rig, monkeypatch
 
 
 def test_a_step_that_a_trainer_stays_at_is_still_hashed_for_a_joiner():
-    agenda = Agenda()
-    agenda.open(window := Window(types.SimpleNamespace(step=5), ending=True))
-    agenda.hear(ipc.Reads((watch := ipc.Watch(1, b"join", 0, False, b"layout", (0, 1)),)))
-    assert not agenda.next_watched(window)
-    agenda.hear(ipc.Stay((5,)))
-    assert agenda.next_watched(window) == {watch: [0, 1]}
+    queue = ReadQueue()
+    queue.open(window := Window(types.SimpleNamespace(step=5), ending=True))
+    queue.hear(ipc.Reads((watch := ipc.Watch(1, b"join", 0, False, b"layout", (0, 1)),)))
+    assert not queue.next_watched(window)
+    queue.hear(ipc.Stay((5,)))
+    assert queue.next_watched(window) == {watch: [0, 1]}
 
 
 @pytest.mark.parametrize("stepping", [False, True])
@@ -173,7 +179,9 @@ def test_a_puller_that_hangs_or_ends_frees_the_trainers(rig, monkeypatch, fate):
 
 def test_a_long_stay_is_reported_to_the_group_again_and_again(rig, monkeypatch, caplog):
     told = []
-    monkeypatch.setattr(standalone, "Keeper", functools.partial(Keeper, on_freezing=told.append))
+    monkeypatch.setattr(
+        standalone, "StateReader", functools.partial(StateReader, on_freezing=told.append)
+    )
     members = rig.start(STATE, budget_bytes=SIZE // 20)
     with training(members), contextlib.closing(Proxy(members[0].address, rate=8e6)) as slow:
         assert save(rig, [slow.address], blank(STATE)).retries == 0

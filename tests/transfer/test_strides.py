@@ -4,7 +4,7 @@ import pytest
 
 from swarmfill.transfer import wire
 from swarmfill.transfer.fetch.steps import Position
-from swarmfill.transfer.serve.desk import _Cadence
+from swarmfill.transfer.serve.server import _Cadence
 
 
 @pytest.mark.parametrize(

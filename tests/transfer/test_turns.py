@@ -10,7 +10,7 @@ from swarmfill.lab.simulator.model import Host, Job
 from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch import cover, join
 from swarmfill.transfer.fetch.account import Account
-from swarmfill.transfer.serve import desk
+from swarmfill.transfer.serve import server
 from tests.lab.simulator.staging import tight_group
 from tests.transfer.rig import blank, make_state, resident_bytes, same, stamp, training
 from tests.transfer.streams import wait_until
@@ -75,7 +75,7 @@ def test_a_burst_shares_one_copy_across_steps(rig, budget_bytes):
 
 
 def test_a_second_copy_is_made_only_for_a_later_joiner_and_is_given_back(rig, monkeypatch):
-    monkeypatch.setattr(desk, "SHARED_S", 0.0)
+    monkeypatch.setattr(server, "SHARED_S", 0.0)
     (member,), later = rig.start(STATE), []
 
     def meanwhile(*_):
@@ -84,12 +84,12 @@ def test_a_second_copy_is_made_only_for_a_later_joiner_and_is_given_back(rig, mo
         later.append(pull(rig, "j1", [member]))
 
     assert (pull(rig, "j0", [member], on_pinned=meanwhile).step, later[0].step) == (5, 6)
-    memory, made = member.server.keeper._layouts.latest._memory, member.pool.made
+    memory, made = member.server.state_reader._layouts.latest._memory, member.pool.made
     wait_until(lambda: resident_bytes(memory) == made.usual * made.slot_bytes)
 
 
 def test_those_who_come_after_a_copy_has_closed_wait_however_long_it_takes(rig, monkeypatch):
-    monkeypatch.setattr(desk, "SHARED_S", 0.0)
+    monkeypatch.setattr(server, "SHARED_S", 0.0)
     (member,), later = rig.start(STATE, budget_bytes=SIZE), []
 
     def late():

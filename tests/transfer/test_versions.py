@@ -1,4 +1,4 @@
-"""A bundle keeps its version until an update touches it, and so do its locks and copies."""
+"""A part group keeps its version until an update touches it, and so do its locks and copies."""
 
 import itertools
 import socket
@@ -9,7 +9,7 @@ import pytest
 
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper
+from swarmfill.transfer import StateReader
 from swarmfill.transfer.division import COMMON, Shape, divided
 from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.serve import ipc, shared
@@ -21,7 +21,7 @@ PARTS = 3
 
 
 class Bench:
-    """A keeper at step 5 of three parts. It is also their capture, and their store."""
+    """A state reader at step 5 of three parts. It is also their capture, and their store."""
 
     def __init__(self):
         state = {f"p{n}": np.full(1 << 18, n, np.float32) for n in range(PARTS)}
@@ -30,13 +30,14 @@ class Bench:
         self.shape = divided(self.describe().tensors, tree.parts).shape
         self.channel, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self.channel.settimeout(30)
-        self.keeper = Keeper(theirs, parts=tree.parts)
+        self.state_reader = StateReader(theirs, parts=tree.parts)
         self.reading, self.free = threading.Event(), threading.Event()
         self.free.set()
-        # As a donor's, each is used once: the keeper forgets a read only after it has answered it.
+        # As a donor's, each is used once: the state reader forgets a read only after it has
+        # answered it.
         self._serials = itertools.count(1)
         self.step, self.versions = 5, Versions(self.shape.layout, (5, 2, 3, 5))
-        self.keeper.publish(5, self, versions=self.versions)
+        self.state_reader.publish(5, self, versions=self.versions)
         self._made = self.hear(ipc.PoolMade)
 
     def store(self):
@@ -52,33 +53,33 @@ class Bench:
             pass
         return message
 
-    def order(self, bundle, step, claimed=None):
-        where = self._made.pool, self.shape.layout, (self.shape.shards[bundle][0],), (0,)
-        copy = ipc.Copy(next(self._serials), b"j", step, True, *where, False, claimed or bundle)
+    def order(self, part_group, step, claimed=None):
+        where = self._made.pool, self.shape.layout, (self.shape.shards[part_group][0],), (0,)
+        copy = ipc.Copy(next(self._serials), b"j", step, True, *where, False, claimed or part_group)
         shared.send(self.channel, ipc.Reads((copy,)))
 
     def copied_at(self):
         answer = self.hear(ipc.Copied, ipc.Missed)
         return answer.step if isinstance(answer, ipc.Copied) else None
 
-    def take_step(self, bundle, apply=lambda: None):
-        with self.keeper.changing(touched=(touched := frozenset({COMMON, bundle}))):
+    def take_step(self, part_group, apply=lambda: None):
+        with self.state_reader.changing(touched=(touched := frozenset({COMMON, part_group}))):
             apply()
         self.step, self.versions = self.step + 1, self.versions.after(self.step + 1, touched)
-        self.keeper.publish(self.step, self, versions=self.versions)
+        self.state_reader.publish(self.step, self, versions=self.versions)
 
 
 @pytest.fixture
 def bench():
     yield (bench := Bench())
     bench.free.set()
-    bench.keeper.close()
+    bench.state_reader.close()
     bench.channel.close()
 
 
-def hang_in_a_copy(bench, bundle):
+def hang_in_a_copy(bench, part_group):
     bench.free.clear()
-    bench.order(bundle, 5)
+    bench.order(part_group, 5)
     assert bench.reading.wait(30)
 
 
@@ -94,7 +95,7 @@ def test_a_step_waits_for_the_copy_of_the_part_that_it_writes(bench, steps_befor
     hang_in_a_copy(bench, 1)
     for _ in range(steps_before):
         bench.take_step(2)
-    window, was_free = bench.keeper._agenda.window, []
+    window, was_free = bench.state_reader._queue.window, []
     trainer = threading.Thread(
         target=bench.take_step, args=(1, lambda: was_free.append(bench.free.is_set()))
     )
@@ -128,7 +129,7 @@ def test_a_step_that_has_passed_is_served_until_its_part_is_touched(bench):
     assert bench.copied_at() is None
 
 
-def test_shards_of_another_bundle_than_the_order_names_are_refused(bench):
+def test_shards_of_another_part_group_than_the_order_names_are_refused(bench):
     bench.order(3, 4, claimed=1)
     assert bench.copied_at() is None
 

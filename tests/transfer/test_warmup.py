@@ -148,7 +148,7 @@ def test_a_link_that_has_gone_silent_is_made_again(rig, dialer, monkeypatch):
     members = rig.start(STATE)
     (peer,) = warmed(dialer, *members)
     monkeypatch.setattr(donor.Donor, "_on_request", lambda *_: None)
-    for session in members[0].server._donor._sessions:
+    for session in members[0].server._donor._connections:
         session.outlet.pad(0)
 
     async def dial():
@@ -169,7 +169,7 @@ def test_a_neighbor_that_comes_up_later_is_warmed_then(rig, dialer, monkeypatch)
             raise ConnectionRefusedError
         return await connect(*arguments)
 
-    monkeypatch.setattr("swarmfill.transfer.fetch.peer.connect", late)
+    monkeypatch.setattr("swarmfill.transfer.fetch.donor_link.connect", late)
     warmed(dialer, member)
     assert len(tries) > 1
 

@@ -11,7 +11,7 @@ import pytest
 
 import swarmfill
 from swarmfill.net.authority import throwaway_run
-from tests.worker.trickle import one_bundle_at_a_time
+from tests.worker.trickle import one_part_group_at_a_time
 
 EVEN = (250_000,) * 24 + (3, 0, 1000, 77)
 BUDGET_BYTES = 3 << 20
@@ -115,7 +115,7 @@ class Group:
 
 @pytest.fixture
 def group(tmp_path, monkeypatch):
-    one_bundle_at_a_time(monkeypatch)
+    one_part_group_at_a_time(monkeypatch)
     group = Group(tmp_path / "run")
     yield group
     group.stop()

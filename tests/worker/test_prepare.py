@@ -14,7 +14,7 @@ import uvloop
 
 import swarmfill
 from swarmfill.net import address as addresses
-from swarmfill.transfer.fetch import dialer, peer
+from swarmfill.transfer.fetch import dialer, donor_link
 from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.sidecar.relay import Relay
 from tests.ports import free_address
@@ -42,13 +42,13 @@ def children():
 @pytest.fixture
 def dials(monkeypatch):
     """The links that this process has opened for pulls."""
-    made, connect = [], peer.connect
+    made, connect = [], donor_link.connect
 
     async def noting(*arguments):
         made.append(await connect(*arguments))
         return made[-1]
 
-    monkeypatch.setattr(peer, "connect", noting)
+    monkeypatch.setattr(donor_link, "connect", noting)
     return made
 
 

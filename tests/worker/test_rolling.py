@@ -12,7 +12,7 @@ from swarmfill.transfer import Puller
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S
 from tests.worker.rolling import BUDGET_BYTES, EVEN, Trainer
 from tests.worker.rolling import group as group
-from tests.worker.trickle import one_bundle_at_a_time
+from tests.worker.trickle import one_part_group_at_a_time
 
 
 @pytest.mark.parametrize("members", ["a", "abc"])
@@ -139,7 +139,7 @@ def test_a_member_with_a_flipped_bit_is_repaired_by_rolling(group):
 def test_a_repair_of_many_parts_is_overtaken_by_steps(group, monkeypatch):
     group.start()
     monkeypatch.undo()
-    one_bundle_at_a_time(monkeypatch, lambda: group.workers["a"].step)
+    one_part_group_at_a_time(monkeypatch, lambda: group.workers["a"].step)
     trainer, worker = group.trainers["b"], group.workers["b"]
     trainer.partial.clear()
     for number in range(12):

@@ -311,14 +311,14 @@ def test_a_notice_ends_a_stay_for_a_checkpoint(group, tmp_path, noticed):  # noq
 
 def test_a_worker_that_has_saved_on_its_notice_stays_again(group, tmp_path, noticed):  # noqa: F811
     with group.enter("x", Trainer(seed=9)) as worker:
-        keeper, answers = worker._engine._keeper, []
-        changing = keeper.changing
+        state_reader, answers = worker._engine._state_reader, []
+        changing = state_reader.changing
 
         def asked(gives_up, touched):
             answers.append(gives_up(0.0))
             return changing(gives_up, touched)
 
-        keeper.changing = asked
+        state_reader.changing = asked
         for _ in range(2):
             signal.raise_signal(signal.SIGTERM)
             worker._engine.notice.is_overdue = lambda since: since == 0.0

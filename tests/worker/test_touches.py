@@ -10,7 +10,7 @@ from swarmfill import checkpoint
 from swarmfill.state.tree import Tree
 from tests.worker import rolling
 from tests.worker.rolling import Group, Trainer
-from tests.worker.trickle import one_bundle_at_a_time
+from tests.worker.trickle import one_part_group_at_a_time
 
 
 class Turns(Trainer):
@@ -41,7 +41,7 @@ class Touching(Group):
 @pytest.fixture
 def group(tmp_path, monkeypatch):
     monkeypatch.setattr(rolling, "Trainer", Turns)
-    one_bundle_at_a_time(monkeypatch)
+    one_part_group_at_a_time(monkeypatch)
     yield (group := Touching(tmp_path / "keys"))
     group.stop()
 
@@ -70,7 +70,7 @@ def test_a_joiner_takes_on_the_versions(group):
     group.pass_steps(30)
     with group.enter("x", trainer := Turns(seed=9)) as worker:
         own = worker._engine._versioning
-        names = [bundle.parts for bundle in own.division.bundles]
+        names = [part_group.parts for part_group in own.division.part_groups]
         version = own.versions.steps[names.index(("l3",))]
         assert version == max(range(4, worker.step + 1, len(trainer.parts)))
 

@@ -3,8 +3,8 @@
 from swarmfill.transfer.fetch.planner import Planner
 
 
-def one_bundle_at_a_time(monkeypatch, moment=object):
-    """A planner opens a bundle only once the last has landed, and `moment()` has changed."""
+def one_part_group_at_a_time(monkeypatch, moment=object):
+    """A planner opens a part group only once the last has landed, and `moment()` has changed."""
     plan, opened_at = Planner.plan, {}
 
     def trickle(planner):

@@ -12,31 +12,32 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
 
 COMMON = 0
-"""The bundle of the plain values. Every step may write it."""
+"""The part group of the plain values. Every step may write it."""
 SCRUB_S = 60.0
-"""A bundle that nothing has read for so long is checked anyway."""
+"""A part group that nothing has read for so long is checked anyway."""
 _SCRUB_SHARE = 0.02
 _HASH_BYTES = 16
 _TURN_BLOCKS = 512
-"""Of the bundles that the program may change, so many blocks are hashed in an average step."""
+"""Of the part groups that the program may change, so many blocks are hashed in an average step."""
 
 
 class Source(Protocol):
-    """The state, cut into bundles. A bundle's hashes are those of its blocks, end to end."""
+    """The state, cut into part groups. A part group's hashes are those of its blocks, end to
+    end."""
 
     def now(self) -> float: ...
-    def bundles(self) -> int: ...
+    def part_groups(self) -> int: ...
     def home(self, tensor: str) -> tuple[int, bool]:
-        """Its bundle, and whether it is all of that bundle."""
+        """Its part group, and whether it is all of that part group."""
 
-    def scan(self, bundles: Sequence[int]) -> dict[int, bytes]:
+    def scan(self, part_groups: Sequence[int]) -> dict[int, bytes]:
         """Their hashes, from the memory as it is now."""
 
     def is_swapped(self) -> bool:
         """The program has put other values into the state for a while."""
 
     def root(self, hashes: bytes) -> bytes: ...
-    def known(self, bundle: int) -> bytes | None:
+    def known(self, part_group: int) -> bytes | None:
         """The hashes by which a pull has verified it, if nothing has written it since."""
 
 
@@ -51,7 +52,7 @@ class Seals:
     def __init__(self, fused: bool = False, own: Collection[str] | None = None) -> None:
         self.fused, self._own = fused, own
         self._free: frozenset[int] = frozenset()
-        """The bundles that hold none of `own`."""
+        """The part groups that hold none of `own`."""
         self._lock = threading.RLock()
         self._source: Source | None = None
         self._roots: dict[int, bytes] = {}
@@ -62,9 +63,9 @@ class Seals:
         self._written: dict[int, bytes | None] = {}
         self._broken: set[int] = set()
         self._void: set[int] = set()
-        """The broken bundles that an update has written since, whose seals are wrong too."""
+        """The broken part groups that an update has written since, whose seals are wrong too."""
         self._unrepaired = False
-        """A bundle was broken when a pull began, and no load has been completed since."""
+        """A part group was broken when a pull began, and no load has been completed since."""
 
     # For the state.
 
@@ -81,21 +82,21 @@ class Seals:
         with self._lock:
             if not (self._source and self._roots):
                 return not self._unrepaired
-            bundle, alone = self._source.home(tensor)
-            if hashes is None or not alone or bundle in self._written:
-                return self.verify([bundle])
+            part_group, alone = self._source.home(tensor)
+            if hashes is None or not alone or part_group in self._written:
+                return self.verify([part_group])
             if not prefix:
-                self._compare(self._source, bundle, hashes)
-            elif not self._hashes[bundle].startswith(hashes):
-                self._broken.add(bundle)
-            return bundle not in self._broken
+                self._compare(self._source, part_group, hashes)
+            elif not self._hashes[part_group].startswith(hashes):
+                self._broken.add(part_group)
+            return part_group not in self._broken
 
     def wrote(self, tensor: str, hashes: bytes | None = None) -> None:
         """Called inside `apply`, after which the old seal is void. `hashes` save a pass."""
         with self._lock:
             if self._source and self._roots:
-                bundle, alone = self._source.home(tensor)
-                self._written[bundle] = hashes if alone else None
+                part_group, alone = self._source.home(tensor)
+                self._written[part_group] = hashes if alone else None
 
     @property
     def damaged(self) -> bool:
@@ -110,20 +111,21 @@ class Seals:
         return frozenset(self._broken)
 
     def damage(self) -> dict[int, bytes]:
-        """The root that each broken bundle should have, or nothing if this worker cannot know."""
+        """The root that each broken part group should have, or nothing if this worker cannot
+        know."""
         with self._lock:
             return {n: b"" if n in self._void else self._roots[n] for n in sorted(self.broken)}
 
-    def replaced(self, bundle: int, root: bytes) -> None:
-        """A broken bundle has been overwritten. It is sound again if it now has this root."""
+    def replaced(self, part_group: int, root: bytes) -> None:
+        """A broken part group has been overwritten. It is sound again if it now has this root."""
         with self._lock:
             source = self._source
             assert source
-            if source.root(hashes := source.scan([bundle])[bundle]) == root:
-                self._roots[bundle], self._hashes[bundle] = root, hashes
-                self._checked_at[bundle] = source.now()
-                self._broken.discard(bundle)
-                self._void.discard(bundle)
+            if source.root(hashes := source.scan([part_group])[part_group]) == root:
+                self._roots[part_group], self._hashes[part_group] = root, hashes
+                self._checked_at[part_group] = source.now()
+                self._broken.discard(part_group)
+                self._void.discard(part_group)
 
     @property
     def roots(self) -> dict[int, bytes]:
@@ -165,7 +167,7 @@ class Seals:
         return put_back
 
     def seal(self, touched: Collection[int] = (), step: int = 0) -> None:
-        """After an `apply` that may have written these. After a load it seals every bundle.
+        """After an `apply` that may have written these. After a load it seals every part group.
 
         A `fused` state has checked only what it `wrote`, so the others keep their seals.
         """
@@ -175,7 +177,7 @@ class Seals:
             touched = {*(() if self.fused else touched), *self._written}
             hashes, self._written = {n: each for n, each in self._written.items() if each}, {}
             if not self._roots:
-                touched = range(source.bundles())
+                touched = range(source.part_groups())
                 hashes = {n: known for n in touched if n != COMMON and (known := source.known(n))}
                 if self._own is not None:
                     self._free = frozenset(touched) - {source.home(name)[0] for name in self._own}
@@ -183,13 +185,13 @@ class Seals:
                 found = source.scan(due)
                 hashes |= {} if source.is_swapped() else found
             hashes |= source.scan([n for n in sorted({COMMON, *touched}) if n not in hashes])
-            for bundle, each in hashes.items():
-                self._roots[bundle], self._hashes[bundle] = source.root(each), each
-                self._checked_at[bundle] = source.now()
+            for part_group, each in hashes.items():
+                self._roots[part_group], self._hashes[part_group] = source.root(each), each
+                self._checked_at[part_group] = source.now()
             self._void |= self.broken & hashes.keys()
             self._unrepaired = False
 
-    def verify(self, bundles: Iterable[int] | None = None, wary: bool = False) -> bool:
+    def verify(self, part_groups: Iterable[int] | None = None, wary: bool = False) -> bool:
         """Hashes these, or all of them, and says whether they are as they were sealed.
 
         If `wary`, or if it is asked about all, it reads nothing while other values are swapped in.
@@ -197,22 +199,24 @@ class Seals:
         with self._lock:
             if not (self._source and self._roots):
                 return not self._unrepaired
-            wanted = sorted(self._roots if bundles is None else {*bundles})
+            wanted = sorted(self._roots if part_groups is None else {*part_groups})
             sealed = [n for n in wanted if n not in self._written and n not in self._free]
-            source, wary = self._source, bundles is None or wary
+            source, wary = self._source, part_groups is None or wary
             found = {} if wary and source.is_swapped() else source.scan(sealed)
-            for bundle, hashes in () if wary and source.is_swapped() else found.items():
-                self._compare(source, bundle, hashes)
+            for part_group, hashes in () if wary and source.is_swapped() else found.items():
+                self._compare(source, part_group, hashes)
             return self._broken.isdisjoint(wanted)
 
     def attested_roots(self) -> dict[int, bytes]:
-        """The roots, if the program's bundles still have them. `verify` reads only the others."""
+        """The roots, if the program's part groups still have them. `verify` reads only the
+        others."""
         with self._lock:
             found = self._source.scan(sorted(self._free)) if self._source and self._roots else {}
             return self.roots if all(self._hashes[n] == each for n, each in found.items()) else {}
 
     def scrub(self) -> None:
-        """Checks the common bundle, and at times the one that has gone unchecked for longest."""
+        """Checks the common part group, and at times the one that has gone unchecked for
+        longest."""
         with self._lock:
             if not ((source := self._source) and self._roots):
                 return
@@ -223,23 +227,24 @@ class Seals:
                 self.verify([stalest], wary=True)
                 self._scrub_at = began + (source.now() - began) / _SCRUB_SHARE
 
-    def check_shard(self, bundle: int, block: int, hashes: bytes) -> bool:
-        """Whether a donor's copy, which begins at that block of the bundle, is as it was sealed."""
-        # No lock is needed, since nothing writes the bundle.
-        sealed = None if bundle in self._free else self._hashes.get(bundle)
+    def check_shard(self, part_group: int, block: int, hashes: bytes) -> bool:
+        """Whether a donor's copy, which begins at that block of the part group, is as it was
+        sealed."""
+        # No lock is needed, since nothing writes the part group.
+        sealed = None if part_group in self._free else self._hashes.get(part_group)
         if sealed is not None and not sealed.startswith(hashes, _HASH_BYTES * block):
-            self._broken.add(bundle)
-        return bundle not in self._broken
+            self._broken.add(part_group)
+        return part_group not in self._broken
 
     def _due(self, step: int) -> list[int]:
-        """The program's bundles whose turn it is. That depends only on sizes and the step."""
+        """The program's part groups whose turn it is. That depends only on sizes and the step."""
         free = sorted(self._free - {COMMON})
-        sizes = (len(self._hashes[bundle]) // _HASH_BYTES for bundle in free)
+        sizes = (len(self._hashes[part_group]) // _HASH_BYTES for part_group in free)
         *starts, end = itertools.accumulate(sizes, initial=0)
         turn = step % (end // _TURN_BLOCKS + 1)
         return [n for n, start in zip(free, starts, strict=True) if start // _TURN_BLOCKS == turn]
 
-    def _compare(self, source: Source, bundle: int, hashes: bytes) -> None:
-        self._checked_at[bundle] = source.now()
-        if hashes != self._hashes[bundle]:
-            self._broken.add(bundle)
+    def _compare(self, source: Source, part_group: int, hashes: bytes) -> None:
+        self._checked_at[part_group] = source.now()
+        if hashes != self._hashes[part_group]:
+            self._broken.add(part_group)

@@ -14,7 +14,7 @@ MAX_PARTS = 1 << 16
 Root = Annotated[bytes, msgspec.Meta(max_length=256)]
 Authors = Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_AUTHORS)]
 PartRoots = Annotated[dict[int, Root], msgspec.Meta(max_length=MAX_PARTS)]
-"""By the index of a bundle, which is one part or several small ones."""
+"""By the index of a part group, which is one part or several small ones."""
 
 
 def root_of_parts(roots: Mapping[int, bytes]) -> bytes:

@@ -21,7 +21,7 @@ class Parts:
         if not isinstance(declared, Mapping):
             raise ConfigError("`parts` maps each part's name to the paths of its arrays.")
         self.names, self.apart = tuple(declared), frozenset(apart)
-        """Those that are `apart` share a bundle only with each other."""
+        """Those that are `apart` share a part group only with each other."""
         self._owners: dict[str, str] = {}
         for name, paths in declared.items():
             for path in [paths] if isinstance(paths, str) else paths:

@@ -56,7 +56,7 @@ class Transport(CheckpointTransport[Any]):  # type: ignore[misc]
     ) -> None:
         self._credentials = Credentials.load(credentials)
         self._server = Server(self._credentials, listen)
-        self._server.keeper.watches_size = False  # The program's callback may be slow.
+        self._server.state_reader.watches_size = False  # The program's callback may be slow.
         self.address = advertise or self._server.address
         self.peers = peers
         self.pulled: Pulled | None = None

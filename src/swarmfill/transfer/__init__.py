@@ -4,20 +4,20 @@ from swarmfill.transfer.division import root_of
 from swarmfill.transfer.fetch.puller import Puller
 from swarmfill.transfer.report import Progress, Pulled, Source
 from swarmfill.transfer.serve.donor import Donor, DonorStatistics
-from swarmfill.transfer.serve.keeper import Keeper
 from swarmfill.transfer.serve.membership import Directory
+from swarmfill.transfer.serve.state_reader import StateReader
 from swarmfill.transfer.standalone import Server, pull
 
 __all__ = [
     "Directory",
     "Donor",
     "DonorStatistics",
-    "Keeper",
     "Progress",
     "Pulled",
     "Puller",
     "Server",
     "Source",
+    "StateReader",
     "pull",
     "root_of",
 ]

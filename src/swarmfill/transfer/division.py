@@ -1,7 +1,7 @@
-"""Cuts a state into bundles, each of one step, and those into equal shards.
+"""Cuts a state into part groups, each of one step, and those into equal shards.
 
-A bundle is one part, or several small ones that fill a shard. A state that is taken whole, as an
-opaque one or a checkpoint is, has one bundle.
+A part group is one part, or several small ones that fill a shard. A state that is taken whole, as
+an opaque one or a checkpoint is, has one part group.
 """
 
 from __future__ import annotations
@@ -24,10 +24,10 @@ from swarmfill.state.store import Range, Store
 from swarmfill.transfer.store import store_of
 
 COMMON = 0
-"""The bundle of the tensors that no part claims. It comes with the description, and not in shards.
-Its root also covers the layout and the plain values."""
+"""The part group of the tensors that no part claims. It comes with the description, and not in
+shards. Its root also covers the layout and the plain values."""
 WHOLE = 1
-"""The one bundle of a state that is taken whole."""
+"""The one part group of a state that is taken whole."""
 MAX_COMMON_BYTES = 16 << 20
 _SHARD_COST_BYTES = 2048
 """Each shard costs some Python, and the last one is a tail. Their sum is least at a square root."""
@@ -40,29 +40,30 @@ def shard_bytes(state_bytes: int) -> int:
 
 
 class Shape:
-    """All that a pull's decisions need to know of a state: its bundles' sizes, and their shards."""
+    """All that a pull's decisions need to know of a state: its part groups' sizes, and their
+    shards."""
 
-    def __init__(self, layout: bytes, bundle_bytes: Iterable[int]) -> None:
-        self.layout, self.bundle_bytes = layout, tuple(bundle_bytes)
-        self.nbytes = sum(self.bundle_bytes)
+    def __init__(self, layout: bytes, part_group_bytes: Iterable[int]) -> None:
+        self.layout, self.part_group_bytes = layout, tuple(part_group_bytes)
+        self.nbytes = sum(self.part_group_bytes)
         self.shard_bytes = each = shard_bytes(self.nbytes)
         self.shards = [range(0)]
-        """Of each bundle."""
+        """Of each part group."""
         self.sizes: list[int] = []
         self.owners: list[int] = []
-        """Each shard's size, and its bundle."""
-        for bundle, size in enumerate(self.bundle_bytes[1:], 1):
+        """Each shard's size, and its part group."""
+        for part_group, size in enumerate(self.part_group_bytes[1:], 1):
             first = len(self.sizes)
             self.sizes += (min(each, size - start) for start in range(0, size, each))
-            self.owners += [bundle] * (len(self.sizes) - first)
+            self.owners += [part_group] * (len(self.sizes) - first)
             self.shards.append(range(first, len(self.sizes)))
 
-    def runs(self, bundles: Iterable[int]) -> tuple[tuple[int, int], ...]:
+    def runs(self, part_groups: Iterable[int]) -> tuple[tuple[int, int], ...]:
         """Their shards, as starts and stops."""
-        return runs_of(shard for bundle in bundles for shard in self.shards[bundle])
+        return runs_of(shard for part_group in part_groups for shard in self.shards[part_group])
 
 
-class Bundle(NamedTuple):
+class PartGroup(NamedTuple):
     parts: tuple[str, ...]
     tensors: tuple[int, ...]
     """Their places in the description."""
@@ -70,45 +71,49 @@ class Bundle(NamedTuple):
 
 
 class Division:
-    """The same tensors and parts give the same bundles, and the same `shape.layout`, everywhere."""
+    """The same tensors and parts give the same part groups, and the same `shape.layout`,
+    everywhere."""
 
     @collector.paused()
     def __init__(self, tensors: tuple[Tensor, ...], parts: Parts | None) -> None:
         self.tensors = tensors
         if parts:
-            self.bundles = _bundled(tensors, parts)
+            self.part_groups = _grouped(tensors, parts)
         else:
             everything = tuple(range(len(tensors)))
-            self.bundles = [
-                Bundle((), (), 0),
-                Bundle((), everything, sum(t.nbytes for t in tensors)),
+            self.part_groups = [
+                PartGroup((), (), 0),
+                PartGroup((), everything, sum(t.nbytes for t in tensors)),
             ]
-        layout = xxhash.xxh3_128_digest(msgspec.msgpack.encode((tensors, self.bundles)))
-        self.shape = Shape(layout, (each.nbytes for each in self.bundles))
+        layout = xxhash.xxh3_128_digest(msgspec.msgpack.encode((tensors, self.part_groups)))
+        self.shape = Shape(layout, (each.nbytes for each in self.part_groups))
 
     @property
     def obstacle(self) -> str:
         """Why it cannot be rolled, if it cannot."""
-        if (size := self.bundles[COMMON].nbytes) > MAX_COMMON_BYTES:
+        if (size := self.part_groups[COMMON].nbytes) > MAX_COMMON_BYTES:
             return f"{size:,} bytes of arrays are in no part, and the most is {MAX_COMMON_BYTES:,}"
         return ""
 
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
-        """The bundles that an update of these parts writes. The common one is always among them."""
+        """The part groups that an update of these parts writes. The common one is always among
+        them."""
         return None if parts is None else frozenset((COMMON, *map(self._homes.__getitem__, parts)))
 
     @functools.cached_property
     def _homes(self) -> dict[str, int]:
-        return {name: at for at, bundle in enumerate(self.bundles) for name in bundle.parts}
+        return {
+            name: at for at, part_group in enumerate(self.part_groups) for name in part_group.parts
+        }
 
-    def whole(self, bundle: int) -> Range:
-        return Range(self.bundles[bundle].tensors, 0, self.bundles[bundle].nbytes)
+    def whole(self, part_group: int) -> Range:
+        return Range(self.part_groups[part_group].tensors, 0, self.part_groups[part_group].nbytes)
 
     def shard(self, number: int) -> Range:
         shape = self.shape
-        bundle = shape.owners[number]
-        start = (number - shape.shards[bundle].start) * shape.shard_bytes
-        return Range(self.bundles[bundle].tensors, start, shape.sizes[number])
+        part_group = shape.owners[number]
+        start = (number - shape.shards[part_group].start) * shape.shard_bytes
+        return Range(self.part_groups[part_group].tensors, start, shape.sizes[number])
 
 
 divided = functools.lru_cache(2)(Division)
@@ -116,7 +121,7 @@ divided = functools.lru_cache(2)(Division)
 
 
 class Hashing:
-    """The roots of some bundles, from the arrays as they are now."""
+    """The roots of some part groups, from the arrays as they are now."""
 
     def __init__(self, division: Division, store: Store, values: bytes, of: Iterable[int]) -> None:
         self._salt = xxhash.xxh3_128_digest(division.shape.layout + values)
@@ -127,14 +132,17 @@ class Hashing:
 
     def run(self) -> dict[int, bytes]:
         """Empty if its `scan` was cancelled."""
-        return {bundle: self.root(bundle, hashes) for bundle, hashes in self.hashes().items()}
+        return {
+            part_group: self.root(part_group, hashes)
+            for part_group, hashes in self.hashes().items()
+        }
 
     def hashes(self) -> dict[int, bytes]:
-        """Those of each bundle's blocks, in place of `run`."""
+        """Those of each part group's blocks, in place of `run`."""
         return dict(zip(self._of, self.scan.run(self._threads) or (), strict=False))
 
-    def root(self, bundle: int, hashes: bytes) -> bytes:
-        return xxhash.xxh3_128_digest(self._salt * (bundle == COMMON) + hashes)
+    def root(self, part_group: int, hashes: bytes) -> bytes:
+        return xxhash.xxh3_128_digest(self._salt * (part_group == COMMON) + hashes)
 
 
 def whole_root(roots: Mapping[int, bytes]) -> bytes:
@@ -150,7 +158,7 @@ def root_of(capture: Capture) -> bytes:
     )
 
 
-def _bundled(tensors: tuple[Tensor, ...], parts: Parts) -> list[Bundle]:
+def _grouped(tensors: tuple[Tensor, ...], parts: Parts) -> list[PartGroup]:
     owners = [parts.of(tensor.name) for tensor in tensors]
     sizes: dict[str | None, int] = dict.fromkeys((*parts.names, None), 0)
     for owner, tensor in zip(owners, tensors, strict=True):
@@ -165,7 +173,7 @@ def _bundled(tensors: tuple[Tensor, ...], parts: Parts) -> list[Bundle]:
     for place, owner in enumerate(owners):
         (places[COMMON] if owner is None else homes[owner]).append(place)
     return [
-        Bundle(tuple(group), tuple(own), sum([tensors[at].nbytes for at in own]))
+        PartGroup(tuple(group), tuple(own), sum([tensors[at].nbytes for at in own]))
         for group, own in zip(groups, places, strict=True)
     ]
 

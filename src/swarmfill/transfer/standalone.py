@@ -23,8 +23,8 @@ from swarmfill.transfer.fetch.puller import (
 )
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.donor import Donor, DonorStatistics
-from swarmfill.transfer.serve.keeper import Keeper
 from swarmfill.transfer.serve.membership import Directory
+from swarmfill.transfer.serve.state_reader import StateReader
 
 
 class Server:
@@ -42,7 +42,7 @@ class Server:
         self._listener = Listener(listen, credentials)
         self.address = advertised(listen, self._listener.port)
         ours, self._channel = map(forks.private, socket.socketpair(type=socket.SOCK_SEQPACKET))
-        self.keeper = Keeper(ours, budget_bytes)
+        self.state_reader = StateReader(ours, budget_bytes)
         self._donor = Donor(self._channel, self._listener, group)
         self._background = Background("swarmfill-server")
         self._task = self._background.run(self._start(credentials))
@@ -56,17 +56,17 @@ class Server:
     def publish(self, step: int, state: AnyState) -> None:
         """The state must not change from now until `changing` or `withdraw` is called."""
         self._background.owner.require()
-        self.keeper.publish(step, state_of(state).capture())
+        self.state_reader.publish(step, state_of(state).capture())
 
     def changing(self) -> AbstractContextManager[None]:
         """Waits for any copy under way. Pulls that have begun go on from the copy."""
         self._background.owner.require()
-        return self.keeper.changing()
+        return self.state_reader.changing()
 
     def withdraw(self) -> None:
         """Ends the pulls under way too."""
         self._background.owner.require()
-        self.keeper.withdraw()
+        self.state_reader.withdraw()
 
     def statistics(self) -> DonorStatistics:
         async def read() -> DonorStatistics:
@@ -79,7 +79,7 @@ class Server:
         if self._background.owner.is_here:
             self._background.close()
             self._channel.close()
-            self.keeper.close()
+            self.state_reader.close()
 
     async def _start(self, credentials: Credentials) -> asyncio.Task[None]:
         self._listener.start()

@@ -1,7 +1,7 @@
-"""The version of each bundle: the last step that touched it. Pure.
+"""The version of each part group: the last step that touched it. Pure.
 
-A bundle has the same bytes at every step from its version on, so its shards can come from donors
-that are at different steps.
+A part group has the same bytes at every step from its version on, so its shards can come from
+donors that are at different steps.
 """
 
 from __future__ import annotations
@@ -12,7 +12,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-MAX_BUNDLES = 1 << 15
+MAX_PART_GROUPS = 1 << 15
 
 
 class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -20,21 +20,24 @@ class Versions(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     layout: Annotated[bytes, Meta(max_length=64)] = b""
     steps: Annotated[
-        tuple[Annotated[int, Meta(ge=0, le=1 << 62)], ...], Meta(max_length=MAX_BUNDLES + 1)
+        tuple[Annotated[int, Meta(ge=0, le=1 << 62)], ...], Meta(max_length=MAX_PART_GROUPS + 1)
     ] = ()
 
-    def of(self, layout: bytes, bundle: int, step: int) -> int:
-        """A bundle's version at `step`. One that is not known counts as touched by that step."""
-        known = layout == self.layout and bundle < len(self.steps)
-        return min(self.steps[bundle], step) if known else step
+    def of(self, layout: bytes, part_group: int, step: int) -> int:
+        """A part group's version at `step`. One that is not known counts as touched by that
+        step."""
+        known = layout == self.layout and part_group < len(self.steps)
+        return min(self.steps[part_group], step) if known else step
 
     def every(self, layout: bytes, count: int, step: int) -> tuple[int, ...]:
-        return tuple(self.of(layout, bundle, step) for bundle in range(count))
+        return tuple(self.of(layout, part_group, step) for part_group in range(count))
 
     def after(self, step: int, touched: Collection[int] | None) -> Versions:
-        """Once the update that leads to `step` has written these bundles, or with None all."""
+        """Once the update that leads to `step` has written these part groups, or with None all."""
         pairs = enumerate(self.steps)
-        steps = (step if touched is None or bundle in touched else old for bundle, old in pairs)
+        steps = (
+            step if touched is None or part_group in touched else old for part_group, old in pairs
+        )
         return Versions(self.layout, tuple(steps))
 
 
@@ -63,6 +66,7 @@ class Tracker:
         return self.versions if step == self.step else UNVERSIONED
 
     def divided(self, step: int, layout: bytes, count: int) -> Versions:
-        """After a change of the layout, or a step that was not followed, every bundle is new."""
+        """After a change of the layout, or a step that was not followed, every part group is
+        new."""
         self.step, self.versions = step, Versions(layout, self.at(step).every(layout, count, step))
         return self.versions

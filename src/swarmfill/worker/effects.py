@@ -159,12 +159,12 @@ class Withhold:
 
 @dataclass(frozen=True)
 class FetchPart:
-    """Pulls a bundle into spare memory, in this version or a later one. `Fetched`.
+    """Pulls a part group into spare memory, in this version or a later one. `Fetched`.
 
     Raises `JoinRefused`.
     """
 
-    bundle: int
+    part_group: int
     version: int
     avoided: frozenset[str]
     """The workers whose copies had another root than the right one."""
@@ -172,9 +172,10 @@ class FetchPart:
 
 @dataclass(frozen=True)
 class ReplacePart:
-    """Writes the fetched copy over a damaged bundle, which must then have this root. `Sealed`."""
+    """Writes the fetched copy over a damaged part group, which must then have this root.
+    `Sealed`."""
 
-    bundle: int
+    part_group: int
     root: bytes
 
 
@@ -201,9 +202,9 @@ class Inspect:
 
 @dataclass(frozen=True)
 class Damage:
-    """A bundle that has failed a check."""
+    """A part group that has failed a check."""
 
-    bundle: int
+    part_group: int
     label: str
     version: int
     seal: bytes

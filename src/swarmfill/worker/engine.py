@@ -27,7 +27,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.state.layout import State
 from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, Progress, Puller
+from swarmfill.transfer import Progress, Puller, StateReader
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.part import Fetched
 from swarmfill.transfer.fetch.wall import Wall
@@ -134,14 +134,14 @@ class Engine:
             stack.callback(self._saver.withdraw)
             self._differences = Differences(self.credentials.name)
             self.sidecar.on_fingerprints = self._differences.hear
-            self._keeper = Keeper(
-                self.sidecar.keeper_channel,
+            self._state_reader = StateReader(
+                self.sidecar.reader_channel,
                 config.snapshot_budget_bytes,
                 lambda active: self.sidecar.tell(events.Freezing(active)),
                 self._parts,
                 self._sealing.seals if self._sealing else None,
             )
-            stack.callback(self._keeper.close)
+            stack.callback(self._state_reader.close)
             self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
@@ -273,7 +273,7 @@ class Engine:
         whole = self._is_whole
         self._hasher.drop()
         self._saver.withdraw()
-        self._keeper.pause()
+        self._state_reader.pause()
         yield
         if whole and not self.closed:
             self._publish(self.life.step, events.NOTHING)
@@ -289,7 +289,7 @@ class Engine:
         self._saver.contributed_at_s = given_at_s
 
     def statistics(self) -> Statistics:
-        return Statistics(self._keeper.max_pause_s, self.life.pulls - self._pulls_at_join)
+        return Statistics(self._state_reader.max_pause_s, self.life.pulls - self._pulls_at_join)
 
     def stand_by(self) -> None:
         with self._reseeder.waiting(self._state):
@@ -348,10 +348,10 @@ class Engine:
                 self._withhold(step)
             case effects.FetchPart():
                 return self._fetch_part(effect)
-            case effects.ReplacePart(bundle=bundle, root=root) if self._sealing:
-                self._keeper.pause()
-                self._pulls.replace_part(bundle)
-                return self._sealing.replaced(bundle, root, self.life.step)
+            case effects.ReplacePart(part_group=part_group, root=root) if self._sealing:
+                self._state_reader.pause()
+                self._pulls.replace_part(part_group)
+                return self._sealing.replaced(part_group, root, self.life.step)
             case effects.Pull():
                 return self._pull(effect)
             case effects.Keep(run=run):
@@ -457,7 +457,7 @@ class Engine:
     def _withdraw(self) -> None:
         self._hasher.drop()
         self._saver.withdraw()
-        self._keeper.withdraw()
+        self._state_reader.withdraw()
 
     def _withhold(self, step: int) -> None:
         assert self._sealing
@@ -466,7 +466,7 @@ class Engine:
         capture = self._state.capture()
         shape = self._versioning.look(step, capture).shape
         lacking = shape.runs(self._sealing.seals.broken)
-        self._keeper.publish(step, capture, lacking, self._versioning.versions)
+        self._state_reader.publish(step, capture, lacking, self._versioning.versions)
 
     def _revert(self) -> bool:
         self._release_puller()
@@ -530,7 +530,7 @@ class Engine:
         touched = self._versioning.touched(self._state, update)
         if self._sealing:
             self._sealing.before_apply(touched)
-        with self._keeper.changing(self.notice.presses, touched):
+        with self._state_reader.changing(self.notice.presses, touched):
             torn, self._torn = self._torn, True
             self._apply(update)
             self._torn = torn
@@ -543,7 +543,7 @@ class Engine:
             served = self._reseeder.over(self._state, capture, step)
         else:
             self._reseeder.close()
-        self._keeper.publish(step, served, versions=versions)
+        self._state_reader.publish(step, served, versions=versions)
         self._saver.publish(step, capture)
         self._published_step, self._repairing = step, False
         if self._sealing and not self._sealing.seals.damaged:
@@ -668,7 +668,7 @@ class Engine:
             run=run,
             shards=self._config.shards,
             discovery=self._config.discovery,
-            keeper=self._keeper,
+            state_reader=self._state_reader,
             address=self.sidecar.address,
             dialer=self._take_dialer() or preparation.dialer_for(self._config, self.credentials),
             trains=True,

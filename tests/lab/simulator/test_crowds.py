@@ -55,7 +55,7 @@ def test_a_worker_joins_while_training_waits_for_a_checkpoint(transfer_s):
     take_steps(world, 3)
     checkpoint = Checkpoint(world, "a", ("w0",))
     world.fault("the checkpoint", "is slow")
-    run_briskly_until(world, lambda: world.workers["w0"].keeper.stays)
+    run_briskly_until(world, lambda: world.workers["w0"].state_reader.stays)
     said, joiner = listen(world), world.join(Host("j0"))
     world.run_until(lambda: checkpoint.pulled and joiner.training, "the join did not end")
     assert not said("fails")
@@ -82,7 +82,7 @@ def checkpointed():
 def test_donors_stay_at_a_step_for_a_checkpoint_that_fits_no_pools_and_keep_their_places():
     world, checkpoint = checkpointed()
     world.settle()
-    assert checkpoint.pulled and all(each.keeper.stays for each in world.live())
+    assert checkpoint.pulled and all(each.state_reader.stays for each in world.live())
 
 
 @pytest.mark.parametrize("fault", ["dies", "dies silently", "hangs"])
@@ -164,7 +164,7 @@ def test_the_checker_objects_if_a_joiner_gives_what_it_lacks(parts, module, monk
 
 def test_a_checkpoint_that_would_trickle_for_long_is_refused_and_training_goes_on():
     world, checkpoint = checkpointed()
-    run_briskly_until(world, lambda: world.workers["w0"].keeper.stays)
+    run_briskly_until(world, lambda: world.workers["w0"].state_reader.stays)
     world.fault("the checkpoint", "trickles")
     world.job = dataclasses.replace(world.job, transfer_s=3000.0)
     said, steps = listen(world), len(world.checker.step_times)

@@ -190,7 +190,7 @@ def test_an_outvoted_donor_whose_trainer_hangs_serves_no_more():
     world.pause("w0", 20.0, trainer_only=True)
     run_briskly_until(world, lambda: "w0" in view(world).unproven)
     world.timeline.run(0.5)
-    assert world.workers["w0"].sidecar.donor._desk._membership.objection(None, False, False)
+    assert world.workers["w0"].sidecar.donor._server._membership.objection(None, False, False)
 
 
 @pytest.mark.parametrize("job", [{}, {"part_bytes": (8 << 20,) * 3}], ids=["whole", "in parts"])
@@ -224,7 +224,7 @@ def test_a_sound_outsider_is_not_stopped_for_its_only_witness_whose_apply_is_wro
 def test_a_join_does_not_wait_for_a_second_juror_that_cannot_say():
     world = group(LAB)
     for name in ("w1", "w2"):
-        world.workers[name].sidecar.donor._desk.examine = lambda answer, _: answer(None)
+        world.workers[name].sidecar.donor._server.examine = lambda answer, _: answer(None)
     world.join(Host("out"), ("w0",))
     run_briskly_until(world, lambda: world.workers["out"].life.pulls)
     world.timeline.run(1)

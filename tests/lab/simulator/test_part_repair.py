@@ -8,8 +8,8 @@ import pytest
 from swarmfill import JoinRefused
 from swarmfill.group.leader.hearing import Hearing
 from swarmfill.lab.simulator import model
-from swarmfill.lab.simulator.keeper import Keeper
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.state_reader import StateReader
 from swarmfill.transfer.fetch.part import PartPull
 from swarmfill.worker.checking import part_repair
 from swarmfill.worker.checking.self_check import SelfCheck
@@ -114,7 +114,12 @@ def any_copy_will_do(self, damage, root, step, fetch=part_repair.PartRepair._fet
 
 
 RULES = {
-    "the damaged serve": (all_are_damaged, Keeper, "withhold", lambda self, _: self.withdraw()),
+    "the damaged serve": (
+        all_are_damaged,
+        StateReader,
+        "withhold",
+        lambda self, _: self.withdraw(),
+    ),
     "no reload": (last_sound_one_leaves_during_two_repairs, SelfCheck, "needs_parts", False),
     "a tie waits for a repair": (
         only_sound_copy_is_with_one_that_was_outvoted,

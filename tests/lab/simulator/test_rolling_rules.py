@@ -226,7 +226,7 @@ RULES = {
     ),
     "a donor is not its own witness": (
         only_donor_has_a_corrupt_part,
-        (Check, "_suffices", lambda _, jurors, bundle: bool(jurors)),
+        (Check, "_suffices", lambda _, jurors, part_group: bool(jurors)),
         "promise 3",
     ),
     "every part is checked": (

@@ -124,7 +124,7 @@ def two_newcomers_with_another_apply_join_a_lone_founder(job=None):
     next_step(world)
     world.fault("the joiners", "have another apply")
     # They go wrong in the common state, which every update writes.
-    differs_at = len(world.job.bundle_bytes)
+    differs_at = len(world.job.part_group_bytes)
     world.run_until(lambda: view(world).step >= differs_at, "the group has stopped")
     at_rest(world)
     said = listen(world)

@@ -4,8 +4,8 @@ import pytest
 
 from swarmfill.group.leader import jury
 from swarmfill.lab.simulator.checkpoint import Checkpoint
-from swarmfill.lab.simulator.keeper import Keeper
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.state_reader import StateReader
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch import rolling
 from swarmfill.transfer.fetch.ledger import Ledger
@@ -94,7 +94,7 @@ def test_a_joiner_has_the_members_versions(claim):
     take_steps(world, 20)
     joiner = world.join(Host("w3"))
     get_in(world, joiner)
-    ours, theirs = joiner.keeper.tracker, world.workers["w0"].keeper.tracker
+    ours, theirs = joiner.state_reader.tracker, world.workers["w0"].state_reader.tracker
     run_briskly_until(world, lambda: ours.step == theirs.step)
     assert ours.versions == theirs.versions and len({*ours.versions.steps}) > 3
 
@@ -140,7 +140,7 @@ def test_a_donor_sends_no_part_that_has_flipped_at_rest(size):
             assert wrong not in joiner.state
         assert bool(joiner.join_s) == (size > 1)
 
-    assert_needs_its_rule(story, Keeper, "_refusal", lambda *_: None)
+    assert_needs_its_rule(story, StateReader, "_refusal", lambda *_: None)
 
 
 @pytest.mark.parametrize("standby", [False, True])

@@ -18,7 +18,7 @@ PARTS = 6
 
 
 class Wide(Trainer):
-    """Each of its parts is a bundle of its own, and its first layer is frozen."""
+    """Each of its parts is a part group of its own, and its first layer is frozen."""
 
     def __init__(self, seed=0):
         torch.manual_seed(seed)

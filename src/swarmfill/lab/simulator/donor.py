@@ -1,4 +1,4 @@
-"""Drives a production desk in a sidecar, as the real donor does."""
+"""Drives a production server in a sidecar, as the real donor does."""
 
 from __future__ import annotations
 
@@ -14,9 +14,9 @@ from swarmfill.lab.simulator.shards import cut_of
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc
-from swarmfill.transfer.serve.desk import Desk
 from swarmfill.transfer.serve.membership import Membership
-from swarmfill.transfer.serve.visit import Visit
+from swarmfill.transfer.serve.server import ShardServer
+from swarmfill.transfer.serve.session import Session
 
 if TYPE_CHECKING:
     from swarmfill.lab.simulator.sidecar import Sidecar
@@ -27,37 +27,37 @@ _SOON_S, _NEWS_S, _IDLE_S = 1e-4, 0.025, 0.2
 
 class Donor:
     def __init__(
-        self, world: World, sidecar: Sidecar, tell: Callable[[ipc.ToKeeper], None]
+        self, world: World, sidecar: Sidecar, tell: Callable[[ipc.ToReader], None]
     ) -> None:
         self._world, self._sidecar = world, sidecar
-        self._desk = Desk(Membership(self), tell)
-        self._visits: dict[Line, Visit] = {}
+        self._server = ShardServer(Membership(self), tell)
+        self._sessions: dict[Line, Session] = {}
         self._settle_at = 0.0
 
     @property
     def held(self) -> tuple[int, bytes] | None:
         worker = self._world.workers[self._sidecar.host.name]
-        step = worker.keeper.verified_step
+        step = worker.state_reader.verified_step
         return None if step is None else (step, model.root_of(worker.state))
 
     def examine(self) -> tuple[int, bytes] | None:
-        """What an operator finds. A keeper checks the seals before it gives a whole root."""
+        """What an operator finds. A state reader checks the seals before it gives a whole root."""
         held, seals = self.held, self._world.workers[self._sidecar.host.name].seals
         return held if held and seals.verify() else None
 
     @property
     def idle(self) -> bool:
         """It serves nobody, and every slot of its pool is free."""
-        pool = self._desk.orders.pool
-        return not self._desk.visits and (not pool or pool.free == pool.ready)
+        pool = self._server.orders.pool
+        return not self._server.sessions and (not pool or pool.free == pool.ready)
 
     @property
     def crowd(self) -> int:
         """How many joiners share its link."""
         shared = self._world.job.shared_uplink
-        return sum(bool(line.shipments) for line in self._visits) if shared else 1
+        return sum(bool(line.shipments) for line in self._sessions) if shared else 1
 
-    # What the desk asks of the group.
+    # What the server asks of the group.
 
     def run_id(self) -> bytes | None:
         node = self._sidecar.node
@@ -86,18 +86,18 @@ class Donor:
     def outvoted_at(self) -> int | None:
         return self._sidecar.node.context.conduct.outvoted.get(self._sidecar.host.name)
 
-    # What the desk is told.
+    # What the server is told.
 
     def hear(self, line: Line, request: wire.Request) -> None:
-        desk, now = self._desk, self._world.timeline.now
-        if isinstance(request, wire.Open | wire.Close) and line in self._visits:
-            desk.close(self._visits.pop(line))
+        server, now = self._server, self._world.timeline.now
+        if isinstance(request, wire.Open | wire.Close) and line in self._sessions:
+            server.close(self._sessions.pop(line))
         if isinstance(request, wire.Open):
             outlet, tuned = line if request.key else None, self._world.chance.random() < 0.5
-            self._visits[line] = Visit(line.joiner, request, line.answer, outlet, tuned)
-            desk.open(self._visits[line], now)
-        elif line in self._visits and isinstance(request, wire.Question):
-            desk.ask(self._visits[line], request, now)
+            self._sessions[line] = Session(line.joiner, request, line.answer, outlet, tuned)
+            server.open(self._sessions[line], now)
+        elif line in self._sessions and isinstance(request, wire.Question):
+            server.ask(self._sessions[line], request, now)
         self.settle_soon()
 
     def attest(self, asked: Examine) -> None:
@@ -105,10 +105,10 @@ class Donor:
             held = held and (held[0], self._world.roots[held[1]])
             seconds.answer(self._sidecar.node.context, asked, held)
 
-        self._desk.examine(answer, asked.step)
+        self._server.examine(answer, asked.step)
 
-    def hear_keeper(self, message: ipc.ToDonor, memory: memoryview | None) -> None:
-        self._desk.hear(message, memory, self._world.timeline.now)
+    def hear_reader(self, message: ipc.ToDonor, memory: memoryview | None) -> None:
+        self._server.hear(message, memory, self._world.timeline.now)
         self.settle_soon()
 
     def settle_soon(self, delay_s: float = _SOON_S) -> None:
@@ -119,6 +119,6 @@ class Donor:
 
     def _settle(self, at: float, after_s: float) -> None:
         if at == self._settle_at:
-            self._desk.overtaxed = self.crowd > 1
-            if self._desk.settle(self._world.timeline.now):
+            self._server.overtaxed = self.crowd > 1
+            if self._server.settle(self._world.timeline.now):
                 self.settle_soon(_NEWS_S if after_s == _SOON_S else _IDLE_S)

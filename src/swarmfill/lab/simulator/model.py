@@ -84,7 +84,9 @@ class Job:
 
     @property
     def first_state(self) -> Blocks:
-        return tuple(range(1, 1 + (len(self.bundle_bytes) if self.part_bytes else _PLAIN_BLOCKS)))
+        return tuple(
+            range(1, 1 + (len(self.part_group_bytes) if self.part_bytes else _PLAIN_BLOCKS))
+        )
 
     @property
     def guarded(self) -> bool:
@@ -97,26 +99,26 @@ class Job:
         return self.separable and self.claim != "wrong"
 
     @property
-    def bundle_bytes(self) -> tuple[int, ...]:
+    def part_group_bytes(self) -> tuple[int, ...]:
         return _COMMON_BYTES, *self.part_bytes
 
     @property
     def state_bytes(self) -> int:
-        return sum(self.bundle_bytes) if self.part_bytes else _PLAIN_BYTES
+        return sum(self.part_group_bytes) if self.part_bytes else _PLAIN_BYTES
 
 
 def claimed(job: Job, update: bytes) -> frozenset[int] | None:
-    """The bundles that the program says an update writes. None for all."""
-    part = xxhash.xxh3_64_intdigest(update) % len(job.bundle_bytes)
+    """The part groups that the program says an update writes. None for all."""
+    part = xxhash.xxh3_64_intdigest(update) % len(job.part_group_bytes)
     return frozenset((COMMON, part)) if job.claim else None
 
 
 def written(job: Job, update: bytes) -> Collection[int]:
     """Those that it does write."""
-    if (bundles := claimed(job, update)) is None:
+    if (part_groups := claimed(job, update)) is None:
         return range(len(job.first_state))
-    unnamed = xxhash.xxh3_64_intdigest(update, 1) % (3 * len(job.bundle_bytes))
-    return bundles | {unnamed} if job.claim == "wrong" else bundles
+    unnamed = xxhash.xxh3_64_intdigest(update, 1) % (3 * len(job.part_group_bytes))
+    return part_groups | {unnamed} if job.claim == "wrong" else part_groups
 
 
 def applied(job: Job, state: Blocks, update: bytes, scope: Collection[int] | None = None) -> Blocks:

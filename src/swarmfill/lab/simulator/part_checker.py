@@ -31,7 +31,7 @@ class _Pull:
     coming: dict[int, int] = field(default_factory=dict)
     """Of each that a donor has shipped, and that would be taken."""
     hashed: set[int] = field(default_factory=set)
-    """The bundles that have been hashed, and not changed since."""
+    """The part groups that have been hashed, and not changed since."""
 
 
 class PartChecker:
@@ -130,13 +130,13 @@ class PartChecker:
         pull.step, pull.hashed = step, pull.hashed - {*touched} if job.claim == "exact" else set()
         self.partial_updates += 0 < len(scope) < len(worker.state) - 1
 
-    def hashed(self, holder: Holder, bundles: Collection[int]) -> None:
+    def hashed(self, holder: Holder, part_groups: Collection[int]) -> None:
         """Promise 1: a state is compared with the group's only once all of it is of one step."""
         pull = self._pulls[holder]
         self._brought_up(holder, pull, pull.steps)
-        if any(pull.steps.get(n) != pull.step for b in bundles for n in pull.shape.shards[b]):
+        if any(pull.steps.get(n) != pull.step for b in part_groups for n in pull.shape.shards[b]):
             raise Violation(f"{holder.name} holds pieces at {pull.steps} for step {pull.step}")
-        pull.hashed.update(bundles)
+        pull.hashed.update(part_groups)
 
     def checked(self, worker: Worker) -> None:
         pull = self._pulls[worker]

@@ -103,7 +103,7 @@ class Pulls:
         self.release()
         terms, reuse = self._open(pull.run, pull.sources, pull.min_step), bool(worker.state)
         self.hashes = {}
-        own = worker.keeper.tracker.at(pull.min_step)
+        own = worker.state_reader.tracker.at(pull.min_step)
         while world.job.part_bytes and (shunned := self.setbacks.begin()) is not None:
             self.target = Target(world, worker, whole=False)
             self.rolling = rolling = self._puller.start(Rolling, terms, self.target, self._calls)
@@ -131,7 +131,7 @@ class Pulls:
     def _loaded(self, pulled: Pulled, step: int) -> None:
         worker, target, self.pulled = self._worker, self.target, pulled
         worker.step, worker.corrupt = step, bool(target and worker.state != target.hashed)
-        worker.keeper.tracker.loaded(step, pulled.versions)
+        worker.state_reader.tracker.loaded(step, pulled.versions)
         self._world.checker.loaded(worker, pulled.run, step)
         self._terms = self._terms and self._terms._replace(run=pulled.run)
         self._end()
@@ -159,7 +159,7 @@ class Pulls:
         learners = [peer.address for peer in node.context.learners()] if node.view else []
         if not (holders := (*node.addresses(), *learners)):
             raise JoinRefused("there is no other worker")
-        world.trace(worker.name, f"asks for part {fetch.bundle}")
+        world.trace(worker.name, f"asks for part {fetch.part_group}")
         terms = self._open(worker.life.run, (), 0)._replace(neighbors=holders[:_REPAIR_DONORS])
         spare = _Spare(worker.name, worker.state, worker.step)
 
@@ -170,11 +170,11 @@ class Pulls:
         pull = self._puller.start(PartPull, terms, target, Calls(progressed=progressed))
         pull.roster.shunned |= fetch.avoided
         try:
-            fetched = yield from pull.fetch(fetch.bundle, fetch.version)
+            fetched = yield from pull.fetch(fetch.part_group, fetch.version)
         finally:
             world.checker.parts.ended(spare)
         self.release()
-        self.spares[fetch.bundle] = spare.state[fetch.bundle]
+        self.spares[fetch.part_group] = spare.state[fetch.part_group]
         return fetched
 
     def _end(self) -> None:
@@ -209,6 +209,6 @@ class Pulls:
 
     def _offer(self, step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
         if lacking is None:
-            self._worker.keeper.withdraw()
+            self._worker.state_reader.withdraw()
         else:
-            self._worker.keeper.offer(step, lacking, of)
+            self._worker.state_reader.offer(step, lacking, of)

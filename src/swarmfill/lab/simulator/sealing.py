@@ -1,4 +1,4 @@
-"""The modelled state under production seals. A block is its own hash, and one bundle."""
+"""The modelled state under production seals. A block is its own hash, and one part group."""
 
 from __future__ import annotations
 
@@ -33,8 +33,8 @@ class Sealing:
 
     def after_apply(self) -> None:
         """As a native pass does, it hashes what it writes while it writes it."""
-        for bundle, hashes in self.scan(sorted(self._touched)).items():
-            self.seals.wrote(str(bundle), hashes)
+        for part_group, hashes in self.scan(sorted(self._touched)).items():
+            self.seals.wrote(str(part_group), hashes)
 
     def seal(self) -> Sealed:
         touched, self._touched = self._touched, set()
@@ -45,11 +45,11 @@ class Sealing:
         self.seals.scrub()
         return self._sealed()
 
-    def replace(self, bundle: int, root: bytes) -> Sealed:
-        worker, block = self._worker, self._worker.pulls.spares.pop(bundle)
-        worker.state = (*worker.state[:bundle], block, *worker.state[bundle + 1 :])
-        self._world.checker.replaced(worker, bundle)
-        self.seals.replaced(bundle, root)
+    def replace(self, part_group: int, root: bytes) -> Sealed:
+        worker, block = self._worker, self._worker.pulls.spares.pop(part_group)
+        worker.state = (*worker.state[:part_group], block, *worker.state[part_group + 1 :])
+        self._world.checker.replaced(worker, part_group)
+        self.seals.replaced(part_group, root)
         return self._sealed()
 
     def _sealed(self) -> Sealed:
@@ -58,7 +58,7 @@ class Sealing:
         root = b"".join(roots.values())
         if broken:
             root = model.root_of((*self._worker.state[:-1], self._worker.state[-1] ^ _BROKEN))
-        versions = self._worker.keeper.versions(self._worker.step).steps if broken else ()
+        versions = self._worker.state_reader.versions(self._worker.step).steps if broken else ()
         damage = (Damage(n, f"part {n}", versions[n], seal) for n, seal in broken.items())
         return Sealed(root, roots, tuple(damage))
 
@@ -67,14 +67,14 @@ class Sealing:
     def now(self) -> float:
         return self._world.timeline.now
 
-    def bundles(self) -> int:
+    def part_groups(self) -> int:
         return len(self._worker.state)
 
     def home(self, tensor: str) -> tuple[int, bool]:
         return int(tensor), True
 
-    def scan(self, bundles: Sequence[int]) -> dict[int, bytes]:
-        return {each: model.root_of((self._worker.state[each],)) for each in bundles}
+    def scan(self, part_groups: Sequence[int]) -> dict[int, bytes]:
+        return {each: model.root_of((self._worker.state[each],)) for each in part_groups}
 
     def is_swapped(self) -> bool:
         return False
@@ -82,5 +82,5 @@ class Sealing:
     def root(self, hashes: bytes) -> bytes:
         return hashes
 
-    def known(self, bundle: int) -> bytes | None:
-        return self._worker.pulls.hashes.pop(bundle, None)
+    def known(self, part_group: int) -> bytes | None:
+        return self._worker.pulls.hashes.pop(part_group, None)

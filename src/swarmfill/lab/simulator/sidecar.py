@@ -35,7 +35,7 @@ class Sidecar:
         host: Host,
         neighbors: tuple[str, ...],
         on_notice: Callable[[events.Notice], None],
-        tell_keeper: Callable[[ipc.ToKeeper], None],
+        tell_reader: Callable[[ipc.ToReader], None],
     ) -> None:
         self._world, self.host, self._on_notice = world, host, on_notice
         self._timeline, self._network = world.timeline, world.network
@@ -47,7 +47,7 @@ class Sidecar:
         large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
         log_bytes = world.job.log_steps * GRADIENT.size
         self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)
-        self.donor = Donor(world, self, tell_keeper)
+        self.donor = Donor(world, self, tell_reader)
         self.exchanger = Exchanger(world, self)
         self.deciding_s = 0.0
         """Real time, for benchmarks. Nothing simulated depends on it."""

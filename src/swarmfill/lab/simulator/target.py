@@ -115,8 +115,8 @@ class Target:
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
         return None if parts is None else frozenset((COMMON, *map(int, parts)))
 
-    def settle(self, bundles: Sequence[int]) -> tuple[str, ...]:
-        return tuple(str(each) for each in bundles if each != COMMON)
+    def settle(self, part_groups: Sequence[int]) -> tuple[str, ...]:
+        return tuple(str(each) for each in part_groups if each != COMMON)
 
     def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
         if not self._opened:  # Otherwise nothing is fetched yet, and the old state is compared.

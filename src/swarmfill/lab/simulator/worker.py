@@ -10,11 +10,11 @@ from typing import TYPE_CHECKING, Any
 from swarmfill.errors import JoinRefused, NotReproducible, WorkerClosed
 from swarmfill.group import events
 from swarmfill.lab.simulator import model
-from swarmfill.lab.simulator.keeper import Keeper
 from swarmfill.lab.simulator.model import PIPE_S
 from swarmfill.lab.simulator.pulls import Pulls
 from swarmfill.lab.simulator.sealing import Sealing
 from swarmfill.lab.simulator.sidecar import Sidecar
+from swarmfill.lab.simulator.state_reader import StateReader
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.roots import Lineage
 from swarmfill.transfer.division import COMMON
@@ -49,11 +49,11 @@ class Worker:
         self.serial = next(world.serials)
         self.lane = Lane(world.timeline)
         self.sidecar = Sidecar(
-            world, host, neighbors, self._noticed, lambda each: self.keeper.tell(each)
+            world, host, neighbors, self._noticed, lambda each: self.state_reader.tell(each)
         )
         self.sealing = Sealing(world, self)
         self.seals = self.sealing.seals
-        self.keeper: Keeper = Keeper(world, self)
+        self.state_reader: StateReader = StateReader(world, self)
         self.life = Life(host.wanted_size, host.name, host.stable)
         self.state: model.Blocks = world.job.first_state if founding_size else ()
         self.step = 0
@@ -160,7 +160,7 @@ class Worker:
             self.lane.dead = True
             self.pulls.release()
             self.sidecar.lane.later(PIPE_S, self.sidecar.submit, events.Leave())
-            self.keeper.withdraw()
+            self.state_reader.withdraw()
 
     def kill(self) -> None:
         self.lane.dead = True
@@ -242,7 +242,7 @@ class Worker:
             case effects.Apply(stepped=stepped, scope=scope):
                 parts = None if scope is None else {*map(int, scope)}
                 self._checkable &= self._world.job.guarded
-                self.keeper.change(stepped, functools.partial(self._apply, stepped, parts))
+                self.state_reader.change(stepped, functools.partial(self._apply, stepped, parts))
                 return _BLOCKED
             case effects.Publish(step=step, spot=spot):
                 job = self._world.job
@@ -250,7 +250,7 @@ class Worker:
                 self._hashed = {spot: self.state} if early else {}
                 self._world.checker.published(self)
                 self.verified_at, self.owed = self.verified_at if donor.held else now, True
-                self.keeper.publish(step)
+                self.state_reader.publish(step)
                 self._strikes_when_published = self.life.credence.strikes
                 self._checkable = job.guarded or (self._has_applied and self._is_small)
                 return bool(early)
@@ -260,11 +260,11 @@ class Worker:
                 elif self._is_struck:
                     self._world.checker.outvoted(self)
                     self.owed = False
-                self.keeper.withdraw()
+                self.state_reader.withdraw()
             case effects.Withhold(step=step):
-                self.keeper.withhold(step)
-            case effects.ReplacePart(bundle=bundle, root=root):
-                return self.sealing.replace(bundle, root)
+                self.state_reader.withhold(step)
+            case effects.ReplacePart(part_group=part_group, root=root):
+                return self.sealing.replace(part_group, root)
             case effects.Keep():
                 self._kept = (self.state, self.step)
             case effects.Revert():
@@ -313,7 +313,7 @@ class Worker:
         self.step, self._hashed = stepped.step, {}
         if self.differs_at is not None and self.step >= self.differs_at:
             self.defect = "apply"
-        place = (self.differs_at or self.serial) % len(job.bundle_bytes)
+        place = (self.differs_at or self.serial) % len(job.part_group_bytes)
         reached = scope is None or place in (COMMON, *scope)
         if self.defect == "apply" and reached and place in model.written(job, stepped.payload):
             self.erred = True
@@ -331,9 +331,9 @@ class Worker:
         kept, self._kept = self._kept, None
         if kept:
             self._world.trace(self.name, f"puts back step {kept[1]}")
-            self.keeper.withdraw()
+            self.state_reader.withdraw()
             self.state, self.step = kept
-            self.keeper.tracker.unloaded()
+            self.state_reader.tracker.unloaded()
             self.sealing.clear()
             self._world.checker.parts.ended(self)
             self._world.checker.reverted(self)
@@ -381,8 +381,8 @@ class Worker:
 
     def pinned(self, run: bytes, step: int, sources: Sequence[str], _: int) -> None:
         self._hashed, self._checkable, self._has_applied = {}, False, False
-        self.keeper.withdraw()
-        self.keeper.tracker.unloaded()
+        self.state_reader.withdraw()
+        self.state_reader.tracker.unloaded()
         self.sealing.clear()
         self._follow(run, step, tuple(sources))
 

@@ -44,7 +44,7 @@ class Division:
         self.review()
 
     def _divide(self, apart: Collection[str] = ()) -> None:
-        """The tensors that are `apart` share no part, and no bundle, with any other."""
+        """The tensors that are `apart` share no part, and no part group, with any other."""
         leaders, followers, places = self._survey
         own = _gather([each for each in leaders if each.name in apart], followers, places)
         declared = _gather([each for each in leaders if each.name not in apart], followers, places)

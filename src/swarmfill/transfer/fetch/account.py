@@ -57,7 +57,7 @@ class Account:
         by_source = {name: ledger.used[number] for name, number in self._numbers.items()}
         common_bytes = 0
         for describer in ledger.sources[COMMON]:
-            common_bytes = ledger.shape.bundle_bytes[COMMON]
+            common_bytes = ledger.shape.part_group_bytes[COMMON]
             by_source[describer] = by_source.get(describer, 0) + common_bytes
         pairs = [(line.counters, use.before) for line, use in self._uses.items()]
         come = sum(

@@ -1,4 +1,4 @@
-"""Who holds which shards of a bundle that several donors share. Pure."""
+"""Who holds which shards of a part group that several donors share. Pure."""
 
 from __future__ import annotations
 

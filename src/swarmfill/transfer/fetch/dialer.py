@@ -9,7 +9,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import WARM_S
 from swarmfill.transfer import wire
 from swarmfill.transfer.background import Background
-from swarmfill.transfer.fetch.peer import Peer
+from swarmfill.transfer.fetch.donor_link import DonorLink
 
 _REDIAL_S = (0.25, 0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 16.0)
 _LINGER_S = 0.3
@@ -23,8 +23,8 @@ class Dialer:
         self._credentials, self._jumps = credentials, jumps
         self.background = Background("swarmfill-puller")
         self.on_news: Callable[[], None] | None = None
-        self._peers: dict[str, Peer] = {}
-        self._early: dict[str, Peer] = {}
+        self._links: dict[str, DonorLink] = {}
+        self._early: dict[str, DonorLink] = {}
         """Those that no pull has asked for yet."""
         self._warming: asyncio.Task[None] | None = None
 
@@ -37,23 +37,23 @@ class Dialer:
 
         self.background.run(begin())
 
-    def dial(self, address: str, single: bool = False) -> Peer:
+    def dial(self, address: str, single: bool = False) -> DonorLink:
         """On the event loop."""
         if self._warming:
             self._warming.cancel()
-        peer = self._peers.get(address)
+        link = self._links.get(address)
         if early := self._early.pop(address, None):
-            peer = self._peers[address] = early
+            link = self._links[address] = early
             early.warms_among = 0
             if not early.is_sound:
                 early.close()
-        if not peer or peer.error:
-            peer = Peer(address, self._credentials, self._jumps, self._news, single)
-            self._peers[address] = peer
-        return peer
+        if not link or link.error:
+            link = DonorLink(address, self._credentials, self._jumps, self._news, single)
+            self._links[address] = link
+        return link
 
     def close(self) -> None:
-        self.background.close(after_s=_LINGER_S if self._peers else 0.0)
+        self.background.close(after_s=_LINGER_S if self._links else 0.0)
 
     def _news(self) -> None:
         if self.on_news:
@@ -63,9 +63,9 @@ class Dialer:
         """Tries again for those that are not up yet, but warms no address twice."""
         for wait_s in _REDIAL_S:
             for address in addresses:
-                if not (peer := self._early.get(address)) or (peer.error and not peer.name):
-                    peer = Peer(address, self._credentials, self._jumps, self._news, False)
-                    self._early[address], peer.warms_among = peer, len(addresses)
+                if not (link := self._early.get(address)) or (link.error and not link.name):
+                    link = DonorLink(address, self._credentials, self._jumps, self._news, False)
+                    self._early[address], link.warms_among = link, len(addresses)
             await asyncio.sleep(wait_s)
             hosts = (each for name in addresses for each in self._early[name].instead or [name])
             addresses = list(dict.fromkeys(hosts))[: wire.MAX_NEIGHBORS]

@@ -78,7 +78,7 @@ class Target(Protocol):
     """The state that is being loaded. Its methods may take long."""
 
     hashes: dict[int, bytes]
-    """Of each bundle's blocks, when its root was last taken."""
+    """Of each part group's blocks, when its root was last taken."""
 
     def guess(self, whole: bool) -> Shape | None:
         """Its own, which is likely to be the group's."""
@@ -92,9 +92,9 @@ class Target(Protocol):
         """Takes on the common state, so that `apply` can run on what has arrived."""
 
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
-        """The bundles that an update of these parts writes. None for all."""
+        """The part groups that an update of these parts writes. None for all."""
 
-    def settle(self, bundles: Sequence[int]) -> tuple[str, ...]:
+    def settle(self, part_groups: Sequence[int]) -> tuple[str, ...]:
         """These are complete. Returns the names of their parts."""
 
     def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
@@ -257,7 +257,7 @@ class Join:
 
     def _pin(self, run: bytes, step: int, size_bytes: int) -> Task[None]:
         roster = self.roster
-        members = (each for each in roster.members.values() if not (each.failure or each.fellow))
+        members = (each for each in roster.members.values() if not (each.failure or each.peer))
         sources = [
             m.line.address for m in sorted(members, key=lambda m: (not m.opened, m.line.rtt_s))
         ]
@@ -285,7 +285,7 @@ class Join:
     # What differs between pulls.
 
     def _may_describe(self, member: Member) -> bool:
-        return member.name not in self.roster.shunned and (member.whole or not member.fellow)
+        return member.name not in self.roster.shunned and (member.whole or not member.peer)
 
     def _may_supply(self, member: Member) -> bool:
         return member.name not in self._unfit
@@ -379,7 +379,7 @@ class Join:
                 count = max(count, more)
             useful = line.counters.threads or streams.can_help(line.rtt_s, self.finish_s, tuned)
             # A near donor will soon say whether it has a crowd, whose handshakes would swamp it.
-            few = member.fellow or not (member.opened or line.warm_rate or line.rtt_s > FAR_S)
+            few = member.peer or not (member.opened or line.warm_rate or line.rtt_s > FAR_S)
             most = streams.stream_share(len(roster.members), tuned)
             if useful and not line.widen(min(count, FEW_STREAMS if few else most)):
                 member.fail("its streams failed", self.now)
@@ -402,7 +402,7 @@ class Join:
         roster.wanted_donors = max(roster.wanted_donors, len(roster.donors) + 1)
         all_heard = roster.is_exhausted(now) and len(donors) == len(roster.members)
         if now - self._covered_at > (_MORE_DONORS_S if all_heard else self.patience_s):
-            size = max(self._ledger.shape.bundle_bytes[each] for each in self._ledger.free)
+            size = max(self._ledger.shape.part_group_bytes[each] for each in self._ledger.free)
             raise self._refusal(
                 f"one part has {size:,} bytes, which is more than the snapshot budgets of the "
                 f"{len(donors)} donors that answer hold together"
@@ -436,7 +436,7 @@ class Join:
                     raise self._refusal(f"the blocks of {member.name} do not match their hashes")
         offers = {name: _offer(member, ledger.shape) for name, member in members.items()}
         planner.read(now, offers, held)
-        self.roster.wants_fellows |= planner.is_slow
+        self.roster.wants_peers |= planner.is_slow
         crowded = any(each.opened and each.opened.joiners > 1 for each in members.values())
         if crowded and not planner.scatter:
             planner.scatter = random.Random(self.roster.terms.join)

@@ -1,8 +1,9 @@
-"""Which bundles a joiner holds, at which steps, and when it may apply the next update. Pure.
+"""Which part groups a joiner holds, at which steps, and when it may apply the next update. Pure.
 
-The joiner never replays a part. It applies each update once, to the bundles that have reached its
-step. A bundle from a later step waits until the joiner gets there, and the joiner waits at a step
-for as long as a bundle of that step may still land, if the next update touches that bundle.
+The joiner never replays a part. It applies each update once, to the part groups that have reached
+its step. A part group from a later step waits until the joiner gets there, and the joiner waits at
+a step for as long as a part group of that step may still land, if the next update touches that part
+group.
 """
 
 from __future__ import annotations
@@ -33,9 +34,9 @@ class Sink(Protocol):
 
 @dataclass(eq=False)
 class Draft:
-    """One try at a bundle. Blocks of any other try are turned away, by their version."""
+    """One try at a part group. Blocks of any other try are turned away, by their version."""
 
-    bundle: int
+    part_group: int
     version: int
     missing: set[int]
     least: int
@@ -48,20 +49,23 @@ class Ledger:
     def __init__(self, shape: Shape, step: int, versions: Versions = UNVERSIONED) -> None:
         self.shape, self.step = shape, step
         self.versions = list(versions.every(shape.layout, len(shape.shards), step))
-        """Of each bundle at the joiner's step. A copy from that step or a later one is of use."""
-        self.held = {bundle: step for bundle, shards in enumerate(shape.shards) if not shards}
-        """The step that each bundle came at. From then on it is at the joiner's."""
+        """Of each part group at the joiner's step. A copy from that step or a later one is of
+        use."""
+        self.held = {
+            part_group: step for part_group, shards in enumerate(shape.shards) if not shards
+        }
+        """The step that each part group came at. From then on it is at the joiner's."""
         self.sources = dict.fromkeys(self.held, frozenset[str]())
-        """Of the bundles that are held or on order: all who were asked for any of it."""
+        """Of the part groups that are held or on order: all who were asked for any of it."""
         self.free = set(range(len(shape.shards))) - self.held.keys()
         self.drafts: dict[int, Draft] = {}
         self.reached: dict[str, int] = {}
         self.announced: dict[str, Versions] = {}
         """Each donor's last step and versions. It copies no earlier version than those."""
         self.orphans: set[int] = set()
-        """Bundles whose donor was lost after giving them. It may since have been repaired."""
+        """Part groups whose donor was lost after giving them. It may since have been repaired."""
         self.relayed: set[int] = set()
-        """Bundles that cannot be traced to a member: another joiner's, or the joiner's own."""
+        """Part groups that cannot be traced to a member: another joiner's, or the joiner's own."""
         self.left = array("I", shape.sizes)
         """The bytes that each shard lacks."""
         self.given: dict[int, Given] = {}
@@ -76,15 +80,19 @@ class Ledger:
 
     @property
     def closing(self) -> bool:
-        """Every bundle is at the joiner's step, or can still come at that step."""
+        """Every part group is at the joiner's step, or can still come at that step."""
         steps = {*self.held.values(), *map(self._earliest, self.drafts.values())}
         ahead = [name for name, step in self.reached.items() if step > self.step]
-        gone = (self._offered(name, bundle) > self.step for name in ahead for bundle in self.free)
+        gone = (
+            self._offered(name, part_group) > self.step
+            for name in ahead
+            for part_group in self.free
+        )
         return max(steps) <= self.step and not any(gone)
 
     @property
     def rolled(self) -> bool:
-        """Every bundle has been through `apply`, which may be wrong for just one of them."""
+        """Every part group has been through `apply`, which may be wrong for just one of them."""
         return self.landed and all(step < self.versions[each] for each, step in self.held.items())
 
     @property
@@ -98,7 +106,7 @@ class Ledger:
         self.sources[COMMON] = frozenset([describer] if describer else [])
 
     def presume(self) -> None:
-        """The joiner's own bundles may be right already. The check will tell."""
+        """The joiner's own part groups may be right already. The check will tell."""
         self.held |= dict.fromkeys(self.free, self.step)
         self.sources |= dict.fromkeys(self.free, frozenset())
         self.relayed |= self.free
@@ -116,16 +124,17 @@ class Ledger:
             self._sink.seal()
         self._sink = None
 
-    def open(self, bundle: int, step: int | None = None, opener: str = "") -> Draft:
+    def open(self, part_group: int, step: int | None = None, opener: str = "") -> Draft:
         """Shards from several donors must all be of one agreed `step`."""
-        self.free.remove(bundle)
-        self.sources[bundle] = frozenset()
-        return self._draft(bundle, self.shape.shards[bundle], step, opener)
+        self.free.remove(part_group)
+        self.sources[part_group] = frozenset()
+        return self._draft(part_group, self.shape.shards[part_group], step, opener)
 
-    def redo(self, bundle: int, shards: Collection[int]) -> Draft:
-        """Some shards of a bundle that is held were wrong, and are to come again at its step."""
+    def redo(self, part_group: int, shards: Collection[int]) -> Draft:
+        """Some shards of a part group that is held were wrong, and are to come again at its
+        step."""
         self._forget(shards)
-        return self._draft(bundle, shards, self.held.pop(bundle), "")
+        return self._draft(part_group, shards, self.held.pop(part_group), "")
 
     def credit_kept(self, sources: Mapping[int, int]) -> None:
         """What `redo` found right in these shards had come from these sources."""
@@ -134,19 +143,19 @@ class Ledger:
             self.used[0] -= kept
             self.used[source] += kept
 
-    def discard(self, bundle: int) -> None:
+    def discard(self, part_group: int) -> None:
         """Gives up whatever is held or on order of it."""
-        self.drafts.pop(bundle, None)
-        self.held.pop(bundle, None)
-        del self.sources[bundle]
-        self.orphans.discard(bundle)
-        self.relayed.discard(bundle)
-        self.free.add(bundle)
-        self._forget(self.shape.shards[bundle])
-        self._expect(self.shape.shards[bundle], 0)
+        self.drafts.pop(part_group, None)
+        self.held.pop(part_group, None)
+        del self.sources[part_group]
+        self.orphans.discard(part_group)
+        self.relayed.discard(part_group)
+        self.free.add(part_group)
+        self._forget(self.shape.shards[part_group])
+        self._expect(self.shape.shards[part_group], 0)
 
     def lose(self, donor: str) -> None:
-        self.orphans |= {bundle for bundle, names in self.sources.items() if donor in names}
+        self.orphans |= {part_group for part_group, names in self.sources.items() if donor in names}
         self.reached.pop(donor, None)
         self.announced.pop(donor, None)
 
@@ -157,8 +166,9 @@ class Ledger:
         return step == draft.step >= draft.least and not self.is_stale(draft)
 
     def is_stale(self, draft: Draft) -> bool:
-        """An update that the joiner has applied since the draft's step has touched its bundle."""
-        return draft.step is not None and draft.step < self.versions[draft.bundle]
+        """An update that the joiner has applied since the draft's step has touched its part
+        group."""
+        return draft.step is not None and draft.step < self.versions[draft.part_group]
 
     def collect(self) -> tuple[list[int], list[Draft]]:
         """The shards that have landed since the last call, and the drafts that they spoiled."""
@@ -174,8 +184,8 @@ class Ledger:
             for source, size in given:
                 self.used[source] += size
             if not draft.missing:
-                self.held[draft.bundle] = step
-                del self.drafts[draft.bundle]
+                self.held[draft.part_group] = step
+                del self.drafts[draft.part_group]
         return shards, list(spoiled)
 
     def have(self, shard: int, own: bytes) -> bytes:
@@ -189,31 +199,33 @@ class Ledger:
         )
 
     def advance(self, touched: Collection[int] | None = None) -> list[int] | None:
-        """The bundles to which the next update goes, or None if it has to wait. It writes those
+        """The part groups to which the next update goes, or None if it has to wait. It writes those
         that are `touched`, by default all."""
         touched = range(len(self.versions)) if touched is None else touched
-        drafts = (draft for bundle, draft in self.drafts.items() if bundle in touched)
+        drafts = (draft for part_group, draft in self.drafts.items() if part_group in touched)
         if any(self._earliest(draft) <= self.step for draft in drafts):
             return None
-        scope = [bundle for bundle, step in self.held.items() if step <= self.step]
+        scope = [part_group for part_group, step in self.held.items() if step <= self.step]
         self.step += 1
-        for bundle in touched:
-            self.versions[bundle] = self.step
+        for part_group in touched:
+            self.versions[part_group] = self.step
         return scope
 
     def _earliest(self, draft: Draft) -> int:
         if draft.step is not None:
             return draft.step
-        return max(draft.least, self._offered(draft.opener, draft.bundle))
+        return max(draft.least, self._offered(draft.opener, draft.part_group))
 
-    def _offered(self, donor: str, bundle: int) -> int:
+    def _offered(self, donor: str, part_group: int) -> int:
         versions = self.announced.get(donor, UNVERSIONED)
-        return versions.of(self.shape.layout, bundle, self.reached.get(donor, 0))
+        return versions.of(self.shape.layout, part_group, self.reached.get(donor, 0))
 
-    def _draft(self, bundle: int, shards: Collection[int], step: int | None, opener: str) -> Draft:
-        least = self.versions[bundle] if step is None else step
-        draft = Draft(bundle, next(self._tries), set(shards), least, step, opener)
-        self.drafts[bundle] = draft
+    def _draft(
+        self, part_group: int, shards: Collection[int], step: int | None, opener: str
+    ) -> Draft:
+        least = self.versions[part_group] if step is None else step
+        draft = Draft(part_group, next(self._tries), set(shards), least, step, opener)
+        self.drafts[part_group] = draft
         self._expect(shards, draft.version)
         return draft
 

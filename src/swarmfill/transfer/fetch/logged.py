@@ -1,7 +1,8 @@
-"""Checks each bundle against the root that the log holds for it, as soon as both are there. Pure.
+"""Checks each part group against the root that the log holds for it, as soon as both are there.
+Pure.
 
-The log's roots were computed by the members when they wrote those bundles. So one donor is enough,
-and nobody hashes anything for the joiner.
+The log's roots were computed by the members when they wrote those part groups. So one donor is
+enough, and nobody hashes anything for the joiner.
 """
 
 from __future__ import annotations
@@ -18,24 +19,24 @@ class LogCheck:
     def __init__(self, ledger: Ledger) -> None:
         self._ledger, self._remedies = ledger, Remedies()
         self.wrong: set[int] = set()
-        """The bundles that the log has contradicted, and that have yet to be fetched again."""
+        """The part groups that the log has contradicted, and that have yet to be fetched again."""
         self._matched: set[int] = set()
         """Those that have had their logged root since they came."""
         self._own: set[int] = set()
         """Those that have gone wrong after that, which no donor can be blamed for."""
         self.avoided: set[str] = set()
-        """The donors that the wrong bundles should not come from again."""
+        """The donors that the wrong part groups should not come from again."""
 
     def judge(self, table: Table, ours: Mapping[int, bytes], complete: bool) -> Faults | None:
         """`ours` are roots at the joiner's step. Wrong parts are given only once the state is
-        `complete`, since a second sink would cut off the bundles that are on their way."""
+        `complete`, since a second sink would cut off the part groups that are on their way."""
         ledger, step = self._ledger, min(table.step, self._ledger.step)
         logged = {
-            bundle: root
-            for bundle in ours
-            if ledger.versions[bundle] <= step and (root := table.root_at(bundle, step))
+            part_group: root
+            for part_group in ours
+            if ledger.versions[part_group] <= step and (root := table.root_at(part_group, step))
         }
-        found = {bundle for bundle, root in logged.items() if root != ours[bundle]}
+        found = {part_group for part_group, root in logged.items() if root != ours[part_group]}
         self._own |= found & self._matched
         self.wrong |= found
         self._matched = (self._matched | logged.keys()) - self.wrong
@@ -45,11 +46,11 @@ class LogCheck:
         return Faults(wrong, set(), wrong & self._own, self._remedies.choose(wrong, self._own))
 
     def blame(self, faults: Faults, donors: set[str]) -> Faults:
-        """Avoids as many of the wrong bundles' sources as it can, and always leaves a donor.
+        """Avoids as many of the wrong part groups' sources as it can, and always leaves a donor.
 
         A bit may have flipped on this side, so nothing proves a donor wrong.
         """
-        sources = [self._ledger.sources[bundle] for bundle in faults.wrong - faults.own]
+        sources = [self._ledger.sources[part_group] for part_group in faults.wrong - faults.own]
         suspects = set[str]().union(*sources)
         alone = set[str]().union(*(each for each in sources if len(each) == 1))
         choices = self.avoided | suspects, alone or {*sorted(suspects)[1:]}
@@ -57,5 +58,5 @@ class LogCheck:
         return faults._replace(corrupt=self.avoided)
 
     def has_passed(self, table: Table, ours: Mapping[int, bytes]) -> bool:
-        """Every bundle has the root that the log holds for the joiner's step."""
+        """Every part group has the root that the log holds for the joiner's step."""
         return self._ledger.landed and table.differing(self._ledger.step, ours) == set()

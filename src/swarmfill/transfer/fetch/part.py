@@ -1,4 +1,4 @@
-"""A pull of one bundle into spare memory, from any worker that holds it. Pure.
+"""A pull of one part group into spare memory, from any worker that holds it. Pure.
 
 The holder may be a member, a standby, a joiner or a worker that is damaged elsewhere. Nobody
 vouches for the copy: the caller knows the root that it must have.
@@ -28,28 +28,28 @@ class PartPull(Join):
         super().__init__(terms._replace(any_holder=True), dial, target, calls, now)
         self._shards = range(0)
         self._held_at = now
-        """When some worker last offered the bundle."""
+        """When some worker last offered the part group."""
 
-    def fetch(self, bundle: int, version: int) -> Task[Fetched]:
+    def fetch(self, part_group: int, version: int) -> Task[Fetched]:
         """That version or a later one. Blocks that the target has already are not sent again.
 
         Raises `JoinRefused`.
         """
         target = self._target
         shape = yield from outside(lambda: target.open(None, False))
-        self._shards = shape.shards[bundle]
+        self._shards = shape.shards[part_group]
         own = yield from outside(lambda: target.own_hashes(self._shards))
         ledger = Ledger(shape, version)
         ledger.presume()
-        ledger.discard(bundle)
+        ledger.discard(part_group)
         self._stage(ledger).theirs = own
         yield from self._attach()
         self.changed = False
         while not ledger.landed:
             yield from self._wait()
         yield from self._report(done=True)
-        roots = yield from outside(lambda: target.roots(None, [bundle]))
-        return Fetched(roots[bundle], ledger.held[bundle], ledger.sources[bundle])
+        roots = yield from outside(lambda: target.roots(None, [part_group]))
+        return Fetched(roots[part_group], ledger.held[part_group], ledger.sources[part_group])
 
     def _may_supply(self, member: Member) -> bool:
         position = member.position

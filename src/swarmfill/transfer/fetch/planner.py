@@ -4,8 +4,9 @@ Each call shares all that is missing out anew, from the rates as they are now: a
 least `delay + cost x (queue + 1)`. A donor is ordered only as much of its share as keeps its link
 full. The rest is merely planned, and one that runs short steals it from whoever would end last.
 
-All shards of a bundle must be of one version. A small bundle goes to one donor, in whatever version
-that has. A large one is copied by several as of an agreed step, and each holds more than its share.
+All shards of a part group must be of one version. A small part group goes to one donor, in whatever
+version that has. A large one is copied by several as of an agreed step, and each holds more than
+its share.
 """
 
 from __future__ import annotations
@@ -27,8 +28,8 @@ from swarmfill.transfer.fetch.ledger import Draft, Ledger
 from swarmfill.transfer.fetch.supplier import Offer, Supplier
 
 SOLO_S, SOLO_SHARE = 0.5, 0.3
-"""One donor gets a bundle to itself if that takes it at most so long, and this share of the rest.
-The joiner's step waits for it, and others can help only until their next step."""
+"""One donor gets a part group to itself if that takes it at most so long, and this share of the
+rest. The joiner's step waits for it, and others can help only until their next step."""
 _MARGIN = 1.2
 """One time is clearly later than another if it is so many times as long."""
 _LAG_S = 3.0
@@ -54,12 +55,12 @@ class Planner:
         """Set in a crowd, whose joiners can serve each other only if they go different ways."""
         self.finish_s = math.inf
         self.uncovered = 0
-        """The shards of a bundle for which all the donors together have no room."""
+        """The shards of a part group for which all the donors together have no room."""
         self.lost = ""
-        """Why a bundle that is bound to its step can no longer be had."""
+        """Why a part group that is bound to its step can no longer be had."""
         self._bound = self._kept = False
         self._stripes: dict[str, Sequence[int]] = {}
-        self._free = sorted((self._shape.bundle_bytes[each], each) for each in ledger.free)
+        self._free = sorted((self._shape.part_group_bytes[each], each) for each in ledger.free)
         self._homeless: dict[int, Draft] = {}
         """Shards that nobody is to send."""
         self._refusals: set[tuple[str, Draft]] = set()
@@ -69,7 +70,7 @@ class Planner:
 
     @property
     def is_slow(self) -> bool:
-        """Otherwise the joiner's own link or cores are the limit, and fellows only add work."""
+        """Otherwise the joiner's own link or cores are the limit, and peers only add work."""
         return self._intake.ceiling < max(_FAST_RATE, self._shape.nbytes / _LONG_S)
 
     def bind(self, draft: Draft, holds: Mapping[str, Sequence[int]], kept: bool) -> None:
@@ -81,7 +82,7 @@ class Planner:
         donor = self.donors[name]
         for ticket in sorted(answers.keys() & donor.asked.keys()):
             (draft, shards), step = donor.asked[ticket], answers[ticket]
-            if self._ledger.drafts.get(draft.bundle) is draft and step is None:
+            if self._ledger.drafts.get(draft.part_group) is draft and step is None:
                 self._refusals.add((name, draft))
                 self._homeless |= dict.fromkeys(donor.drop(shards), draft)
             elif step is not None and not self._ledger.date(draft, step):
@@ -114,7 +115,7 @@ class Planner:
         if donors and not self._ledger.landed:
             self._left_bytes = sum(self._ledger.left)
             able = [d for d in donors if d.is_able(self._now) and not self._is_marginal(d.flow)]
-            if not any(each.complete for each in able):  # Fellows may lack what is left.
+            if not any(each.complete for each in able):  # Peers may lack what is left.
                 able += [each for each in donors if not each.partial and each not in able]
             self._able = sorted(able or donors, key=Supplier.finish_s)
             self._share_out()
@@ -149,17 +150,17 @@ class Planner:
             self._homeless.pop(shard, None)
 
     def _start_again(self, draft: Draft, why: str, failed: bool = True) -> None:
-        if self._ledger.drafts.get(bundle := draft.bundle) is not draft:
+        if self._ledger.drafts.get(part_group := draft.part_group) is not draft:
             return
         if self._bound:
             self.lost = self.lost or why
             return
-        self._restarts[bundle] += failed
-        shards, size = self._shape.shards[bundle], self._shape.bundle_bytes[bundle]
+        self._restarts[part_group] += failed
+        shards, size = self._shape.shards[part_group], self._shape.part_group_bytes[part_group]
         self._intake.wasted_bytes += size - sum(self._ledger.left[n] for n in shards)
         self._forget(shards, keep=False)
-        self._ledger.discard(bundle)
-        bisect.insort(self._free, (self._shape.bundle_bytes[bundle], bundle))
+        self._ledger.discard(part_group)
+        bisect.insort(self._free, (self._shape.part_group_bytes[part_group], part_group))
 
     # The earliest-finish rule.
 
@@ -173,7 +174,8 @@ class Planner:
             donor.share_bytes = max(0, round((end_s - delay_s) / cost_s))
 
     def _solo_bytes(self, donor: Supplier) -> float:
-        """The largest bundle that it may have to itself. A rate is trusted as far as it is old."""
+        """The largest part group that it may have to itself. A rate is trusted as far as it is
+        old."""
         flow, each = donor.flow, self._shape.shard_bytes
         time_s = min(SOLO_S, SOLO_SHARE * self.finish_s, flow.meter.busy_s)
         most = min(flow.rate * max(time_s, flow.reading.rtt_s / 4), donor.offer.share // 2 * each)
@@ -187,7 +189,7 @@ class Planner:
             hungry = donor.appetite_bytes > 0
 
     def _open_alone(self, donor: Supplier) -> bool:
-        """The largest bundle that suits it, so that the small are left to even out the end."""
+        """The largest part group that suits it, so that the small are left to even out the end."""
         free, shape = self._free, self._shape
         most = min(self._solo_bytes(donor), donor.fair_room * shape.shard_bytes)
         at = bisect.bisect_right(free, (most, math.inf)) - 1
@@ -195,8 +197,8 @@ class Planner:
             at -= 1
         if at < 0:
             return False
-        size, bundle = free[at := self._rarest(donor, 0, at)]
-        shards = shape.shards[bundle]
+        size, part_group = free[at := self._rarest(donor, 0, at)]
+        shards = shape.shards[part_group]
         if donor.owed_bytes + size > donor.share_bytes:  # The last few go by the rule itself.
             rivals = (d for d in self._able if d.fair_room >= len(shards) and d.has(shards))
             if any(each.finish_s(size) < donor.finish_s(size) for each in rivals):
@@ -207,16 +209,16 @@ class Planner:
         return True
 
     def _rarest(self, donor: Supplier, first: int, last: int) -> int:
-        """The last of these free bundles. In a crowd, one at random that few fellows have."""
+        """The last of these free part groups. In a crowd, one at random that few peers have."""
         if not self.scatter:
             return last
         drawn = (self.scatter.randint(first, last) for _ in range(_DRAWS))
         shards = {at: self._shape.shards[self._free[at][1]] for at in (*drawn, last)}
-        fellows = [each for each in self._able if each.partial]
+        peers = [each for each in self._able if each.partial]
         able = (at for at, each in shards.items() if donor.has(each))
-        return min(able, key=lambda at: sum(each.has(shards[at]) for each in fellows))
+        return min(able, key=lambda at: sum(each.has(shards[at]) for each in peers))
 
-    # Bundles that several donors share.
+    # Part groups that several donors share.
 
     def _open_jointly(self) -> None:
         """The largest, if it suits no one donor, or if no other suits one that is idle."""
@@ -247,21 +249,21 @@ class Planner:
             self._spread(draft, holds.values())
             self._rehome()
 
-    def _agree(self, bundle: int, positions: Collection[steps.Position]) -> int:
-        """A bundle that the last update left alone is taken as it is. Any other is expected to
+    def _agree(self, part_group: int, positions: Collection[steps.Position]) -> int:
+        """A part group that the last update left alone is taken as it is. Any other is expected to
         change at every step, so it is ordered as of one that the donors have yet to leave."""
-        ledger, tries = self._ledger, self._restarts[bundle]
-        version = max(each.version(self._shape.layout, bundle) for each in positions)
+        ledger, tries = self._ledger, self._restarts[part_group]
+        version = max(each.version(self._shape.layout, part_group) for each in positions)
         if tries or version >= max(each.step for each in positions):
             return max(steps.agreed(self._now, positions, tries), ledger.step)
-        return max(version, ledger.versions[bundle])
+        return max(version, ledger.versions[part_group])
 
     def _stop_waiting(self) -> None:
-        """Bundles that were ordered for a step that does not come are begun again."""
+        """Part groups that were ordered for a step that does not come are begun again."""
         waiting = [draft for each in self.donors.values() for draft in each.awaited]
         positions = [d.offer.position for d in self.donors.values() if d.offer.position]
         for draft in () if self._bound else waiting:
-            step = steps.held_up_at(self._now, positions, self._restarts[draft.bundle])
+            step = steps.held_up_at(self._now, positions, self._restarts[draft.part_group])
             if step is not None and max(step, self._ledger.step) < draft.least:
                 self._start_again(draft, "its step is late", failed=False)
 
@@ -276,7 +278,7 @@ class Planner:
         position = donor.offer.position
         if draft.step is None or not position or (donor.name, draft) in self._refusals:
             return False
-        if (version := position.version(self._shape.layout, draft.bundle)) < position.step:
+        if (version := position.version(self._shape.layout, draft.part_group)) < position.step:
             reaches = draft.step <= position.step or not donor.partial
             return version <= draft.step and reaches and donor.has([shard])
         stays = self._bound and not self._kept
@@ -328,7 +330,8 @@ class Planner:
         for victim in sorted(ends, key=ends.__getitem__, reverse=True):
             if thief.appetite_bytes <= 0 or ends[victim] < thief.finish_s():
                 return
-            # A second copy costs its donor work, so new bundles go first unless this one drags on.
+            # A second copy costs its donor work, so new part groups go first unless this one drags
+            # on.
             urgent = not self._free or ends[victim] > 2 * SOLO_S
             for shard, draft in reversed(list(victim.planned.items())):
                 if shard in thief.holds or (urgent and self._can_send(thief, draft, shard)):
@@ -371,12 +374,12 @@ class Planner:
                 behind_bytes += self._ledger.left[shard]
 
     def _take_over(self, draft: Draft, end_s: float, others: list[Supplier]) -> None:
-        """They have left the draft's step, so they would have to begin its bundle again."""
-        shards, left = self._shape.shards[draft.bundle], self._ledger.left
-        size, step = self._shape.bundle_bytes[draft.bundle], self._ledger.step
+        """They have left the draft's step, so they would have to begin its part group again."""
+        shards, left = self._shape.shards[draft.part_group], self._ledger.left
+        size, step = self._shape.part_group_bytes[draft.part_group], self._ledger.step
         lines = {d: d.line(self._now, step, d.all_room) for d in others if d.has(shards)}
         again_s = max(deal(len(shards), lines)[1], size / self._intake.ceiling) + self._bound
-        again_s *= 1 + self._restarts[draft.bundle] / 2
+        again_s *= 1 + self._restarts[draft.part_group] / 2
         sent: float = size - sum(left[n] for n in shards)
         for each in self.donors.values():
             sent += min(sum(left[n] for n in each.queue if n in shards), each.flow.window_bytes)

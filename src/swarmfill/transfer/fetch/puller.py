@@ -28,7 +28,7 @@ from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.fetch.whole import Whole
 from swarmfill.transfer.fetch.witness import Describing, Witnessing
 from swarmfill.transfer.report import Progress, Pulled
-from swarmfill.transfer.serve.keeper import Keeper
+from swarmfill.transfer.serve.state_reader import StateReader
 from swarmfill.transfer.ticks import Coalesced
 from swarmfill.transfer.versions import Versions
 
@@ -115,12 +115,12 @@ def _outcome(task: Task[T], work: Callable[[], Any]) -> tuple[Callable[[Any], An
 class Puller:
     """A blocking API. Callbacks and the state's methods run on the calling thread.
 
-    With an `authority`, one of the neighbors, there is no vote: that one says what the step is,
-    and the others' blocks count wherever they match its own. With `salvage`, standbys serve too,
-    one copy is enough once the group has stopped, and training waits if nothing else fits.
-    With a `keeper`, other joiners are served at the `address` if the donors are too slow for all.
-    One that `trains` refuses the workers of a release whose group it could not join.
-    `on_wait` is called many times a second while a pull waits, and may end it by raising.
+    With an `authority`, one of the neighbors, there is no vote: that one says what the step is, and
+    the others' blocks count wherever they match its own. With `salvage`, standbys serve too, one
+    copy is enough once the group has stopped, and training waits if nothing else fits. With a
+    `state_reader`, other joiners are served at the `address` if the donors are too slow for all.
+    One that `trains` refuses the workers of a release whose group it could not join. `on_wait` is
+    called many times a second while a pull waits, and may end it by raising.
     """
 
     def __init__(
@@ -131,7 +131,7 @@ class Puller:
         run: bytes | None = None,
         shards: int | None = None,
         discovery: bool = False,
-        keeper: Keeper | None = None,
+        state_reader: StateReader | None = None,
         address: str | None = None,
         authority: str | None = None,
         salvage: bool = False,
@@ -145,10 +145,10 @@ class Puller:
         listed = _checked([*([authority] if authority else []), *neighbors])
         if shards is not None and shards < 1:
             raise ConfigError(f"The shard count must be at least 1, not {shards}.")
-        options = discovery, salvage, authority, address if keeper else None
+        options = discovery, salvage, authority, address if state_reader else None
         terms = Terms(credentials.name, listed, secrets.token_bytes(16), run, 0, *options)
         self._terms = terms._replace(wall=wall, trains=trains)
-        self._shards, self._keeper, self._patience_s = shards, keeper, patience_s
+        self._shards, self._state_reader, self._patience_s = shards, state_reader, patience_s
         self._dialer, self._on_wait = dialer or Dialer(credentials), on_wait
         self._drive: Drive[Any] | None = None
         self._known: dict[str, None] = {}
@@ -198,8 +198,8 @@ class Puller:
             raise
         finally:
             self.end()
-            if self._keeper and drive.join.roster.fellows:
-                self._keeper.withdraw()
+            if self._state_reader and drive.join.roster.peers:
+                self._state_reader.withdraw()
         if recheck and root_of(state.capture()) != pulled.root:
             raise Misloaded(f"it has another hash than step {pulled.step}")
         self._terms = self._terms._replace(run=pulled.run)
@@ -221,15 +221,15 @@ class Puller:
     def fetch_part(
         self,
         spare: SpareTarget,
-        bundle: int,
+        part_group: int,
         version: int,
         shunned: frozenset[str],
         on_progress: Callable[[Progress], object],
     ) -> Fetched:
-        """Pulls one bundle into spare memory, from any worker that holds it."""
+        """Pulls one part group into spare memory, from any worker that holds it."""
         drive = self._start(PartPull, spare, Calls(progressed=on_progress), version, shunned)
         try:
-            return drive.run(drive.join.fetch(bundle, version))
+            return drive.run(drive.join.fetch(part_group, version))
         finally:
             self.end()
 
@@ -257,10 +257,10 @@ class Puller:
         capture: Callable[[], Any],
     ) -> Calls:
         def offer(step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
-            if self._keeper and lacking is None:
-                self._keeper.withdraw()
-            elif self._keeper:
-                self._keeper.publish(step, capture(), lacking, of)
+            if self._state_reader and lacking is None:
+                self._state_reader.withdraw()
+            elif self._state_reader:
+                self._state_reader.publish(step, capture(), lacking, of)
 
         return Calls(on_pinned or Calls().pinned, on_progress or Calls().progressed, offer)
 

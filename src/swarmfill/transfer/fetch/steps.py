@@ -37,8 +37,8 @@ class Position(NamedTuple):
         versions = reached.versions or (last.versions if last else UNVERSIONED)
         return cls(reached.step, began_at, reached.period_s, *rest, reached.stride, versions)
 
-    def version(self, layout: bytes, bundle: int) -> int:
-        return self.versions.of(layout, bundle, self.step)
+    def version(self, layout: bytes, part_group: int) -> int:
+        return self.versions.of(layout, part_group, self.step)
 
     def is_stepping(self, now: float) -> bool:
         """A donor that is still joining takes its steps by fits."""
@@ -85,6 +85,6 @@ def held_up_at(now: float, positions: Collection[Position], tries: int) -> int |
 
 
 def agreed(now: float, positions: Collection[Position], tries: int) -> int:
-    """The step for a bundle. Each try that has failed widens the margins."""
+    """The step for a part group. Each try that has failed widens the margins."""
     margin_s = MARGIN_S * 2 ** min(tries, 5)
     return held_up_at(now, positions, tries) or first_safe(now, positions, margin_s)

@@ -53,7 +53,7 @@ class Supplier:
         self.ahead_bytes = self.rests_until = 0.0
         self._stalls, self._due_at, self._overdue_s = 0, math.inf, 0.0
         self._lags = False
-        """It stays at an earlier step, and so can give only the bundles untouched since."""
+        """It stays at an earlier step, and so can give only the part groups untouched since."""
         self._stuck: dict[tuple[int, int], tuple[float, int, int]] = {}
         """By shard and what it lacks: since which time and byte, and how often it was asked for."""
         self._takes: dict[Draft, list[int]] = {}
@@ -94,7 +94,7 @@ class Supplier:
 
     @property
     def complete(self) -> bool:
-        """It can give any bundle that is still wanted."""
+        """It can give any part group that is still wanted."""
         lacking = self.offer.position.lacking if self.offer.position else None
         return not (self._lags or any(map(self._ledger.left.__getitem__, lacking or ())))
 
@@ -130,12 +130,12 @@ class Supplier:
         return self.line(now, draft.least).delay_s + self._ledger.left[shard] / self.flow.rate
 
     def extent(self, share: int) -> int:
-        """How much of a bundle it is to hold. A copy costs little beside a slow link's time."""
+        """How much of a part group it is to hold. A copy costs little beside a slow link's time."""
         spare = self.fair_room // 2 if self.flow.rate < _SLOW_RATE and self.fair_room > 16 else 0
         return max(share, min(2 * share + bool(share), self.fair_room), spare)
 
     def is_able(self, now: float) -> bool:
-        """One that is behind and not stepping, as fellows often are, would hold the joiner back,
+        """One that is behind and not stepping, as peers often are, would hold the joiner back,
         unless it has some of the versions that are still wanted."""
         position, ledger = self.offer.position, self._ledger
         self._lags = False
@@ -146,7 +146,7 @@ class Supplier:
         return self.rests_until <= now
 
     def has(self, shards: Sequence[int]) -> bool:
-        """They are of one bundle."""
+        """They are of one part group."""
         if not (position := self.offer.position):
             return True
         ledger = self._ledger
@@ -234,9 +234,9 @@ class Supplier:
         self.queue[shard] = self._sends[shard] = draft
         self.due_bytes += ledger.left[shard]
         self._due_at, self._overdue_s = math.inf, 0.0
-        ledger.sources[draft.bundle] |= {self.name}
+        ledger.sources[draft.part_group] |= {self.name}
         if self.partial:
-            ledger.relayed.add(draft.bundle)
+            ledger.relayed.add(draft.part_group)
 
     def pop(self, shard: int) -> bool:
         left = self._ledger.left[shard]
@@ -277,10 +277,10 @@ class Supplier:
     ) -> wire.Take | None:
         """They are copied in the order of their `turns` to be sent."""
         held = self.holds.intersection(wanted)
-        if not held or self._ledger.drafts.get(draft.bundle) is not draft:
+        if not held or self._ledger.drafts.get(draft.part_group) is not draft:
             return None
         shards = sorted(held, key=lambda each: turns.get(each, len(turns) + each))
         self.asked[ticket := next(_tickets) % (1 << 32)] = draft, shards
         exact = draft.step is not None
         step = draft.least if draft.step is None else draft.step
-        return wire.Take(ticket, tuple(shards), step, exact, kept, draft.bundle)
+        return wire.Take(ticket, tuple(shards), step, exact, kept, draft.part_group)

@@ -36,17 +36,17 @@ class Loading:
         self.sink: _native.Sink | None = None
         self._released: set[int] = set()
 
-    def release(self, bundles: Iterable[int]) -> None:
+    def release(self, part_groups: Iterable[int]) -> None:
         """Nothing more is written to these, and `apply` may replace their arrays by new ones."""
         release = getattr(self.load, "release_settled", None)
         if not (release and isinstance(self._store, HostStore)):
             return
-        for bundle in {*bundles} - self._released:
-            shards = self.division.shape.shards[bundle]
+        for part_group in {*part_groups} - self._released:
+            shards = self.division.shape.shards[part_group]
             if self.sink:  # A repair has none until it knows what to fetch, and opens anew then.
                 self.sink.release(shards.start, shards.stop)
-            release(self.division.bundles[bundle].tensors)
-            self._released.add(bundle)
+            release(self.division.part_groups[part_group].tensors)
+            self._released.add(part_group)
         self._store.forget()
 
     def describe(self) -> Description:
@@ -84,19 +84,19 @@ class StateTarget:
             raise Unrollable("the state's load cannot take one part at a time")
         if outline and division.shape.layout != outline.layout:
             raise Unrollable("the group declares other parts than this worker")
-        if outline and len(outline.common) != division.bundles[COMMON].nbytes:
+        if outline and len(outline.common) != division.part_groups[COMMON].nbytes:
             raise Restart("the common state was cut short", frozenset([outline.describer]))
         self.loading = Loading(description, division, load)
         if not outline:  # Its arrays are in use, and must not be overwritten from older buffers.
-            self.loading.settled.update(range(len(division.bundles)))
+            self.loading.settled.update(range(len(division.part_groups)))
         return division.shape
 
     def sink(self, number: int, left: array[int]) -> _native.Sink:
         division, store = self.loading.division, self.loading.store()
         shards = list(map(division.shard, range(len(left))))
         spans: list[blocks.Span | int] = []
-        for bundle, own in zip(division.bundles, division.shape.shards, strict=True):
-            buffers = store.memory(bundle.tensors) if own else None
+        for part_group, own in zip(division.part_groups, division.shape.shards, strict=True):
+            buffers = store.memory(part_group.tensors) if own else None
             memory = _native.Memory(buffers, True) if buffers else None
             ranges = shards[own.start : own.stop]
             spans += ((memory, start, size) if memory else size for _, start, size in ranges)
@@ -126,16 +126,18 @@ class StateTarget:
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
         return self.loading.division.touched(parts)
 
-    def settle(self, bundles: Sequence[int]) -> tuple[str, ...]:
+    def settle(self, part_groups: Sequence[int]) -> tuple[str, ...]:
         loading, division = self.loading, self.loading.division
-        new = [division.bundles[each] for each in bundles if each not in loading.settled]
-        loading.settled.update(bundles)
+        new = [division.part_groups[each] for each in part_groups if each not in loading.settled]
+        loading.settled.update(part_groups)
         if new:
             self._flush()
         if new and isinstance(loading.load, PartLoad):
-            loading.load.settle([at for bundle in new for at in bundle.tensors])
-        loading.release(bundles)
-        names = {name for bundle in bundles for name in division.bundles[bundle].parts}
+            loading.load.settle([at for part_group in new for at in part_group.tensors])
+        loading.release(part_groups)
+        names = {
+            name for part_group in part_groups for name in division.part_groups[part_group].parts
+        }
         return tuple(name for name in self._parts.names if name in names) if self._parts else ()
 
     def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
@@ -147,7 +149,7 @@ class StateTarget:
             raise Restart("the layout has changed")
         hashing = Hashing(division, store_of(capture), description.values, of)
         self.hashes |= (hashes := hashing.hashes())
-        return {bundle: hashing.root(bundle, each) for bundle, each in hashes.items()}
+        return {part_group: hashing.root(part_group, each) for part_group, each in hashes.items()}
 
     def arrangement(self) -> bytes:
         return arrangement_of(self._state.capture())

@@ -1,7 +1,7 @@
 """Has three jurors hash a state that is taken whole, and waits until the rule can judge. Pure.
 
 For a checkpoint one of them is the longest-serving. A worker has one vote, however often it is
-visited. If the log comes to hold the step's root first, one ballot that has that root is enough.
+contacted. If the log comes to hold the step's root first, one ballot that has that root is enough.
 """
 
 from __future__ import annotations

@@ -263,7 +263,7 @@ class Whole(Join):
 
     def _offer(self) -> Task[None]:
         ledger, (then, count) = self._ledger, self._offered or (-math.inf, 0)
-        wanted = self.roster.fellows and not any(map(_has_parts, self.roster.donors))
+        wanted = self.roster.peers and not any(map(_has_parts, self.roster.donors))
         if wanted and count != len(ledger.given) and self.now - then > _OFFER_S:
             self._offered = self.now, len(ledger.given)
             lacking = runs_of(ledger.drafts[WHOLE].missing)

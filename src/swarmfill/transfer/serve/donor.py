@@ -1,4 +1,4 @@
-"""The sidecar's half of a donor: it has the links and the streams, and drives the desk."""
+"""The sidecar's half of a donor: it has the links and the streams, and drives the server."""
 
 from __future__ import annotations
 
@@ -23,14 +23,14 @@ from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc, shared
-from swarmfill.transfer.serve.desk import Desk
 from swarmfill.transfer.serve.inquiries import Examined
 from swarmfill.transfer.serve.membership import Directory, Membership, Sounded
-from swarmfill.transfer.serve.visit import Visit
+from swarmfill.transfer.serve.server import ShardServer
+from swarmfill.transfer.serve.session import Session
 from swarmfill.transfer.serve.warmup import Warmup
 from swarmfill.transfer.ticks import Coalesced
 
-MAX_SESSIONS = 256
+MAX_CONNECTIONS = 256
 MAX_STREAMS = 256
 """Shared among the joiners, though each gets a few."""
 MAX_UNSENT_BYTES = 1 << 20
@@ -38,7 +38,7 @@ MAX_UNSENT_BYTES = 1 << 20
 _OVERTAXED_RATE = 400e6
 """Joiners serve each other if their donor is this slow. A fast burst is bound by cores instead."""
 _LEAST_RATE = 5e6
-_BATCH, _KEEPER_BATCH = 16, 4
+_BATCH, _READER_BATCH = 16, 4
 _SETTLE_S, _TICK_S = 0.01, 0.05
 _STEADY_TICKS, _RATE_TICKS = 6, 30
 
@@ -55,10 +55,10 @@ class DonorStatistics(msgspec.Struct, frozen=True):
 
 
 @dataclass(eq=False)
-class _Session:
+class _Connection:
     link: Link
     tuned: bool
-    visit: Visit | None = None
+    session: Session | None = None
     outlet: _native.Outlet | None = None
     warmup: Warmup | None = None
     allowance_bytes: int = MAX_UNSENT_BYTES
@@ -79,9 +79,9 @@ class Donor:
         self._free_bytes = free_bytes
         self._channel, self._listener, self._group = channel, listener, group
         self._membership = Membership(group)
-        self._outbox: deque[ipc.ToKeeper] = deque()
-        self._desk = Desk(self._membership, self._outbox.append)
-        self._sessions: set[_Session] = set()
+        self._outbox: deque[ipc.ToReader] = deque()
+        self._server = ShardServer(self._membership, self._outbox.append)
+        self._connections: set[_Connection] = set()
         self._closing: list[_native.Outlet] = []
         self._pages: shared.Pages | None = None
         self._closed_bytes = self._sent_by_tick = 0
@@ -97,25 +97,27 @@ class Donor:
         listener.handle_raw(Service.BULK, lambda sock: _native.accept_stream(sock.detach()))
 
     async def run(self) -> None:
-        """Serves until the keeper closes the channel."""
-        self._listen_to_keeper()
+        """Serves until the state reader closes the channel."""
+        self._listen_to_reader()
         try:
             await self._closed.wait()
         finally:
             self._closed.set()
             asyncio.get_running_loop().remove_reader(self._channel)
-            self._desk.withdraw("it is leaving")
+            self._server.withdraw("it is leaving")
             if self._pages:
                 self._pages.close()
 
     def statistics(self) -> DonorStatistics:
         counters = [outlet.counters() for outlet in self._outlets()]
         return DonorStatistics(
-            joins=tuple(sorted(visit.name for visit in self._desk.visits if visit.outlet)),
+            joins=tuple(
+                sorted(session.name for session in self._server.sessions if session.outlet)
+            ),
             sent_bytes=self._closed_bytes + sum(sent_bytes for _, sent_bytes in counters),
-            snapshots=self._desk.snapshots,
+            snapshots=self._server.snapshots,
             streams=sum(streams for streams, _ in counters),
-            part_bytes=pool.made.part_bytes if (pool := self._desk.orders.pool) else 0,
+            part_bytes=pool.made.part_bytes if (pool := self._server.orders.pool) else 0,
         )
 
     async def examine(self) -> tuple[int, bytes] | None:
@@ -125,17 +127,18 @@ class Donor:
         return await answer
 
     def examine_then(self, answer: Examined, min_step: int = 0) -> None:
-        self._desk.examine(answer, min_step)
+        self._server.examine(answer, min_step)
         self._settling.request()
 
-    def _hear_keeper(self) -> None:
-        """A few messages at a time, since a keeper that is copying sends them without a pause."""
+    def _hear_reader(self) -> None:
+        """A few messages at a time, since a state reader that is copying sends them without a
+        pause."""
         try:
-            for _ in range(_KEEPER_BATCH):
+            for _ in range(_READER_BATCH):
                 message, memory = shared.receive(self._channel)
                 if isinstance(message, ipc.PoolMade) and memory:
                     self._map(shared.Pages(memory), message.usual * message.slot_bytes)
-                self._desk.hear(message, memoryview(memory) if memory else None, time.monotonic())
+                self._server.hear(message, memoryview(memory) if memory else None, time.monotonic())
         except BlockingIOError:
             pass
         except ConnectionError:
@@ -145,12 +148,12 @@ class Donor:
             if not shortage.is_shortage(error):
                 raise
             asyncio.get_running_loop().remove_reader(self._channel)
-            asyncio.get_running_loop().call_later(shortage.RETRY_S, self._listen_to_keeper)
+            asyncio.get_running_loop().call_later(shortage.RETRY_S, self._listen_to_reader)
         self._settling.request()
 
-    def _listen_to_keeper(self) -> None:
+    def _listen_to_reader(self) -> None:
         if not self._closed.is_set():
-            asyncio.get_running_loop().add_reader(self._channel, self._hear_keeper)
+            asyncio.get_running_loop().add_reader(self._channel, self._hear_reader)
 
     def _map(self, pages: shared.Pages, size_bytes: int) -> None:
         if self._pages:
@@ -161,66 +164,70 @@ class Donor:
     # The joiners.
 
     async def _serve(self, link: Link) -> None:
-        if len(self._sessions) >= MAX_SESSIONS:
+        if len(self._connections) >= MAX_CONNECTIONS:
             return
         # As it was accepted: a timeout in the handshake shrinks this window, and no stream's.
-        self._sessions.add(session := _Session(link, link.is_paced))
-        self._settling.request()  # For the tick, which ends silent sessions.
+        self._connections.add(connection := _Connection(link, link.is_paced))
+        self._settling.request()  # For the tick, which ends silent connections.
         try:
             for count in itertools.count(1):
                 request, _ = await link.receive(wire.REQUESTS)
-                self._on_request(session, request)
+                self._on_request(connection, request)
                 if count % _BATCH == 0:  # A flood from one joiner must not hold up the sidecar.
                     await asyncio.sleep(0.001)
         finally:
-            self._sessions.remove(session)
-            self._end_visit(session)
-            if session.outlet:
-                session.outlet.stop()
-                self._closing.append(session.outlet)
+            self._connections.remove(connection)
+            self._end_session(connection)
+            if connection.outlet:
+                connection.outlet.stop()
+                self._closing.append(connection.outlet)
             self._settling.request()
 
-    def _on_request(self, session: _Session, request: wire.Request) -> None:
-        link, now = session.link, time.monotonic()
+    def _on_request(self, connection: _Connection, request: wire.Request) -> None:
+        link, now = connection.link, time.monotonic()
         if isinstance(request, wire.Ping):
             if not link.unsent_bytes:
                 link.send(request)
             return
-        if link.unsent_bytes > session.allowance_bytes:
+        if link.unsent_bytes > connection.allowance_bytes:
             raise ProtocolError("it asks faster than it reads")
         if isinstance(request, wire.Open) and request.salvage:
-            self._desk.measured(self._free_bytes())
+            self._server.measured(self._free_bytes())
         if isinstance(request, wire.Open | wire.Close):
-            self._end_visit(session)
+            self._end_session(connection)
         if isinstance(request, wire.Open):
-            if session.warmup:
-                session.warmup.close()
-            session.warmup = None
-            outlet = self._seat(session, request.key, joining=True) if request.key else None
-            session.visit = Visit(link.peer.name, request, session.send, outlet, session.tuned)
-            self._desk.arriving = self._listener.handshakes(Service.TRANSFER)
-            self._desk.open(session.visit, now)
+            if connection.warmup:
+                connection.warmup.close()
+            connection.warmup = None
+            outlet = self._seat(connection, request.key, joining=True) if request.key else None
+            connection.session = Session(
+                link.peer.name, request, connection.send, outlet, connection.tuned
+            )
+            self._server.arriving = self._listener.handshakes(Service.TRANSFER)
+            self._server.open(connection.session, now)
         elif isinstance(request, wire.Warm):
-            if not (session.outlet or session.visit):
-                outlet = self._seat(session, request.key, joining=False)
-                session.warmup = Warmup(outlet, request.donors, session.tuned, link.send, now)
-        elif session.visit and not isinstance(request, wire.Close):
-            self._desk.ask(session.visit, request, now)
+            if not (connection.outlet or connection.session):
+                outlet = self._seat(connection, request.key, joining=False)
+                connection.warmup = Warmup(outlet, request.donors, connection.tuned, link.send, now)
+        elif connection.session and not isinstance(request, wire.Close):
+            self._server.ask(connection.session, request, now)
         self._settling.request()
 
-    def _end_visit(self, session: _Session) -> None:
-        if session.visit:
-            self._desk.close(session.visit)
-        session.visit = None
+    def _end_session(self, connection: _Connection) -> None:
+        if connection.session:
+            self._server.close(connection.session)
+        connection.session = None
 
     def _outlets(self) -> list[_native.Outlet]:
-        return [*(each.outlet for each in self._sessions if each.outlet), *self._closing]
+        return [*(each.outlet for each in self._connections if each.outlet), *self._closing]
 
-    def _seat(self, session: _Session, key: bytes, joining: bool) -> _native.Outlet:
+    def _seat(self, connection: _Connection, key: bytes, joining: bool) -> _native.Outlet:
         """Those that have yet to join take no streams from one that does."""
-        rivals = (each for each in self._sessions - {session} if not (joining and each.warmup))
+        rivals = (
+            each for each in self._connections - {connection} if not (joining and each.warmup)
+        )
         others = [each.outlet.counters()[0] for each in rivals if each.outlet]
-        outlet = session.outlet = session.outlet or _native.Outlet(key)
+        outlet = connection.outlet = connection.outlet or _native.Outlet(key)
         outlet.accept(
             max(min(MAX_STREAMS // (len(others) + 1), MAX_STREAMS - sum(others)), FEW_STREAMS)
         )
@@ -233,54 +240,56 @@ class Donor:
         if now - self._ticked_at >= _TICK_S:
             self._tick(now)
         self._throttle(now)
-        busy = self._desk.settle(now) | self._warm(now)
+        busy = self._server.settle(now) | self._warm(now)
         # The channel never blocks, and would lose what it had no room for.
         while self._outbox and self._writable.poll(0):
             shared.send(self._channel, self._outbox.popleft())
         if busy or self._outbox or self._closing:
             return _SETTLE_S
-        return wire.PING_S if self._sessions else None
+        return wire.PING_S if self._connections else None
 
     def _throttle(self, now: float) -> None:
         """A crowd shares the NIC's queue, which the pacer looks after."""
-        served = [(s.visit, s.outlet) for s in self._sessions if s.visit and s.outlet]
-        for visit, outlet in served:
+        served = [(s.session, s.outlet) for s in self._connections if s.session and s.outlet]
+        for session, outlet in served:
             if len(served) > 1:
-                visit.observe(now, None)
-            elif visit.throttle.is_due(now):
-                visit.observe(now, Path(*outlet.path()))
+                session.observe(now, None)
+            elif session.throttle.is_due(now):
+                session.observe(now, Path(*outlet.path()))
 
     def _warm(self, now: float) -> bool:
         """Whether a warm-up is under way. None goes on while a joiner is being served."""
-        pool, serving = self._desk.orders.pool, any(each.outlet for each in self._desk.visits)
+        pool, serving = self._server.orders.pool, any(each.outlet for each in self._server.sessions)
         size_bytes = pool.made.state_bytes if pool and not serving else None
-        return True in [each.warmup.tick(now, size_bytes) for each in self._sessions if each.warmup]
+        return True in [
+            each.warmup.tick(now, size_bytes) for each in self._connections if each.warmup
+        ]
 
     def _tick(self, now: float) -> None:
-        if any(each.request.salvage and each.reserved for each in self._desk.visits):
-            self._desk.measured(self._free_bytes())
+        if any(each.request.salvage and each.reserved for each in self._server.sessions):
+            self._server.measured(self._free_bytes())
         # Dropping an outlet waits for its threads, so it is held until they have ended.
         for outlet in [each for each in self._closing if not each.counters()[0]]:
             self._closing.remove(outlet)
             self._closed_bytes += outlet.counters()[1]
-        for session in self._sessions:
-            if now - session.link.last_heard > 2 * wire.SILENCE_S:
-                session.link.abort()
-        sent_bytes, desk = self.statistics().sent_bytes, self._desk
+        for connection in self._connections:
+            if now - connection.link.last_heard > 2 * wire.SILENCE_S:
+                connection.link.abort()
+        sent_bytes, server = self.statistics().sent_bytes, self._server
         rate = (sent_bytes - self._sent_by_tick) / (now - self._ticked_at)
         self._sent_by_tick, self._ticked_at = sent_bytes, now
         served = [
             each.outlet
-            for each in self._sessions
-            if each.outlet and each.visit and each.visit.account and each.visit.account.holds
+            for each in self._connections
+            if each.outlet and each.session and each.session.account and each.session.account.holds
         ]
         self._rates = deque([*self._rates, rate] if served else (), _RATE_TICKS)
         slow = _is_slow(list(self._rates))
-        desk.may_pack, desk.overtaxed = blocks.packing_pays(rate), slow and len(served) > 1
+        server.may_pack, server.overtaxed = blocks.packing_pays(rate), slow and len(served) > 1
         # A second joiner's jump would overflow a link that the first has filled.
-        crowded = slow and len(self._sessions) > 1
-        desk.most_rate = max(1.5 * max(self._rates), _LEAST_RATE) if crowded else math.inf
-        desk.arriving = self._listener.handshakes(Service.TRANSFER)
+        crowded = slow and len(self._connections) > 1
+        server.most_rate = max(1.5 * max(self._rates), _LEAST_RATE) if crowded else math.inf
+        server.arriving = self._listener.handshakes(Service.TRANSFER)
         if self._group:  # Otherwise there is no step traffic to make room for.
             paths: dict[Hashable, Path] = {each: Path(*each.path()) for each in served}
             self._pacer.observe(now, paths, _native.ceded_total(), self._own_queue_s(len(paths)))

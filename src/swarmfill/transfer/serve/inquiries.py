@@ -9,7 +9,7 @@ from swarmfill.transfer import wire
 from swarmfill.transfer.division import whole_root
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.membership import Membership
-from swarmfill.transfer.serve.visit import Visit
+from swarmfill.transfer.serve.session import Session
 
 _MAX_QUESTIONS = 64
 
@@ -19,17 +19,17 @@ Examined = Callable[[tuple[int, bytes] | None], None]
 
 class Inquiries:
     def __init__(
-        self, membership: Membership, serials: Iterator[int], tell: Callable[[ipc.ToKeeper], None]
+        self, membership: Membership, serials: Iterator[int], tell: Callable[[ipc.ToReader], None]
     ) -> None:
         self._membership, self._serials, self._tell = membership, serials, tell
-        self._questions: dict[int, tuple[Visit, ipc.Read]] = {}
+        self._questions: dict[int, tuple[Session, ipc.Read]] = {}
         self._examinations: dict[int, Examined] = {}
 
     def ask(
-        self, visit: Visit, question: wire.Describe | wire.Watch, visits: Sequence[Visit]
+        self, session: Session, question: wire.Describe | wire.Watch, sessions: Sequence[Session]
     ) -> None:
-        serial, join = next(self._serials), visit.request.join
-        asked = [read for asker, read in self._questions.values() if asker is visit]
+        serial, join = next(self._serials), session.request.join
+        asked = [read for asker, read in self._questions.values() if asker is session]
         read: ipc.Describe | ipc.Hash | ipc.Watch
         if isinstance(question, wire.Describe):
             read = ipc.Describe(serial, join, question.step, question.exact, question.whole)
@@ -37,22 +37,22 @@ class Inquiries:
             read = ipc.Hash(serial, join, question.step, True)
         else:
             serial = next((each.serial for each in asked if isinstance(each, ipc.Watch)), serial)
-            read = ipc.Watch(serial, join, 0, False, question.layout, question.bundles)
-        for other in visits:
-            if read.exact and other is not visit and (type(read), read.step) in other.replies:
-                self._answer(visit, read, *other.replies[type(read), read.step])
+            read = ipc.Watch(serial, join, 0, False, question.layout, question.part_groups)
+        for other in sessions:
+            if read.exact and other is not session and (type(read), read.step) in other.replies:
+                self._answer(session, read, *other.replies[type(read), read.step])
                 return
         if len(asked) >= _MAX_QUESTIONS:
             raise ProtocolError("it asks faster than it is answered")
-        self._questions[serial] = visit, read
+        self._questions[serial] = session, read
         self._tell(ipc.Reads((read,)))
 
     def examine(self, step: int, answer: Examined) -> None:
         self._examinations[serial := next(self._serials)] = answer
         self._tell(ipc.Reads((ipc.Hash(serial, b"", step, False),)))
 
-    def close(self, visit: Visit) -> None:
-        for serial in [n for n, (asker, _) in self._questions.items() if asker is visit]:
+    def close(self, session: Session) -> None:
+        for serial in [n for n, (asker, _) in self._questions.items() if asker is session]:
             del self._questions[serial]
             self._tell(ipc.Drop(serial))
 
@@ -65,28 +65,30 @@ class Inquiries:
             found = (reply.step, whole_root(reply.roots)) if isinstance(reply, ipc.Rooted) else None
             self._examinations.pop(reply.serial)(found)
         elif reply.serial in self._questions:
-            visit, read = self._questions[reply.serial]
+            session, read = self._questions[reply.serial]
             if isinstance(reply, ipc.Missed) or not isinstance(read, ipc.Watch):
                 del self._questions[reply.serial]
-            self._answer(visit, read, reply, payload)
+            self._answer(session, read, reply, payload)
 
-    def _answer(self, visit: Visit, read: ipc.Read, reply: ipc.Message, payload: bytes) -> None:
+    def _answer(self, session: Session, read: ipc.Read, reply: ipc.Message, payload: bytes) -> None:
         match reply:
             case ipc.Described(step=step, layout=layout, description_bytes=size):
-                visit.send(
-                    wire.Described(visit.number, step, layout, size, reply.versions), payload
+                session.send(
+                    wire.Described(session.number, step, layout, size, reply.versions), payload
                 )
             case ipc.Missed():
-                visit.send(wire.Passed(visit.number, read.step, not isinstance(read, ipc.Describe)))
+                session.send(
+                    wire.Passed(session.number, read.step, not isinstance(read, ipc.Describe))
+                )
                 return
             case ipc.Rooted(step=step, layout=layout, roots=roots) if self._membership.verified:
-                other = wire.OtherLayout(visit.number, layout)
+                other = wire.OtherLayout(session.number, layout)
                 answer = wire.Roots(
-                    visit.number, step, layout, roots, reply.arrangement, reply.sealed
+                    session.number, step, layout, roots, reply.arrangement, reply.sealed
                 )
-                visit.send(answer if roots else other)
+                session.send(answer if roots else other)
         if read.exact:
-            visit.replies = {
-                key: each for key, each in visit.replies.items() if key[1] == read.step
+            session.replies = {
+                key: each for key, each in session.replies.items() if key[1] == read.step
             }
-            visit.replies[type(read), read.step] = reply, payload
+            session.replies[type(read), read.step] = reply, payload

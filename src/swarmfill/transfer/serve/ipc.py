@@ -1,4 +1,4 @@
-"""What a keeper and its donor say to each other. shared.py carries it."""
+"""What a state reader and its donor say to each other. shared.py carries it."""
 
 from __future__ import annotations
 
@@ -42,7 +42,7 @@ class Copy(Read, frozen=True):
     slots: tuple[int, ...]
     yields: bool = False
     """If it comes during a step, it is done in one piece or not at all, so nobody waits for it."""
-    bundle: int = 0
+    part_group: int = 0
 
 
 class Describe(Read, frozen=True):
@@ -54,10 +54,11 @@ class Hash(Read, frozen=True):
 
 
 class Watch(Read, frozen=True):
-    """The roots of these bundles at every step, until it is dropped or its serial comes again."""
+    """The roots of these part groups at every step, until it is dropped or its serial comes
+    again."""
 
     layout: bytes
-    bundles: tuple[int, ...]
+    part_groups: tuple[int, ...]
 
 
 class Reads(Message, frozen=True):
@@ -120,7 +121,7 @@ class Copied(Message, frozen=True):
     """For each shard: the serial of its read, its number, its size and its blocks' hashes."""
 
     step: int
-    """The version of their bundles."""
+    """The version of their part groups."""
     shards: tuple[tuple[int, int, int, bytes], ...]
 
 
@@ -158,7 +159,7 @@ class Unreadable(Message, frozen=True):
     """If a read has found damage: the shards that it cannot give. It can give the rest."""
 
 
-ToKeeper = Reads | Drop | Stay | Resize
+ToReader = Reads | Drop | Stay | Resize
 ToDonor = (
     Published | Withdrawn | PoolMade | Resized | Copied | Described | Rooted | Missed | Unreadable
 )

@@ -89,13 +89,13 @@ class _Take:
 @dataclass(eq=False)
 class _Read:
     copies: dict[int, Copy]
-    """Those that the keeper has yet to fill."""
+    """Those that the state reader has yet to fill."""
     takes: list[_Take] = field(default_factory=list)
     dropped: bool = False
 
 
 class Orders:
-    def __init__(self, serials: Iterator[int], tell: Callable[[ipc.ToKeeper], None]) -> None:
+    def __init__(self, serials: Iterator[int], tell: Callable[[ipc.ToReader], None]) -> None:
         self._serials, self._tell = serials, tell
         self.pool: Pool | None = None
         self.step: int | None = None
@@ -184,7 +184,7 @@ class Orders:
             self._tell(ipc.Reads(batch))
 
     def _version(self, take: _Take) -> int:
-        return self.versions.of(take.account.layout, take.terms.bundle, self.step or 0)
+        return self.versions.of(take.account.layout, take.terms.part_group, self.step or 0)
 
     def _grant(self, pool: Pool, take: _Take, holds: list[Hold], reads: list[ipc.Copy]) -> bool:
         terms, layout = take.terms, take.account.layout
@@ -199,7 +199,7 @@ class Orders:
             self._reads[serial := next(self._serials)] = _Read(new)
             where = pool.made.pool, layout, tuple(new), tuple(each.slot for each in new.values())
             yields = not terms.kept and len(new) * pool.made.slot_bytes > _BRIEF_BYTES
-            fields = take.account.join, terms.step, terms.exact, *where, yields, terms.bundle
+            fields = take.account.join, terms.step, terms.exact, *where, yields, terms.part_group
             reads.append(ipc.Copy(serial, *fields))
             for copy in new.values():
                 copy.read, copy.users = serial, copy.users + 1

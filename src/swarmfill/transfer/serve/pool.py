@@ -59,11 +59,11 @@ class Copy:
     """One at which its bytes are current: their version, unless it was ordered ahead."""
     size: int = 0
     hashes: bytes | None = None
-    """None until the keeper has copied it."""
+    """None until the state reader has copied it."""
     read: int | None = None
-    """The serial under which the keeper was asked for it."""
+    """The serial under which the state reader was asked for it."""
     users: int = 0
-    """Joiners that hold it, streams that send it, and the keeper while it writes."""
+    """Joiners that hold it, streams that send it, and the state reader while it writes."""
 
     @property
     def data(self) -> memoryview:

@@ -1,4 +1,4 @@
-"""The socket pair between a keeper and its donor, and the memory that they share over it."""
+"""The socket pair between a state reader and its donor, and the memory that they share over it."""
 
 from __future__ import annotations
 
@@ -18,22 +18,22 @@ import msgspec
 
 from swarmfill import _native, shortage
 from swarmfill.net import forks
-from swarmfill.transfer.serve.ipc import ToDonor, ToKeeper
+from swarmfill.transfer.serve.ipc import ToDonor, ToReader
 
 NO_RESERVE = 0x4000  # Linux's MAP_NORESERVE, which `mmap` names only from Python 3.13.
 _MAX_MESSAGE_BYTES = 1 << 18
 _CHUNK_BYTES = 8 << 20
-_DECODER: msgspec.msgpack.Decoder[ToKeeper | ToDonor] = msgspec.msgpack.Decoder(ToKeeper | ToDonor)
+_DECODER: msgspec.msgpack.Decoder[ToReader | ToDonor] = msgspec.msgpack.Decoder(ToReader | ToDonor)
 _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 
-def send(channel: socket.socket, message: ToKeeper | ToDonor, fds: Sequence[int] = ()) -> None:
+def send(channel: socket.socket, message: ToReader | ToDonor, fds: Sequence[int] = ()) -> None:
     """If the other end has gone, its reader is the one to notice."""
     with contextlib.suppress(OSError):
         socket.send_fds(channel, [msgspec.msgpack.encode(message)], fds)
 
 
-def receive(channel: socket.socket) -> tuple[ToKeeper | ToDonor, mmap.mmap | None]:
+def receive(channel: socket.socket) -> tuple[ToReader | ToDonor, mmap.mmap | None]:
     """The next message, and the memory that came with it. Raises `ConnectionError` at the end.
 
     After the error of a shortage, the message is still there to be received.

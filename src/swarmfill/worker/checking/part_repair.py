@@ -28,7 +28,8 @@ class PartRepair:
     def __init__(self, check: SelfCheck) -> None:
         self._check = check
         self._fetched: dict[int, Fetched] = {}
-        """By bundle: the copies that wait in spare memory until the root of their step is known."""
+        """By part group: the copies that wait in spare memory until the root of their step is
+        known."""
         self._failures = 0
 
     def repair(self, step: int, table: Table, may_fetch: bool) -> _Flow[bool]:
@@ -38,9 +39,9 @@ class PartRepair:
             root = right_root(damage, table)
             if may_fetch:
                 yield from self._fetch(damage, root, step)
-            if (copy := self._fetched.get(damage.bundle)) and copy.root == root:
-                del self._fetched[damage.bundle]
-                self._check.repaired((yield effects.ReplacePart(damage.bundle, root)))
+            if (copy := self._fetched.get(damage.part_group)) and copy.root == root:
+                del self._fetched[damage.part_group]
+                self._check.repaired((yield effects.ReplacePart(damage.part_group, root)))
                 sources = ", ".join(sorted(copy.sources))
                 log.warning("At step %d, %s was repaired from %s.", step, damage.label, sources)
                 replaced, self._failures = True, 0
@@ -48,24 +49,26 @@ class PartRepair:
 
     def _fetch(self, damage: effects.Damage, root: bytes, step: int) -> _Flow[None]:
         """Until a copy has that root or cannot be judged yet, or nobody is left to ask."""
-        bundle, avoided = damage.bundle, frozenset[str]()
+        part_group, avoided = damage.part_group, frozenset[str]()
 
         def has_useful_copy() -> bool:
-            if not (copy := self._fetched.get(bundle)) or copy.step < damage.version:
+            if not (copy := self._fetched.get(part_group)) or copy.step < damage.version:
                 return False
             return copy.root == root or not root or copy.step > step
 
         while not has_useful_copy():
-            self._fetched.pop(bundle, None)
+            self._fetched.pop(part_group, None)
             yield effects.Tell(events.Reloading(keeps_state=True))
             try:
-                self._fetched[bundle] = yield effects.FetchPart(bundle, damage.version, avoided)
+                self._fetched[part_group] = yield effects.FetchPart(
+                    part_group, damage.version, avoided
+                )
             except JoinRefused as refusal:
                 self._failures += 1
                 if self._failures.bit_count() == 1:  # It may go on for days.
                     log.warning("Could not repair %s yet: %s.", damage.label, refusal.reason)
                 return
-            avoided |= self._fetched[bundle].sources
+            avoided |= self._fetched[part_group].sources
 
 
 def right_root(damage: effects.Damage, table: Table) -> bytes:
@@ -73,5 +76,5 @@ def right_root(damage: effects.Damage, table: Table) -> bytes:
 
     It is empty if the worker computed that version from damaged bytes, and the log lacks it too.
     """
-    logged = table.root_at(damage.bundle, table.step) if damage.version <= table.step else None
+    logged = table.root_at(damage.part_group, table.step) if damage.version <= table.step else None
     return logged or damage.seal

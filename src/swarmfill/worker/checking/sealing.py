@@ -1,4 +1,4 @@
-"""Seals a guarded state bundle by bundle, in the trainer's process."""
+"""Seals a guarded state part group by part group, in the trainer's process."""
 
 from __future__ import annotations
 
@@ -34,10 +34,10 @@ class Sealing:
     def __init__(self, state: State, versioning: Versioning, pulls: Pulls) -> None:
         self.seals: Seals = getattr(state, "seals", None) or Seals()
         self._is_own = hasattr(state, "seals")
-        self._bundles = _Bundles(state, versioning, pulls)
+        self._part_groups = _PartGroups(state, versioning, pulls)
         self._touched: set[int] = set()
         self._overwritten: Remains | None = None
-        self.seals.bind(self._bundles)
+        self.seals.bind(self._part_groups)
         self.put_back: Callable[[], None] = self.seals.clear
         """For when the copy that was taken before a load has been put back."""
 
@@ -49,13 +49,13 @@ class Sealing:
 
     def before_apply(self, touched: frozenset[int] | None) -> None:
         if self.seals.roots:
-            written = range(self._bundles.bundles()) if touched is None else touched
+            written = range(self._part_groups.part_groups()) if touched is None else touched
             self._touched.update(written)
             if not self.seals.fused:
                 self.seals.verify({*written} - {COMMON})
 
     def seal(self, step: int) -> Sealed:
-        if not self._bundles.look(step):
+        if not self._part_groups.look(step):
             self.seals.clear()
         touched, self._touched = self._touched, set()
         self.seals.seal(touched, step)
@@ -66,9 +66,9 @@ class Sealing:
         self.seals.scrub()
         return self._sealed()
 
-    def replaced(self, bundle: int, root: bytes, step: int) -> Sealed:
-        self._bundles.look(step)
-        self.seals.replaced(bundle, root)
+    def replaced(self, part_group: int, root: bytes, step: int) -> Sealed:
+        self._part_groups.look(step)
+        self.seals.replaced(part_group, root)
         return self._sealed()
 
     def close(self) -> None:
@@ -90,15 +90,17 @@ class Sealing:
         """Of a damaged state, if there is one. A repair may have overwritten some of it."""
         if not self.seals.roots:
             return self._overwritten
-        return self._bundles.remains(self.seals) if self.seals.broken else None
+        return self._part_groups.remains(self.seals) if self.seals.broken else None
 
     def _sealed(self) -> Sealed:
         roots, broken = self.seals.roots, self.seals.damage()
         root = root_of_parts({**roots, len(roots): b"broken"} if broken else roots)
-        return Sealed(root, roots, tuple(self._bundles.damage(*each) for each in broken.items()))
+        return Sealed(
+            root, roots, tuple(self._part_groups.damage(*each) for each in broken.items())
+        )
 
 
-class _Bundles:
+class _PartGroups:
     """The `Source` of the seals. Any thread may scan a part, through the last step's capture."""
 
     def __init__(self, state: State, versioning: Versioning, pulls: Pulls) -> None:
@@ -114,17 +116,17 @@ class _Bundles:
         if not known:
             self._layout = division.shape.layout
             self._homes = {
-                division.tensors[place].name: (at, at != COMMON and len(bundle.tensors) == 1)
-                for at, bundle in enumerate(division.bundles)
-                for place in bundle.tensors
+                division.tensors[place].name: (at, at != COMMON and len(part_group.tensors) == 1)
+                for at, part_group in enumerate(division.part_groups)
+                for place in part_group.tensors
             }
         return known
 
-    def damage(self, bundle: int, seal: bytes) -> Damage:
-        names = " or ".join(map(repr, self._division.bundles[bundle].parts))
-        version = self._versioning.at(self._step).of(self._layout, bundle, self._step)
-        label = "the plain values" if bundle == COMMON else f"part {names}"
-        return Damage(bundle, label, version, seal)
+    def damage(self, part_group: int, seal: bytes) -> Damage:
+        names = " or ".join(map(repr, self._division.part_groups[part_group].parts))
+        version = self._versioning.at(self._step).of(self._layout, part_group, self._step)
+        label = "the plain values" if part_group == COMMON else f"part {names}"
+        return Damage(part_group, label, version, seal)
 
     def remains(self, seals: Seals) -> Remains:
         division, store, step = self._division, self._store, self._step
@@ -134,11 +136,13 @@ class _Bundles:
         def damaged() -> dict[str, int]:
             found = Hashing(division, store, b"", sorted(sealed)).hashes()
             found[COMMON] = salt + found[COMMON]
-            broken.update(bundle for bundle in sealed if found[bundle] != sealed[bundle])
+            broken.update(
+                part_group for part_group in sealed if found[part_group] != sealed[part_group]
+            )
             return {
-                division.tensors[place].name: versions.of(division.shape.layout, bundle, step)
-                for bundle in sorted(broken)
-                for place in division.bundles[bundle].tensors
+                division.tensors[place].name: versions.of(division.shape.layout, part_group, step)
+                for part_group in sorted(broken)
+                for place in division.part_groups[part_group].tensors
             }
 
         return Remains(step, self._capture, damaged)
@@ -146,15 +150,18 @@ class _Bundles:
     def now(self) -> float:
         return time.monotonic()
 
-    def bundles(self) -> int:
-        return len(self._division.bundles)
+    def part_groups(self) -> int:
+        return len(self._division.part_groups)
 
     def home(self, tensor: str) -> tuple[int, bool]:
         return self._homes[tensor]
 
-    def scan(self, bundles: Sequence[int]) -> dict[int, bytes]:
-        """The common bundle's hashes begin with that of the plain values, as its root has them."""
-        hashes = Hashing(self._division, self._store, b"", bundles).hashes() if bundles else {}
+    def scan(self, part_groups: Sequence[int]) -> dict[int, bytes]:
+        """The common part group's hashes begin with that of the plain values, as its root has
+        them."""
+        hashes = (
+            Hashing(self._division, self._store, b"", part_groups).hashes() if part_groups else {}
+        )
         if COMMON in hashes:
             hashes[COMMON] = self._salt(self._state.capture()) + hashes[COMMON]
         return hashes
@@ -165,8 +172,8 @@ class _Bundles:
     def root(self, hashes: bytes) -> bytes:
         return xxhash.xxh3_128_digest(hashes)
 
-    def known(self, bundle: int) -> bytes | None:
-        return self._pulls.hashes.pop(bundle, None)
+    def known(self, part_group: int) -> bytes | None:
+        return self._pulls.hashes.pop(part_group, None)
 
     def _salt(self, capture: Capture) -> bytes:
         return xxhash.xxh3_128_digest(self._layout + capture.describe().values)

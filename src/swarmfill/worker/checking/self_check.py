@@ -55,7 +55,7 @@ class SelfCheck:
     def needs_parts(self) -> bool:
         """It is damaged, and copies of some parts would repair it. Every update reads the plain
         values, so damage to those may have spread, and calls for a pull of the state."""
-        return bool(self.damage) and all(each.bundle != COMMON for each in self.damage)
+        return bool(self.damage) and all(each.part_group != COMMON for each in self.damage)
 
     @property
     def changed(self) -> bool:

@@ -28,10 +28,11 @@ class Pulls:
         self.parts = 1
         """How many the last pull rolled."""
         self.hashes: dict[int, bytes] = {}
-        """By bundle: the block hashes that the last pull verified, so that none is taken twice."""
+        """By part group: the block hashes that the last pull verified, so that none is taken
+        twice."""
         self._rolling: Drive[Rolling] | None = None
         self.spares: dict[int, SpareTarget] = {}
-        """By bundle: the copies that have been fetched to replace damaged ones."""
+        """By part group: the copies that have been fetched to replace damaged ones."""
 
     @property
     def fallback(self) -> str:
@@ -104,15 +105,15 @@ class Pulls:
 
     def fetch_part(self, puller: Puller, state: State, fetch: effects.FetchPart) -> Fetched:
         assert self._versioning.division
-        self.spares.pop(fetch.bundle, None)
-        spare = SpareTarget(state, self._versioning.division, fetch.bundle)
-        wanted = fetch.bundle, fetch.version, fetch.avoided
+        self.spares.pop(fetch.part_group, None)
+        spare = SpareTarget(state, self._versioning.division, fetch.part_group)
+        wanted = fetch.part_group, fetch.version, fetch.avoided
         fetched = puller.fetch_part(spare, *wanted, self._account.progressed)
-        self.spares[fetch.bundle] = spare
+        self.spares[fetch.part_group] = spare
         return fetched
 
-    def replace_part(self, bundle: int) -> None:
-        self.spares.pop(bundle).write_back()
+    def replace_part(self, part_group: int) -> None:
+        self.spares.pop(part_group).write_back()
 
     def end(self) -> None:
         """Once this returns, no rolling pull writes to the state."""

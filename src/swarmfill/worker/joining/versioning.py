@@ -1,4 +1,4 @@
-"""Follows which bundles each update touches, for a state that declares it."""
+"""Follows which part groups each update touches, for a state that declares it."""
 
 from __future__ import annotations
 
@@ -16,12 +16,12 @@ class Versioning(Tracker):
         self.declared = self._parts is not None
         """The state says what each update touches."""
         self.exact = self.declared and bool(getattr(state, "touches_exactly", False))
-        """The claim is the library's own, so a bundle's hashes last as long as its version."""
+        """The claim is the library's own, so a part group's hashes last as long as its version."""
         self.division: Division | None = None
         """Of a state that is `declared`, as it was last seen."""
 
     def touched(self, state: State, update: Update) -> frozenset[int] | None:
-        """The bundles that the update will write, with the common one. None for all."""
+        """The part groups that the update will write, with the common one. None for all."""
         if not (self.declared and self.step + 1 == update.step):
             return None
         division = self.division or self.look(self.step, state.capture())
@@ -41,5 +41,5 @@ class Versioning(Tracker):
         tensors, division = capture.describe().tensors, self.division
         if not division or not (division.tensors is tensors or division.tensors == tensors):
             division = self.division = divided(tensors, self._parts)
-        self.divided(step, division.shape.layout, len(division.bundles))
+        self.divided(step, division.shape.layout, len(division.part_groups))
         return division

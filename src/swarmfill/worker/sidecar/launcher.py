@@ -71,14 +71,14 @@ class Launcher:
         self.address = config.advertise or advertised(config.listen, port, config.neighbors)
         self._commands, far_commands = pipe.pair()
         self._notices, far_notices = pipe.pair()
-        self.keeper_channel, far_keeper = pipe.pair(socket.SOCK_SEQPACKET)
+        self.reader_channel, far_reader = pipe.pair(socket.SOCK_SEQPACKET)
         loans, far_loans = pipe.pair(socket.SOCK_SEQPACKET)
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._process: Future[subprocess.Popen[bytes]] = Future()
         self._reader = threading.Thread(target=self._read, name="swarmfill-news", daemon=True)
         self._watcher = threading.Thread(
             target=self._launch,
-            args=([far_commands, far_notices, far_loans, listening, far_keeper],),
+            args=([far_commands, far_notices, far_loans, listening, far_reader],),
             name="swarmfill-lifeline",
             daemon=True,
         )
@@ -201,7 +201,7 @@ class Launcher:
         self._reader.join()
         self._commands.close()
         self._notices.close()
-        self.keeper_channel.close()
+        self.reader_channel.close()
         self._borrower.close()
         self._lender.close()
 

@@ -42,9 +42,9 @@ class Relay:
         dials: Dials,
         loans: socket.socket,
         listening: socket.socket,
-        keeper: socket.socket,
+        state_reader: socket.socket,
     ) -> None:
-        self._start, self._credentials, self._keeper = start, credentials, keeper
+        self._start, self._credentials, self._state_reader = start, credentials, state_reader
         self._trainer = trainer
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
         self._figures: dict[str, float] = {}
@@ -98,7 +98,7 @@ class Relay:
         await loading.load(loading.SERVICES)
         from swarmfill.worker.sidecar import services
 
-        ends = self._listener, self._keeper
+        ends = self._listener, self._state_reader
         await services.run(
             self._start,
             self._credentials,

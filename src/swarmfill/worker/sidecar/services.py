@@ -22,10 +22,10 @@ async def run(
     credentials: Credentials,
     group: GroupService,
     listener: Listener,
-    keeper: socket.socket,
+    state_reader: socket.socket,
     figures: Callable[[], tuple[dict[str, float], tuple[str, ...], str]],
 ) -> None:
-    donor = Donor(keeper, listener, group, headroom.free_memory_bytes)
+    donor = Donor(state_reader, listener, group, headroom.free_memory_bytes)
     group.examine = donor.examine_then
     admin = Admin(listener, credentials, Config(**start.config), group, donor, figures, start.unit)
     async with asyncio.TaskGroup() as tasks:

@@ -21,7 +21,7 @@ from swarmfill.net.link import Service, connect
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import wire
 from swarmfill.transfer.serve import ipc
-from swarmfill.transfer.serve.reader import Reader
+from swarmfill.transfer.serve.step_reader import StepReader
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import blank, make_state, same
 from tests.transfer.streams import counters
@@ -150,7 +150,7 @@ def test_a_handshake_that_hangs_is_dialed_again(rig):
 
 def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig, monkeypatch):
     (rotten, sound), slots = rig.start(STATE, STATE), {}
-    copy, send = Reader.copy, Reader._send
+    copy, send = StepReader.copy, StepReader._send
 
     def noting_slots(reader, places, yields):
         slots.update(
@@ -160,14 +160,17 @@ def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig, mon
 
     def rotting(reader, message):
         """Every block of every copy changes once it has been hashed."""
-        if isinstance(message, ipc.Copied) and reader._layouts is rotten.server.keeper._layouts:
+        if (
+            isinstance(message, ipc.Copied)
+            and reader._layouts is rotten.server.state_reader._layouts
+        ):
             for serial, shard, *_ in message.shards:
                 slot = reader.layout.slot(slots[reader, serial, shard])
                 np.frombuffer(slot, np.uint8)[::BLOCK_BYTES] ^= 1
         send(reader, message)
 
-    monkeypatch.setattr(Reader, "copy", noting_slots)
-    monkeypatch.setattr(Reader, "_send", rotting)
+    monkeypatch.setattr(StepReader, "copy", noting_slots)
+    monkeypatch.setattr(StepReader, "_send", rotting)
     # The sound donor is slow, so that the other is asked.
     with (
         contextlib.closing(Proxy(sound.address, rate=10e6)) as slow,

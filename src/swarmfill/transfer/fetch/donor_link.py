@@ -29,7 +29,7 @@ _UNWANTED_S = 1.0
 links have yet to be made."""
 
 
-class Peer:
+class DonorLink:
     """A `Line`. Make it on its event loop. `send` and `close` may be called from any thread.
 
     A `single` address stands for one worker, however many hosts its name has.

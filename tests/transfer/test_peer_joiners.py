@@ -6,7 +6,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 from swarmfill.state.tree import Tree
-from swarmfill.transfer import Keeper, Server
+from swarmfill.transfer import Server, StateReader
 from tests.transfer.proxy import Proxy
 from tests.transfer.rig import Follower, blank, make_state, same
 from tests.transfer.streams import wait_until
@@ -15,19 +15,19 @@ STATE = make_state(5, 48_000_000)
 
 
 def test_two_joiners_of_a_slow_donor_serve_each_other_and_then_let_go(rig, monkeypatch, request):
-    (member,), publish, offered = rig.start(STATE), Keeper.publish, []
+    (member,), publish, offered = rig.start(STATE), StateReader.publish, []
 
-    def watched(keeper, step, capture, *rest):
+    def watched(state_reader, step, capture, *rest):
         offered.append(weakref.ref(capture))
-        publish(keeper, step, capture, *rest)
+        publish(state_reader, step, capture, *rest)
 
-    monkeypatch.setattr(Keeper, "publish", watched)
+    monkeypatch.setattr(StateReader, "publish", watched)
     request.addfinalizer(gc.enable)
     gc.disable()
 
     def join(number):
         sidecar, ours = sidecars[number], blank(STATE)
-        options = {"keeper": sidecar.keeper, "address": sidecar.address}
+        options = {"state_reader": sidecar.state_reader, "address": sidecar.address}
         with rig.puller([proxy.address], f"j{number}", **options) as puller:
             pulled = puller.pull(Tree(ours))
         assert same(ours, STATE) and pulled.retries == 0

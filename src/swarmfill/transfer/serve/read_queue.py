@@ -1,4 +1,4 @@
-"""What a keeper has been asked to read, and which of that a step cannot end without."""
+"""What a state reader has been asked to read, and which of that a step cannot end without."""
 
 from __future__ import annotations
 
@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from swarmfill.transfer.serve import ipc
-from swarmfill.transfer.serve.reader import Reader
+from swarmfill.transfer.serve.step_reader import StepReader
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 _BATCH_SHARDS = 4, 32
@@ -17,18 +17,18 @@ _BATCH_SHARDS = 4, 32
 class Window:
     """One published step."""
 
-    reader: Reader
+    reader: StepReader
     versions: Versions = UNVERSIONED
     ending: bool = False
     writes: frozenset[int] | None = None
-    """Once it is `ending`: the bundles that the update writes, or None for all."""
+    """Once it is `ending`: the part groups that the update writes, or None for all."""
     watched: dict[tuple[int, bytes], set[int]] = field(default_factory=dict)
-    """By serial and layout: the bundles that have been, or are being, hashed."""
+    """By serial and layout: the part groups that have been, or are being, hashed."""
 
     def version(self, read: ipc.Read) -> int:
         """Since which step what it reads has been as it is now."""
         if isinstance(read, ipc.Copy):
-            return self.versions.of(read.layout, read.bundle, self.reader.step)
+            return self.versions.of(read.layout, read.part_group, self.reader.step)
         return self.reader.step
 
     def has(self, read: ipc.Read) -> bool:
@@ -40,7 +40,7 @@ class Window:
             self.writes is not None
             and isinstance(read, ipc.Copy)
             and read.layout == self.versions.layout
-            and read.bundle not in self.writes
+            and read.part_group not in self.writes
         )
 
 
@@ -55,8 +55,8 @@ class _Read:
     dropped: bool = False
 
 
-class Agenda:
-    """Its methods need the keeper's lock."""
+class ReadQueue:
+    """Its methods need the state reader's lock."""
 
     def __init__(self) -> None:
         self.window: Window | None = None
@@ -140,9 +140,9 @@ class Agenda:
         for watch in (read.terms for read in self.reads.values()) if self._lasts(window) else ():
             if isinstance(watch, ipc.Watch) and watch.layout == next(iter(wanted), watch).layout:
                 done = window.watched.setdefault((watch.serial, watch.layout), set())
-                if bundles := [each for each in watch.bundles if each not in done]:
-                    done.update(bundles)
-                    wanted[watch] = bundles
+                if part_groups := [each for each in watch.part_groups if each not in done]:
+                    done.update(part_groups)
+                    wanted[watch] = part_groups
         return wanted
 
     def _lasts(self, window: Window) -> bool:

@@ -33,15 +33,15 @@ T = TypeVar("T")
 
 
 class Guard(Protocol):
-    """What a worker's `Seals` are to a donor: each bundle's hashes from when it was written."""
+    """What a worker's `Seals` are to a donor: each part group's hashes from when it was written."""
 
     @property
     def roots(self) -> dict[int, bytes]: ...
     @property
     def broken(self) -> frozenset[int]: ...
-    def verify(self, bundles: Iterable[int] | None = None) -> bool: ...
+    def verify(self, part_groups: Iterable[int] | None = None) -> bool: ...
     def attested_roots(self) -> dict[int, bytes]: ...
-    def check_shard(self, bundle: int, block: int, hashes: bytes) -> bool: ...
+    def check_shard(self, part_group: int, block: int, hashes: bytes) -> bool: ...
 
 
 class Damaged(Exception):
@@ -76,7 +76,7 @@ class Layout:
         sizes = pool.sizes(shape.nbytes, shards, not obstacle, budget_bytes, on_device)
         sizes = sizes.within(shared.spare_addresses())
         self._slot_bytes = each = sizes.slot_bytes
-        part_bytes = max(self.parted.shape.bundle_bytes[1:], default=0) if self.parted else 0
+        part_bytes = max(self.parted.shape.part_group_bytes[1:], default=0) if self.parted else 0
         made = ipc.PoolMade(self.serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes)
         memory, serial = shared.share(channel, made, sizes.most * each), self.serial
         self._memory = memoryview(memory)
@@ -123,7 +123,7 @@ class Layouts:
         self.latest = None
 
 
-class Reader:
+class StepReader:
     """One published step. Most are never read, so it does nothing until it is asked.
 
     It sends the donor what it has read, or that it could not.
@@ -202,7 +202,7 @@ class Reader:
         by_version: dict[int, list[tuple[int, int, int, bytes]]] = {}
         for (copy, at), span, own in zip(places, spans, hashes, strict=True):
             self._require_sealed(copy, span, own)
-            version = self._versions.of(copy.layout, copy.bundle, self.step)
+            version = self._versions.of(copy.layout, copy.part_group, self.step)
             by_version.setdefault(version, []).append((copy.serial, copy.shards[at], span[2], own))
         for version, shards in by_version.items():
             for batch in ipc.batches(shards, (len(each[-1]) for each in shards)):
@@ -219,7 +219,7 @@ class Reader:
             encoded = msgspec.msgpack.encode(self.capture.describe())
             # Names compress well. More than they fill is a large value, which may take minutes.
             packed = zlib.compress(encoded, 1 if len(encoded) < 16 << 20 else 0)
-            if common := memoryview(bytearray(division.bundles[COMMON].nbytes)):
+            if common := memoryview(bytearray(division.part_groups[COMMON].nbytes)):
                 self.store.scan([division.whole(COMMON)], [common]).run(1)
             self._require_sound([COMMON])
             found = division.shape.layout, len(packed), self._versions
@@ -252,10 +252,10 @@ class Reader:
                 self._send(ipc.Rooted(watch.serial, self.step, layout, own, arrangement))
         return True
 
-    def _require_sound(self, bundles: Iterable[int] | None) -> None:
+    def _require_sound(self, part_groups: Iterable[int] | None) -> None:
         """Checks these, or all, against their seals. Call it after the read that it vouches for."""
         if (guard := self._guard) and (
-            guard.broken or (bundles != () and not guard.verify(bundles))
+            guard.broken or (part_groups != () and not guard.verify(part_groups))
         ):
             raise self._damage(guard)
 
@@ -276,7 +276,7 @@ class Reader:
         guard, block = self._guard, span.start // blocks.BLOCK_BYTES
         if not (guard and copy.layout == self._versions.layout) or is_swapped(self.capture):
             self._require_sound(())
-        elif not guard.check_shard(copy.bundle, block, hashes):
+        elif not guard.check_shard(copy.part_group, block, hashes):
             raise self._damage(guard)
 
     def _unswapped(self, read: Callable[[], T]) -> T:
@@ -303,7 +303,7 @@ class Reader:
             self._yielding.pop(scan, None)
 
     def _hashing(self, division: Division, of: Iterable[int]) -> Hashing:
-        known = (bundle for bundle in of if bundle < len(division.bundles))
+        known = (part_group for part_group in of if part_group < len(division.part_groups))
         return Hashing(division, self.store, self.capture.describe().values, known)
 
     def _objection(self, copy: ipc.Copy) -> ipc.Missed | None:
@@ -311,6 +311,7 @@ class Reader:
             return ipc.Missed(copy.serial, other_layout=True)
         owners = division.shape.owners
         fits = copy.pool == self.layout.serial and max(copy.shards) < len(owners)
-        if fits and copy.layout == self._versions.layout:  # Its bundle decides what it may overlap.
-            fits = all(owners[each] == copy.bundle for each in copy.shards)
+        # Its part group decides what it may overlap.
+        if fits and copy.layout == self._versions.layout:
+            fits = all(owners[each] == copy.part_group for each in copy.shards)
         return None if fits else ipc.Missed(copy.serial)

@@ -96,7 +96,7 @@ def test_changing_waits_for_a_read_under_way(rig):
             order.append("read")
             return capture.buffers()
 
-    member.server.keeper.publish(6, Slow())
+    member.server.state_reader.publish(6, Slow())
     ours = blank(STATE)
     pulled = ThreadPoolExecutor(1).submit(rig.pull, ours, [member], min_step=6)
     reading.wait()
@@ -168,7 +168,7 @@ def test_steps_that_a_busy_donor_hears_of_together_do_not_pass_for_short_ones(ri
         time.sleep(0.02)
         member.step()
     go_on.set()
-    cadence = member.server._donor._desk._cadence
+    cadence = member.server._donor._server._cadence
     wait_until(lambda: cadence.step == 11)
     assert min(cadence.lengths_s) >= 0.02
 
@@ -227,6 +227,6 @@ def test_sizing_the_pool_reads_none_of_the_state(rig, monkeypatch):
     read = []
     monkeypatch.setattr(tree._Capture, "buffers", read.append)
     (member,) = rig.start(STATE)
-    wait_until(lambda: member.server.keeper._layouts.latest)
+    wait_until(lambda: member.server.state_reader._layouts.latest)
     with member.server.changing():
         assert not read

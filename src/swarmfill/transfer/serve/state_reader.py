@@ -2,7 +2,7 @@
 
 It gives way to the trainer, which waits only for a brief copy, for what was asked of a step before
 it began or is to be kept, and for a hash that steps have interrupted twice. It never
-waits for the copy of a bundle that its update does not touch.
+waits for the copy of a part group that its update does not touch.
 """
 
 from __future__ import annotations
@@ -20,8 +20,8 @@ from swarmfill import shortage
 from swarmfill.state.layout import Capture
 from swarmfill.state.parts import Parts
 from swarmfill.transfer.serve import ipc, shared
-from swarmfill.transfer.serve.agenda import Agenda, Window
-from swarmfill.transfer.serve.reader import Damaged, Guard, Layouts, Reader
+from swarmfill.transfer.serve.read_queue import ReadQueue, Window
+from swarmfill.transfer.serve.step_reader import Damaged, Guard, Layouts, StepReader
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 log = logging.getLogger(__name__)
@@ -44,12 +44,12 @@ class _Job(NamedTuple):
     join: bytes
     serials: Iterable[int]
     work: Callable[[], Iterable[int] | None]
-    """Returns the reads that it has ended, if they are still on the agenda."""
+    """Returns the reads that it has ended, if they are still on the read queue."""
     copies: Sequence[ipc.Copy] = ()
     """What it reads. With none, it may read anything."""
 
 
-class Keeper:
+class StateReader:
     """Call its methods from the training thread. Its own threads do the reading."""
 
     def __init__(
@@ -65,7 +65,7 @@ class Keeper:
         self._channel, self._on_freezing = channel, on_freezing
         self._layouts = Layouts(channel, parts, budget_bytes)
         self._guard = guard
-        self._lock, self._agenda = threading.Condition(), Agenda()
+        self._lock, self._queue = threading.Condition(), ReadQueue()
         self.watches_size = True
         """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
         self._publications = self._interruptions = 0
@@ -75,7 +75,7 @@ class Keeper:
         self._closed = self._sized = False
         workers = (functools.partial(self._work, f) for f in (self._next_copy, self._next_hash))
         self._threads = [
-            threading.Thread(target=job, name="swarmfill-keeper", daemon=True)
+            threading.Thread(target=job, name="swarmfill-state_reader", daemon=True)
             for job in (*workers, functools.partial(self._listen))
         ]
         for thread in self._threads:
@@ -92,10 +92,10 @@ class Keeper:
 
         A worker that is still joining, or is damaged, names the shards that it lacks.
         """
-        agenda = self._agenda
-        if step < agenda.oldest:
+        queue = self._queue
+        if step < queue.oldest:
             self.withdraw()  # Copies under these numbers would be of other bytes.
-        if not (agenda.window and agenda.window.writes and agenda.oldest == step):
+        if not (queue.window and queue.window.writes and queue.oldest == step):
             self._end_window(step)
         published = ipc.Published(step, lacking, time.monotonic(), self._apply_s, versions)
         shared.send(self._channel, published)
@@ -104,8 +104,8 @@ class Keeper:
             self._publications += 1
             looks = self.watches_size and self._publications.bit_count() == 1
             self._sized = bool(self._layouts.latest) and not looks
-            agenda.open(
-                Window(Reader(step, capture, self._layouts, versions, self._guard), versions)
+            queue.open(
+                Window(StepReader(step, capture, self._layouts, versions, self._guard), versions)
             )
             self._lock.notify_all()
 
@@ -114,11 +114,11 @@ class Keeper:
         self, gives_up: _GivesUp = _never, touched: frozenset[int] | None = None
     ) -> Iterator[None]:
         """Waits for what is left of any read. Nothing is read again until `publish`, but for the
-        bundles of the published versions that are not `touched`.
+        part groups of the published versions that are not `touched`.
 
         Once it `gives_up` on a stay, the pulls under way lose this donor.
         """
-        if not self._end_window(self._agenda.oldest + 1, gives_up, touched):
+        if not self._end_window(self._queue.oldest + 1, gives_up, touched):
             self.withdraw()
         began = time.monotonic()
         yield
@@ -126,18 +126,18 @@ class Keeper:
 
     def pause(self) -> None:
         """Like `changing`, for a state that will be published again unchanged, at the same step."""
-        if window := self._agenda.window:
+        if window := self._queue.window:
             self._end_window(window.reader.step)
 
     def withdraw(self) -> None:
         """The state is suspect: gives up every copy, and serves nothing until `publish`."""
         shared.send(self._channel, ipc.Withdrawn())
         with self._lock:
-            self._agenda.drop_all()
+            self._queue.drop_all()
             self._publications = 0
         self._end_window(-1)
         with self._lock:  # A read that is still under way must not pass for the next state.
-            self._lock.wait_for(lambda: not (self._running or self._agenda.due()))
+            self._lock.wait_for(lambda: not (self._running or self._queue.due()))
 
     def close(self) -> None:
         self.withdraw()
@@ -154,22 +154,22 @@ class Keeper:
     def _end_window(
         self, next_step: int, gives_up: _GivesUp = _never, writes: frozenset[int] | None = None
     ) -> bool:
-        agenda = self._agenda
-        if not (window := agenda.window):
+        queue = self._queue
+        if not (window := queue.window):
             return True
         began, joins, step = time.monotonic(), set[bytes](), window.reader.step
 
         def stays() -> bool:
-            return step in agenda.stay and next_step > step
+            return step in queue.stay and next_step > step
 
         def is_spared(job: _Job) -> bool:
             return not job.window or (bool(job.copies) and all(map(window.spares, job.copies)))
 
         def is_over() -> bool:
-            due = [read.terms.join for _, read in agenda.due() if not window.spares(read.terms)]
+            due = [read.terms.join for _, read in queue.due() if not window.spares(read.terms)]
             joins.update(reading := due + [j.join for j in self._running if not is_spared(j)])
             if over := not (stays() or reading):
-                agenda.window, agenda.oldest = window if window.writes else None, next_step
+                queue.window, queue.oldest = window if window.writes else None, next_step
                 self._lock.notify_all()
             return over
 
@@ -178,7 +178,7 @@ class Keeper:
             may_spare = window.reader.is_laid_out and not window.ending
             window.ending, window.writes = True, writes if may_spare else None
             over = is_over()
-            reading = (*(j.window for j in self._running), *(its for its, _ in agenda.due()))
+            reading = (*(j.window for j in self._running), *(its for its, _ in queue.due()))
             readers = {each.reader for each in (window, *reading) if each}
             self._lock.notify_all()
         if not over:
@@ -216,7 +216,7 @@ class Keeper:
         self._on_freezing(False)
         return over
 
-    # The keeper's threads.
+    # The state reader's threads.
 
     def _listen(self) -> None:
         shortage.give_up_when(lambda: self._closed)
@@ -226,15 +226,15 @@ class Keeper:
                 if isinstance(message, ipc.Resize):
                     self._layouts.resize(message)
                 with self._lock:
-                    reads = self._agenda.reads.values()
+                    reads = self._queue.reads.values()
                     self._interruptions *= any(isinstance(r.terms, ipc.Watch) for r in reads)
-                    self._agenda.hear(message)
+                    self._queue.hear(message)
                     self._lock.notify_all()
         except OSError:
             pass
         finally:
             with self._lock:  # With the sidecar gone, nobody would ever let the trainer go on.
-                self._agenda.stay = ()
+                self._queue.stay = ()
                 self._lock.notify_all()
 
     def _work(self, find: Callable[[], _Job | None]) -> None:
@@ -257,7 +257,7 @@ class Keeper:
                 ended = self._miss(job.serials)
             with self._lock:
                 for serial in ended:
-                    self._agenda.reads.pop(serial, None)
+                    self._queue.reads.pop(serial, None)
                 self._running.remove(job)
                 del job  # It holds the step's buffers.
                 self._lock.notify_all()
@@ -269,34 +269,32 @@ class Keeper:
 
     def _next_copy(self) -> _Job | None:
         """Only this thread writes to the pool, so it alone says when a slot is let go."""
-        agenda = self._agenda
-        if failed := agenda.failed():
+        queue = self._queue
+        if failed := queue.failed():
             return _Job(None, b"", (), lambda: self._miss(failed))
-        if asked := agenda.next_question(ipc.Describe):
+        if asked := queue.next_question(ipc.Describe):
             return _answering(*asked)
-        if batch := agenda.next_copies():
+        if batch := queue.next_copies():
             window, places, yields = batch
             work = functools.partial(window.reader.copy, places, yields)
             copies = [copy for copy, _ in places]
             return _Job(window, copies[0].join, {copy.serial for copy in copies}, work, copies)
-        if (now := agenda.window) and not (self._sized or now.ending):
+        if (now := queue.window) and not (self._sized or now.ending):
             self._sized = True  # The pool is made ahead of need.
             return _Job(now, b"", (), now.reader.measure)
         return None
 
     def _next_hash(self) -> _Job | None:
-        agenda = self._agenda
-        if asked := agenda.next_question(ipc.Hash):
+        queue = self._queue
+        if asked := queue.next_question(ipc.Hash):
             return _answering(*asked)
-        if (now := agenda.window) and (wanted := agenda.next_watched(now)):
+        if (now := queue.window) and (wanted := queue.next_watched(now)):
             return _Job(now, next(iter(wanted)).join, (), lambda: self._witness(now, wanted))
         return None
 
     def _witness(self, window: Window, wanted: dict[ipc.Watch, list[int]]) -> None:
         """A trainer that has been asked to stay is not given way to, since it waits anyway."""
-        yields = (
-            self._interruptions < _INTERRUPTIONS and window.reader.step not in self._agenda.stay
-        )
+        yields = self._interruptions < _INTERRUPTIONS and window.reader.step not in self._queue.stay
         done = window.reader.witness(wanted, yields)
         self._interruptions = self._interruptions * yields + (not done)
 

@@ -1,4 +1,5 @@
-"""A modelled keeper: it works off a production agenda, reading the trainer's state as it is."""
+"""A modelled state reader: it works off a production read queue, reading the trainer's state as it
+is."""
 
 from __future__ import annotations
 
@@ -11,8 +12,8 @@ from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.shards import Cut, cut_of
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc, pool
-from swarmfill.transfer.serve.agenda import Agenda, Window
-from swarmfill.transfer.serve.reader import Damaged, Reader
+from swarmfill.transfer.serve.read_queue import ReadQueue, Window
+from swarmfill.transfer.serve.step_reader import Damaged, StepReader
 from swarmfill.transfer.versions import Tracker, Versions
 
 if TYPE_CHECKING:
@@ -24,7 +25,7 @@ _BRIEF_S, _STAY_S = 0.1, 1.0
 
 
 class _Step(NamedTuple):
-    """All that an agenda needs of a `Reader`."""
+    """All that a read queue needs of a `StepReader`."""
 
     step: int
 
@@ -36,7 +37,7 @@ class _Reading(NamedTuple):
     copy: ipc.Copy | None = None
 
 
-class Keeper:
+class StateReader:
     def __init__(self, world: World, worker: Worker) -> None:
         self._world, self._worker, job = world, worker, world.job
         # A trainer can hang with its other threads running, or with them stopped too.
@@ -44,7 +45,7 @@ class Keeper:
         self._whole, self._own = cut_of(job, True), cut_of(job, not job.part_bytes)
         self._memory: memoryview | None = None
         self.verified_step: int | None = None
-        self._agenda, self.tracker = Agenda(), Tracker()
+        self._queue, self.tracker = ReadQueue(), Tracker()
         self._readings: list[_Reading] = []
         """Under way. The first is answered next."""
         self.stays = 0
@@ -69,14 +70,14 @@ class Keeper:
     def offer(
         self, step: int, lacking: tuple[tuple[int, int], ...] | None, versions: Versions
     ) -> None:
-        agenda = self._agenda
-        if step < agenda.oldest:
+        queue = self._queue
+        if step < queue.oldest:
             self.withdraw()
-        if not (agenda.window and agenda.window.writes and agenda.oldest == step):
+        if not (queue.window and queue.window.writes and queue.oldest == step):
             self._end_window()
         self.verified_step = step if lacking is None else None
         self._send(ipc.Published(step, lacking, self._world.timeline.now, 0.0, versions))
-        agenda.open(Window(cast(Reader, _Step(step)), versions))
+        queue.open(Window(cast(StepReader, _Step(step)), versions))
         if not self._memory:
             self._make_pool()
         self._work()
@@ -86,7 +87,7 @@ class Keeper:
         self._change, touched = then, model.claimed(self._world.job, stepped.payload)
         follows = self.tracker.step + 1 == stepped.step
         self.tracker.applied(stepped.step, touched)
-        if window := self._agenda.window:
+        if window := self._queue.window:
             window.ending, window.writes = True, touched if follows and not window.ending else None
         self.stays += self._staying
         self._work()
@@ -95,23 +96,23 @@ class Keeper:
 
     def withdraw(self) -> None:
         self.verified_step = None
-        self._agenda.drop_all()
+        self._queue.drop_all()
         self._send(ipc.Withdrawn())
         self._end_window()
 
     @property
     def _staying(self) -> bool:
-        window = self._agenda.window
-        return window is not None and window.reader.step in self._agenda.stay
+        window = self._queue.window
+        return window is not None and window.reader.step in self._queue.stay
 
     def _end_window(self) -> None:
         """The reads that it cannot end without take no time."""
-        agenda = self._agenda
-        if agenda.window:
-            agenda.window.ending, agenda.window.writes = True, None
+        queue = self._queue
+        if queue.window:
+            queue.window.ending, queue.window.writes = True, None
         while self._readings or self._read_next():
             self._send(*self._readings.pop(0)[1:3])
-        agenda.window = None
+        queue.window = None
 
     def _freeze(self, change: Callable[[], None]) -> None:
         if change is self._change:
@@ -125,18 +126,18 @@ class Keeper:
 
     # The donor.
 
-    def tell(self, message: ipc.ToKeeper) -> None:
+    def tell(self, message: ipc.ToReader) -> None:
         self._lane.later(model.PIPE_S, self._hear, message)
 
-    def _hear(self, message: ipc.ToKeeper) -> None:
+    def _hear(self, message: ipc.ToReader) -> None:
         if isinstance(message, ipc.Resize):
             self._send(ipc.Resized(0, message.slots))
-        self._agenda.hear(message)
+        self._queue.hear(message)
         self._work()
 
     def _send(self, message: ipc.ToDonor, memory: memoryview | None = None) -> None:
         sidecar = self._worker.sidecar
-        sidecar.lane.later(model.PIPE_S, sidecar.donor.hear_keeper, message, memory)
+        sidecar.lane.later(model.PIPE_S, sidecar.donor.hear_reader, message, memory)
 
     def _make_pool(self) -> None:
         job, shape, budget = (
@@ -156,12 +157,12 @@ class Keeper:
     # The reads.
 
     def _work(self) -> None:
-        agenda, window = self._agenda, self._agenda.window
+        queue, window = self._queue, self._queue.window
         if not self._readings and self._read_next():
             self._answer_later()
         if self._change and not (self._staying or self._is_in_the_way(window)):
             change, self._change = self._change, None
-            agenda.oldest += bool(window)
+            queue.oldest += bool(window)
             if not (window and window.writes):
                 self._end_window()
             if self._freezing:
@@ -171,7 +172,7 @@ class Keeper:
     def _is_in_the_way(self, window: Window | None) -> bool:
         if not (window and window.writes):
             return bool(self._readings)
-        due = (read.terms for _, read in self._agenda.due())
+        due = (read.terms for _, read in self._queue.due())
         reads = (*(each.copy for each in self._readings), *due)
         return not all(each and window.spares(each) for each in reads)
 
@@ -186,32 +187,32 @@ class Keeper:
             self._work()
 
     def _read_next(self) -> bool:
-        agenda = self._agenda
-        for serial in agenda.failed():
-            del agenda.reads[serial]
+        queue = self._queue
+        for serial in queue.failed():
+            del queue.reads[serial]
             self._send(ipc.Missed(serial))
-        if not (window := agenda.window):
+        if not (window := queue.window):
             return False
         step = window.reader.step
-        if watched := agenda.next_watched(window).items():
+        if watched := queue.next_watched(window).items():
             self._readings = [
                 self._root(w.serial, step, self._cut(w.layout), b) for w, b in watched
             ]
-        elif found := agenda.next_question(ipc.Hash):
+        elif found := queue.next_question(ipc.Hash):
             self._readings = [self._root(found[1].serial, step, self._whole, [COMMON, WHOLE])]
-        elif found := agenda.next_question(ipc.Describe):
+        elif found := queue.next_question(ipc.Describe):
             self._readings = [self._describe(cast(ipc.Describe, found[1]), window)]
-        elif copies := agenda.next_copies():
+        elif copies := queue.next_copies():
             self._readings = [self._copy(copy, at, copies[0]) for copy, at in copies[1]]
             if copies[2]:  # It is never cut short here, but one that has not begun is missed.
-                del agenda.reads[copies[1][0][0].serial]
+                del queue.reads[copies[1][0][0].serial]
         return bool(self._readings)
 
-    def _root(self, serial: int, step: int, cut: Cut, bundles: list[int]) -> _Reading:
+    def _root(self, serial: int, step: int, cut: Cut, part_groups: list[int]) -> _Reading:
         state = self._worker.state
-        roots, seals = cut.roots(state, bundles), self._worker.seals
+        roots, seals = cut.roots(state, part_groups), self._worker.seals
         if seals and cut is not self._whole and (sealed := seals.roots):
-            roots = {bundle: sealed[bundle] for bundle in bundles}
+            roots = {part_group: sealed[part_group] for part_group in part_groups}
         if refusal := self._refusal(serial, None if cut is self._whole else ()):
             return refusal
         if cut is self._whole and len(roots) > 1:
@@ -233,7 +234,7 @@ class Keeper:
         """A slot gets the shard's bits and a receipt, which are checked as it is sent."""
         cut, shard, step = self._cut(copy.layout), copy.shards[at], window.version(copy)
         shape, bits = cut.shape, cut.read(self._worker.state, shard)
-        is_sound = cut is not self._whole and self._worker.seals.verify([copy.bundle])
+        is_sound = cut is not self._whole and self._worker.seals.verify([copy.part_group])
         if not is_sound and (refusal := self._refusal(copy.serial, ())):
             return refusal
         receipt = self._world.checker.parts.given(self._worker, shape, shard, step)
@@ -243,9 +244,9 @@ class Keeper:
         took_s = self._world.job.freeze_s / len(shape.sizes) if cut is self._whole else _READ_S
         return _Reading(took_s, copied, None, copy)
 
-    def _refusal(self, serial: int, bundles: Sequence[int] | None) -> _Reading | None:
+    def _refusal(self, serial: int, part_groups: Sequence[int] | None) -> _Reading | None:
         """Unless these, or all, are as they were sealed."""
-        if not (seals := self._worker.seals) or (not seals.broken and seals.verify(bundles)):
+        if not (seals := self._worker.seals) or (not seals.broken and seals.verify(part_groups)):
             return None
         damage = Damaged(self._own.shape.runs(seals.broken))
         self._send(ipc.Unreadable(str(damage), damage.shards if seals.broken else None))

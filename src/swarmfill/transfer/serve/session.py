@@ -19,7 +19,7 @@ class Send(Protocol):
 
 
 @dataclass(eq=False)
-class Visit:
+class Session:
     name: str
     request: wire.Open
     send: Send
@@ -41,7 +41,7 @@ class Visit:
 
     @property
     def number(self) -> int:
-        return self.request.visit
+        return self.request.session
 
     @property
     def may_stay(self) -> bool:
