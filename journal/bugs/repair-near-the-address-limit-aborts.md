@@ -24,8 +24,7 @@ A repair that has lost all its streams now looks at its own addresses. If they a
 The test met this by chance, and once ran out of time. It set its limit while the new standby was still mapping its pool and starting the thread that touches it,
 which take about 118 MiB. Of 35 repairs on busy cores that were meant to have 120 MiB, 13 were refused. The test now sets the limit after that, and 33 of 33 succeeded.
 
-**What is left.** More room is not always better. With 140 MiB to spare glibc found room for two arenas, and 8 of 8 repairs were refused by name for lack of room for their copy
-(no disk was allowed). The sidecar's arenas are capped, but the trainer's allocator is the program's. Under a tight `ulimit -v`, start the trainer with a small `MALLOC_ARENA_MAX`: with 3, all 9 such repairs succeeded.
+More room was still not always better, since glibc found room for more arenas. That is [fixed separately](arenas-take-a-repairs-room.md).
 
 **Test.** `tests/worker/test_address_space.py::test_a_repair_near_the_address_limit_succeeds_or_is_refused`, and
 `tests/transfer/test_pull.py::test_a_repair_with_no_addresses_for_a_stream_is_refused_by_name`

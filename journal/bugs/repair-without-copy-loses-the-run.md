@@ -11,8 +11,8 @@ the one live worker had nothing to give. Its refusals then said "Nothing was loa
 regardless. A copy that could not be put back was also thrown away, after which the torn state could be copied as if
 whole.
 
-**Fix.** With no disk, any memory that holds the copy with a little to spare is used. Failing that, the worker stops with
-`WorkerClosed` before the first write. A copy that cannot be put back stays for the next try. Refusals take
+**Fix.** With no disk, any memory that holds the copy with a little to spare is used. Failing that, the pull is refused
+before the first write. A copy that cannot be put back stays for the next try. Refusals take
 `state_changed` from the engine, which knows of earlier tries.
 
 The spare was 32 MiB at first, and the case then ended the worker in 3 of 10 runs: new threads' arenas had taken 200 MB of
@@ -21,7 +21,7 @@ the address space. It is now an eighth of a small state, and 6 of 6 runs passed,
 Keeping only the replaced blocks was not built. A rolling repair also applies updates to every other part, so those
 blocks alone would not give the old state back.
 
-**Cost.** Availability: a worker with room for no copy anywhere now stops where it used to repair itself. A restart
+**Cost.** Availability: a worker with room for no copy anywhere [waits for room](arenas-take-a-repairs-room.md) where it used to repair itself. A restart
 joins anew.
 
 **Test.** `tests/worker/test_backup.py::test_where_it_fits_nowhere_nothing_is_overwritten`, and the two after it.

@@ -98,7 +98,9 @@ double now_s(void);
 void sleep_s(double seconds);
 struct timespec deadline_in(double seconds); /* For pthread_cond_timedwait. */
 void *zeroed(size_t count, size_t size); /* calloc, which in a sidecar waits for memory. */
+void keep_arena_limit_open(void);
 bool has_addresses(size_t bytes);
+PyObject *require_addresses(PyObject *module, PyObject *args);
 PyObject *wait_for_memory(PyObject *module, PyObject *args);
 
 bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable);

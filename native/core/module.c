@@ -23,6 +23,7 @@ static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
                                   {"memory_file", memory_file, METH_NOARGS},
                                   {"remap", remap, METH_VARARGS},
                                   {"prefault", prefault, METH_O},
+                                  {"require_addresses", require_addresses, METH_VARARGS},
                                   {"wait_for_memory", wait_for_memory, METH_VARARGS},
                                   {NULL}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "swarmfill._native", NULL, -1, functions};
@@ -45,6 +46,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT | (STATIC_OPENSSL ? OPENSSL_INIT_NO_LOAD_CONFIG : 0), NULL);
     if (!watch_forks()) return PyErr_SetFromErrno(PyExc_OSError);
     widen_descriptor_table();
+    keep_arena_limit_open();
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
         if (PyModule_AddType(module, types[at]) < 0) Py_CLEAR(module);

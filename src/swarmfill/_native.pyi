@@ -78,6 +78,9 @@ def cede_pace(size_bytes: int, link_rate: float = 0.0, /) -> float:
 def ceded_total() -> int:
     """In bytes, since the process began."""
 
+def require_addresses(size_bytes: int, /) -> None:
+    """Raises `OSError` unless so much more fits under `ulimit -v`."""
+
 def wait_for_memory(patience_s: float, trainer_pid: int, /) -> None:
     """From now on an allocation that fails waits so long, while that process is the parent."""
 

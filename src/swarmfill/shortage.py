@@ -12,13 +12,14 @@ import errno
 import logging
 import mmap
 import os
-import resource
 import sys
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import ParamSpec, TypeVar
+
+from swarmfill import _native
 
 log = logging.getLogger(__name__)
 
@@ -115,9 +116,11 @@ def memory_bytes() -> int:
 
 
 def require_addresses(size_bytes: int) -> None:
-    """Raises `OSError` unless so much more fits under `ulimit -v`."""
-    if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
-        mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE, prot=0).close()
+    """Raises `OSError` unless so much more fits under `ulimit -v`.
+
+    Within 4 GiB of that limit, it also stops glibc from reserving an arena for each new thread.
+    """
+    _native.require_addresses(size_bytes)
 
 
 def start(thread: threading.Thread) -> None:

@@ -105,7 +105,7 @@ def test_where_it_fits_nowhere_nothing_is_overwritten(chunks_in_memory, monkeypa
     else:
         monkeypatch.setattr(backup, "SPARE_BYTES", 1 << 60)
     (made := Backup()).keep()
-    with pytest.raises(swarmfill.WorkerClosed, match=f"{lack}.*Nothing was overwritten"):
+    with pytest.raises(swarmfill.JoinRefused, match=f"{lack}.*Nothing was loaded"):
         made.before_write(tree := Tree([np.ones(1000)]))
     assert not made.held and made.revert(tree)
 

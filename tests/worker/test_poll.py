@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import swarmfill
+from swarmfill import headroom
 from swarmfill.group import events
 from tests.worker.groups import Trainer, commit_until_used, group  # noqa: F401
 
@@ -71,3 +72,35 @@ def test_a_commit_finishes_the_repair_that_a_poll_began_and_drops_its_gradient(r
     result = worker.commit(np.full(4, 1e9))
     assert result.reloaded and not result.used
     commit_until_used(worker, np.ones(4))
+
+
+def test_a_worker_with_no_room_for_a_repairs_copy_keeps_its_state_until_there_is(
+    group,  # noqa: F811
+    monkeypatch,
+    tmp_path,
+    caplog,
+):
+    group.start("ab")
+    trainer = Trainer()
+    with swarmfill.join(trainer.state, trainer.apply, group.config("new")) as worker:
+        commit_until_used(worker, np.ones(4))
+        sidecar, step, weights = (
+            worker._engine.sidecar,
+            worker.step,
+            trainer.state["weights"].copy(),
+        )
+        news = [[events.Behind("it is too far behind", worker._engine.life.run, ())]]
+        with monkeypatch.context() as patch:
+            patch.setattr(headroom, "free_memory_bytes", lambda: 0)
+            patch.setattr(headroom, "is_in_memory", lambda _: True)
+            receive = sidecar.receive
+            patch.setattr(
+                sidecar, "receive", lambda wait_s: news.pop() if news else receive(wait_s)
+            )
+            while "no room for a copy" not in caplog.text:
+                worker.poll()
+        assert swarmfill.restore(saved := Trainer().state, worker.save(tmp_path / "file")) == step
+        assert (saved["weights"] == weights).all()
+        assert worker.commit(np.ones(4)).reloaded
+        commit_until_used(worker, np.ones(4))
+    group.assert_agrees(trainer)

@@ -21,7 +21,7 @@ from typing import TypeVar
 import xxhash
 
 from swarmfill import headroom, shortage
-from swarmfill.errors import WorkerClosed
+from swarmfill.errors import JoinRefused
 from swarmfill.state.layout import Capture, State
 from swarmfill.state.parts import finish
 from swarmfill.state.store import Range, Store
@@ -56,6 +56,7 @@ class Backup:
         self._wanted = True
 
     def before_write(self, state: State) -> None:
+        """With no room it refuses the pull, so the worker offers its old state and tries again."""
         if not self._wanted or self._copy:
             return
         try:
@@ -63,10 +64,10 @@ class Backup:
                 lambda: _Copy(state.capture()), shortage.lacks_descriptors
             )
         except (OSError, MemoryError) as error:
-            raise WorkerClosed(
-                "This worker has to pull the state again, and has no room for a copy of its own, "
-                f"which may be the run's last: {error}. Nothing was overwritten. Give it more "
-                "memory, or point TMPDIR at a disk with room for the state, and join again."
+            raise JoinRefused(
+                "this worker has no room for a copy of its own state, which may be the run's last: "
+                f"{str(error) or 'out of memory'}. It keeps that state, and tries again. Give it "
+                "more memory, or make room for the state on a disk"
             ) from None
 
     def revert(self, state: State) -> bool:
