@@ -340,6 +340,39 @@ def test_going_back_to_an_earlier_file_keeps_a_later_revocation(run):
         run.assert_thief_is_refused(b)
 
 
+@pytest.mark.parametrize("bringer", ["a worker", "pull", "revoke"])
+def test_a_lone_older_file_lacks_a_revocation_only_until_anybody_brings_it(run, bringer):
+    """Nothing that its founder can read has changed, so only a later contact can tell it."""
+
+    def readable():
+        return {each: each.read_bytes() for each in (run.file, *run.keys["b"].iterdir())}
+
+    with run.found("a") as a:
+        checkpoint.pull(run.config("timer", a), run.file)
+        before = readable()
+        assert not run.revoke_as_operator("thief", a).exit_code
+    assert readable() == before
+    with contextlib.ExitStack() as stack:
+        b = stack.enter_context(run.found("b", restore=True))
+        thief = stack.enter_context(swarmfill.standby({}, id, run.config("thief", b)))
+        if bringer == "a worker":
+            stack.enter_context(swarmfill.standby({}, id, run.config("a", b)))
+        elif bringer == "pull":
+            checkpoint.pull(run.config("operator", b), run.file.with_name("later.safetensors"))
+        else:
+            assert not run.revoke_as_operator("thief", b).exit_code
+        with pytest.raises(swarmfill.CredentialsError, match="thief has been revoked"):
+            thief.wait()
+        assert b.commit(np.ones(4)).used
+        wait_until((run.keys["b"] / revocation.REVOKED_FILE).exists)
+    # The steps that the revoked worker could have touched can be made again without it.
+    assert run.file.read_bytes() == before[run.file]
+    (run.keys["thief"] / revocation.REVOKED_FILE).unlink()
+    with run.found("b", restore=True) as b:
+        assert run.revoked_at(b) == ("thief",)
+        run.assert_thief_is_refused(b)
+
+
 @pytest.mark.parametrize(("days", "closed"), [(1, False), (8, True), (400, False)])
 def test_a_valid_worker_hangs_up_on_one_that_expired_a_week_ago(run, monkeypatch, days, closed):
     monkeypatch.setattr(trust, "_LOOK_EVERY_S", 0.001)
