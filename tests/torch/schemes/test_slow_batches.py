@@ -13,6 +13,7 @@ from swarmfill.outer import dealer
 from swarmfill.outer.header import Header
 from swarmfill.outer.outcome import Outcome
 from swarmfill.torch import DiLoCo, StreamingDiLoCo
+from swarmfill.torch.schemes.local import stopwatch
 from tests.torch.support import together
 
 LENGTH = 60
@@ -45,6 +46,40 @@ def test_a_batch_that_has_overrun_on_two_workers_is_waited_for(configs, scheme, 
 
     assert any(together(configs, [each[1] for each in members], loop))
     assert len(tries) <= 3
+
+
+def test_a_slow_batch_is_still_waited_for_while_its_step_is_committed(configs, monkeypatch):
+    """The group takes steps after the batch has been reported, and before the clock has stopped."""
+    monkeypatch.setattr(stopwatch, "_OVERRUN_S", 200.0)
+    samplers, tries = [Sampler(1, epochs=1, inner_steps=4) for _ in range(3)], []
+    members = [build(StreamingDiLoCo, each) for each in samplers]
+    for each in samplers:
+        slow = spans.to_text(Span(0, 1).noting(overruns=5))
+        each.state.update(next=1, open=0, quarantine=[slow])
+
+    def overrun(thread):
+        def reach(step):
+            del thread.reach
+            reported_at = thread._core.step
+            while thread._core.step < reported_at + 3:
+                time.sleep(0.01)
+            return thread.reach(step)
+
+        thread._pace.resumed(time.monotonic() - 300)
+        thread.reach = reach
+
+    def loop(index, worker):
+        with worker:
+            for batch in worker.batches(range(1)):
+                if not tries:
+                    overrun(members[index][1]._sync_thread)
+                tries.append(index)
+                members[index][0][0][:, batch].sum().backward()
+                worker.commit()
+        return samplers[index].done
+
+    assert any(together(configs, [each[1] for each in members], loop))
+    assert len(tries) == 1
 
 
 @pytest.mark.parametrize("lags_s", [1, 10])

@@ -18,6 +18,7 @@ import torch
 
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
+from swarmfill.data.spans import Span
 from swarmfill.outer.dealer import Hand
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.outcome import Outcome, Sync
@@ -84,6 +85,8 @@ class StreamingSyncThread(SyncThread):
         self._staged: dict[int, Staged] = {}
         self._step = schedule.step_after(synced.syncs)
         self._header = Header()
+        self._batch: Span | None = None
+        """The one that the step which is being timed began with. The header moves on sooner."""
         self._resting = False
         self.fell_short = False
         """It has left without a due sync or repair, and no error has told the program so."""
@@ -164,7 +167,9 @@ class StreamingSyncThread(SyncThread):
 
     def resume(self, step: int) -> None:
         with self._changed:
-            self._step = step
+            lease = self.lease or Lease()
+            serial = self._header.report.reached if self._is_leased() else lease.first
+            self._step, self._batch = step, lease.batch(serial)
             self._pace.resumed(time.monotonic())
             self._changed.notify_all()
 
@@ -267,8 +272,7 @@ class StreamingSyncThread(SyncThread):
         """All of the header that is not about the offers."""
         now, left, report = time.monotonic(), self._steps_left(), self._header.report
         step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
-        lease = self.lease or Lease()
-        batch = lease.batch(report.reached if self._is_leased() else lease.first)
+        batch = self._batch
         hung = self._pace.hangs(now) and self._pace.busy_s(now) > quarantine.patience_s(batch)
         return self._header._replace(
             report=report._replace(stuck_on=batch.start if batch and hung else -1),
