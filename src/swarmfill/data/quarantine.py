@@ -44,8 +44,11 @@ _MAX_UNFIT = 16
 
 
 def is_dangerous(record: Record) -> bool:
-    """Whether other epochs' batches with its samples should wait for its verdict."""
-    return record.spared or record.strikes > record.lost or len(record.missing) > 1
+    """Whether other epochs' batches with its samples should wait for its verdict.
+
+    It holds from the same strike on at which its deaths no longer earn other batches attempts.
+    """
+    return record.spared or record.strikes >= SURE_STRIKES or len(record.missing) > 1
 
 
 def is_deadly_half(record: Record) -> bool:
