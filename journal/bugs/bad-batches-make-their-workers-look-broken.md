@@ -16,5 +16,15 @@ cost 16 sound samples in a pair and 64 among eight workers, where today it costs
 **Fixed in part.** While every proven worker looks broken, half of each step's batches are fresh ones, which show whether that is so. Bad batches no longer hold up an epoch, and the test's run takes 549 steps in place of 878.
 At the end of the data there is no fresh batch to show it. Counting every failure there took 249 steps, but would give up sound samples in such a spell, and was not kept.
 
+**A smaller count.** Where nothing succeeds, the rule is a fixed count of 160 attempts. Bad samples and a spell give the same failures until the spell ends, so a smaller count saves steps only by losing samples sooner.
+The figures are of a pair on the sampler alone, with one step's data left when the spell begins. The count stays at 160.
+
+| attempts | steps of the test's run | the shortest spell that loses a sound sample |
+| --- | --- | --- |
+| 20 | 222 | 20 steps |
+| 40 | 282 | 39 |
+| 80 | 373 | 77 |
+| **160** | 550 | 153 |
+
 **Test.** `tests/data/test_quarantine.py::test_bad_batches_that_make_all_workers_look_broken_hold_up_no_fresh_one` shows the part that is fixed.
 `tests/known/test_blame.py::test_bad_batches_at_the_end_of_the_data_are_given_up_after_a_few_failures`, which is expected to fail.
