@@ -8,6 +8,7 @@ import ctypes
 import ctypes.util
 import os
 import random
+import signal
 import socket
 import struct
 
@@ -64,8 +65,11 @@ def deliver():
             wait_until(lambda: not counters(inlet).threads)
         return counters(inlet)
 
+    # An earlier test's data loader leaves a handler for this, which would interrupt OpenSSL.
+    mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
     with socket.create_server(("127.0.0.1", 0)) as listener:
         yield deliver
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     OPENSSL.SSL_CTX_free(context)
 
 
