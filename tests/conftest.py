@@ -1,11 +1,14 @@
 import gc
 import os
 import tempfile
+from pathlib import Path
 
 import pytest
 
 from swarmfill.transfer.fetch import steps
-from tests.cli.site import Site
+
+# A failed assertion in a support module then shows its values, as one in a test does.
+pytest.register_assert_rewrite(*(f"tests.{each.name}" for each in Path(__file__).parent.glob("*/")))
 
 # By default the idle threads of OpenMP and OpenBLAS spin on every core, and starve the other tests.
 os.environ.setdefault("OMP_WAIT_POLICY", "passive")
@@ -37,6 +40,8 @@ def own_temporary_folder():
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
+    from tests.cli.site import Site
+
     monkeypatch.chdir(tmp_path)
     site = Site(tmp_path)
     yield site

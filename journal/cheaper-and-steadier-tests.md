@@ -1,0 +1,31 @@
+# Cheaper and steadier tests
+
+`make test-fast` took about 270 s, and should take 180. And two of six whole runs each failed one test, a different one each time.
+
+## Where the time went
+
+No test was dear enough to matter alone, so we profiled an ordinary one. A worker collects garbage as it closes, and each pytest
+process holds the imports of every test file, with PyTorch and three training tools. One collection took half a second.
+Six tests outside `tests/torch/` also used 520 s of processor time in 78 s, which we put down to spinning OpenMP threads.
+
+Each figure is processor time from one run, on six busy cores.
+
+| change | before | after |
+| --- | ---: | ---: |
+| `gc.freeze()` after pytest's collection: five tests that close three workers each | 15.4 s | 5.5 s |
+| No garbage collection while pytest collects, for each of its processes | 19.7 s | 14.2 s |
+| `OPENBLAS_THREAD_TIMEOUT=4`: a process that imports numpy and sleeps for 0.3 s | 0.30 s | 0.11 s |
+
+OpenMP's threads now wait passively too. One thread would be cheaper still, but would hide faults that need a pool of them.
+The fast set keeps its tests, and runs on three quarters of the cores in place of half.
+
+## Finding tests that depend on timing
+
+| method | tests run | found |
+| --- | ---: | --- |
+| Twice as many pytest processes as cores | 1,270 | One limit in `test_rates.py`. |
+| The same, with an eighth of the processes paused at any time, for 0.1 to 0.6 s | 4,650 | [A lost notice](bugs/relayed-notice-misses-the-main-thread.md), and a mock that SIGCHLD interrupted. |
+| Reading for races, and then forcing each with a sleep | 5 | One fixed wait of 4 s. |
+
+The other four guesses were wrong, or at least a sleep of 2 s did not show them. Three of those tests wait for one exact step in a group
+of two, and we expected a late worker to skip it.
