@@ -50,10 +50,10 @@ class Deriving(Momentum):
 
     def load_state_dict(self, state_dict):
         super().load_state_dict(state_dict)
-        self.hot = any(state["nested"][0].min() < 0 for state in self.state.values())
+        self.seen = self.momenta()
 
-    def factor(self, group, params):
-        return 0.5 if getattr(self, "hot", False) else 1.0
+    def momenta(self):
+        return [state["nested"][0].tolist() for state in self.state.values()]
 
 
 class Normalized(Momentum):
@@ -83,7 +83,7 @@ class Strict(Momentum):
 
 
 class TwoFaced(Normalized):
-    """Separable on the tiny parameters of a trial, and on no real model."""
+    """Separable on tiny parameters, and on no real model."""
 
     def factor(self, group, params):
         large = any(param.numel() > 1000 for param in group["params"])

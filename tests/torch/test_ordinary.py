@@ -1,6 +1,7 @@
 """Models and optimizers that need more than a state dict. They train as in plain PyTorch, and a
 joiner goes on with the same bits."""
 
+import collections
 import contextlib
 import copy
 import functools
@@ -13,6 +14,7 @@ import torch
 from torch import nn
 from torch.nn.utils import parametrize
 from torch.optim.lr_scheduler import LambdaLR
+from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.optim.swa_utils import AveragedModel
 
 from swarmfill import ConfigError, LayoutMismatch, NotReproducible, UnsupportedValue
@@ -139,14 +141,13 @@ class Choosy(torch.optim.SGD):
         super().step()
 
 
-def test_an_optimizer_that_steps_only_its_own_parameters_trains_unprobed(caplog):
+def test_an_optimizer_that_steps_only_its_own_parameters_trains_unprobed():
     def make(params):
         for param in (params := list(params)):
             param.mark = True
         return Choosy(params)
 
     joined(functools.partial(member_with, make))
-    assert "hardware is not checked" in caplog.text
 
 
 @pytest.mark.parametrize(
@@ -458,8 +459,51 @@ def test_no_check_of_an_optimizer_calls_the_program(holds):
         "a partial": functools.partial(lambda to, rate: calls.append(rate), 0),
         "a method": calls.append,
     }[holds]
-    replica = Replica(model, CallsBack(model.parameters(), after))
-    assert not calls and "'after'" in replica.state.unparted
+    Replica(model, CallsBack(model.parameters(), after))
+    assert not calls
+
+
+@pytest.mark.parametrize("counts", ["its own step", "a global hook"])
+def test_no_optimizer_steps_while_an_adapter_is_made_joined_or_restored(counts):
+    calls = []
+
+    class Counting(torch.optim.AdamW):
+        def step(self):
+            calls.append(self)
+
+    def adapters(**options):
+        kind = Counting if counts == "its own step" else torch.optim.AdamW
+        make, model = functools.partial(kind, **options), mlp(0)
+        inner = torch.optim.SGD(model.parameters())
+        return member_with(make, 0)[-1], DiLoCo(model, inner, inner_steps=2, outer=make)
+
+    with contextlib.ExitStack() as hooks:
+        if counts == "a global hook":
+            hooks.enter_context(register_optimizer_step_pre_hook(lambda *_: calls.append(0)))
+        for first, second in zip(adapters(), adapters(weight_decay=0.5), strict=True):
+            restore(first, second, 0)
+            send(first.state, second.state)
+    assert not calls
+
+
+class Queueing(torch.optim.SGD):
+    def step(self):
+        for param in self.param_groups[0]["params"]:
+            self.state[param]["recent"] = collections.deque([param.grad.clone()])
+
+
+def test_an_unknown_optimizer_whose_state_cannot_be_sent_is_refused_in_its_first_step():
+    with pytest.raises(UnsupportedValue, match=r"Queueing keeps 'recent' .* DiLoCo can use it"):
+        train([member_with(Queueing, 0)], [0], backward)
+
+
+def test_an_optimizer_may_hold_frozen_parameters_that_it_could_not_step():
+    def build(seed):
+        model = mlp(seed)
+        model.table = nn.Parameter(torch.ones(3, dtype=torch.float64), requires_grad=False)
+        return model, Replica(model, optim.AdamW(model.parameters()))
+
+    joined(build)
 
 
 @pytest.mark.parametrize("logs", ["the founder", "the joiner"])

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from swarmfill import NotReproducible
 from swarmfill.torch.state.sentinel import Sentinel
 from swarmfill.worker.checking.hasher import Hasher
 from tests.torch import optimizers
@@ -113,14 +114,18 @@ def test_a_hash_beside_the_training_is_not_of_weights_that_are_swapped_in():
         assert hasher.root(state) == root
 
 
+def only(kind):
+    return lambda params: [kind(params)]
+
+
 @pytest.mark.parametrize(
     ("options", "reason"),
     [
-        ({"make": lambda params: [optimizers.Prodigious(params)]}, "(Prodigious) gives other bits"),
+        ({"make": only(optimizers.Prodigious), "probe": False}, "probe=False"),
         ({"after_step": int}, "after_step"),
-        ({"make": lambda params: [optimizers.TwoFaced(params)]}, "gave other bytes"),
+        ({"make": only(optimizers.TwoFaced)}, "gave other bytes"),
     ],
-    ids=["probed", "hook", "false claim"],
+    ids=["declared", "hook", "false claim"],
 )
 def test_what_is_not_separable_is_pulled_whole_and_says_why(group, options, reason):
     group.start(Trainer(0, **options), ROOMY_BYTES)
@@ -129,6 +134,33 @@ def test_what_is_not_separable_is_pulled_whole_and_says_why(group, options, reas
     report = group.assert_trains_alike(trainer, worker)
     assert report.parts == 1 and reason in report.fallback
     assert bool(trainer.scopes) == (reason == "gave other bytes")
+
+
+@pytest.mark.parametrize("kind", ["Normalized", "Prodigious", "Decaying", "Strict"])
+def test_an_unknown_optimizer_that_is_not_separable_costs_a_joiner_only_time(group, kind):
+    make = only(getattr(optimizers, kind))
+    group.start(Trainer(0, make), ROOMY_BYTES)
+    trainer = Trainer(1, make)
+    group.assert_trains_alike(trainer, trainer.training.join(group.config()))
+    assert trainer.scopes
+
+
+def test_joiners_whose_own_optimizer_gives_other_bits_stop_and_harm_nobody(group):
+    """No probe runs the program's optimizer, so the roots have to find them."""
+    group.moment = object
+    group.start(founder := Trainer(0, SEPARABLE["counters"]), ROOMY_BYTES)
+
+    def drift(config):
+        trainer = Trainer(1, SEPARABLE["counters"])
+        trainer.optimizers[0].factor = lambda *_: 1.5
+        with pytest.raises(NotReproducible), trainer.training.join(config) as worker:
+            for _ in range(5000):
+                trainer.step(worker)
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(drift, group.configs[1:]))
+    group.pass_steps(3)
+    assert group.members[0][1].statistics().reloads == 0 and not founder.scopes
 
 
 @pytest.mark.parametrize("hooked", [0, 1], ids=["donor", "joiner"])

@@ -221,21 +221,16 @@ def test_small_parameters_are_gathered_and_overlapping_ones_stay_together():
     assert parts.of("model.0") == parts.of("model.639") != parts.of("model.638")
 
 
-@pytest.mark.parametrize(
-    ("kind", "reason"),
-    [
-        (optimizers.Normalized, "gives other bits when it steps only some"),
-        (optimizers.Prodigious, "gives other bits when it steps only some"),
-        (optimizers.Deriving, "gives other bits when it steps only some"),
-        (optimizers.Decaying, "changes parameters that have no gradient"),
-        (optimizers.Strict, "failed a trial step of some of its parameters (AssertionError: every"),
-    ],
-)
-def test_an_optimizer_that_is_not_separable_is_one_part(kind, reason):
-    model = Net(0)
-    state = Replica(model, kind(model.parameters())).state
-    assert state.parts is None
-    assert state.unparted.startswith(f"'optimizer' ({kind.__name__}) {reason}")
+def test_a_load_that_reads_the_tensors_runs_again_once_they_have_arrived():
+    def make(seed):
+        optimizer = optimizers.Deriving((model := Net(seed)).parameters())
+        return optimizer, (model, Replica(model, optimizer))
+
+    (theirs, donor), (ours, joiner) = make(0), make(1)
+    advance(*donor, 0)
+    roll(donor, joiner[1], 0, first_step=1)
+    joiner[1].state.complete()
+    assert ours.seen == theirs.momenta()
 
 
 @pytest.mark.parametrize(

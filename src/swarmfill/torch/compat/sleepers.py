@@ -13,6 +13,7 @@ import torch
 from torch.optim import Optimizer
 
 from swarmfill.torch import memory
+from swarmfill.torch.compat import catalog
 
 
 def wakes_late(optimizer: Optimizer, due: Container[int]) -> bool:
@@ -26,6 +27,8 @@ def wakes_late(optimizer: Optimizer, due: Container[int]) -> bool:
 def fill_in(optimizer: Optimizer, trained: Callable[[torch.Tensor], bool]) -> None:
     """With zeros, in the form that a like parameter of the same group has."""
     for group in optimizer.param_groups:
+        if not catalog.starts_from_zeros(optimizer, group):
+            continue
         awake = {_kind(p): p for p in group["params"] if optimizer.state.get(p) and p.numel() > 1}
         for param in filter(trained, group["params"]):
             if not optimizer.state.get(param) and (like := awake.get(_kind(param))) is not None:

@@ -17,10 +17,6 @@ from swarmfill.torch.data.reading import seeded
 
 def step(optimizer: Optimizer, seed: int) -> None:
     """A third party's may draw random numbers, for a mask or for rounding. They follow `seed`."""
-    if is_sparse(optimizer):
-        for param in params_of(optimizer):
-            if param.grad is not None and not param.grad.is_sparse:  # As in a trial.
-                param.grad = param.grad.to_sparse(1)
     if is_ours(optimizer):
         optimizer.step()
     else:
@@ -98,9 +94,17 @@ def is_sparse(optimizer: Optimizer) -> bool:
 def is_ours(optimizer: Optimizer) -> bool:
     """PyTorch's or Swarmfill's."""
     packages = ("torch.optim.", "swarmfill.")
-    return all(type(each).__module__.startswith(packages) for each in layers(optimizer))
+    return all(f"{type(each).__module__}.".startswith(packages) for each in layers(optimizer))
 
 
 def gradient_dtype(param: torch.Tensor) -> torch.dtype:
     """PyTorch has had `grad_dtype` since 2.10."""
     return getattr(param, "grad_dtype", None) or param.dtype
+
+
+def parameter(values: torch.Tensor, like: torch.Tensor) -> torch.Tensor:
+    """One that takes gradients of the dtype that `like` does."""
+    param = torch.nn.Parameter(values, requires_grad=values.is_floating_point())
+    if (dtype := gradient_dtype(like)) is not like.dtype:
+        param.grad_dtype = dtype
+    return param

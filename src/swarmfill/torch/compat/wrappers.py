@@ -40,6 +40,11 @@ def within(optimizer: Any) -> list[Any]:
     return found
 
 
+def hook_names(optimizer: Optimizer) -> list[str]:
+    """The attributes in which PyTorch keeps its hooks."""
+    return [k for k in vars(optimizer) if k.startswith("_optimizer_") and k.endswith("_hooks")]
+
+
 class Adapted(Optimizer):
     """Gives the base class and its hooks to a wrapper that lacks them, as `schedulefree`'s does."""
 

@@ -66,6 +66,9 @@ class Component:
         """Like `load`, while the tensors of parts are unfilled. Those must not be copied."""
         self.load(theirs, loaded)
 
+    def complete(self) -> None:
+        """The tensors of its parts have been filled."""
+
     def statistics(self) -> dict[str, torch.Tensor]:
         """Its live tensors that differ by worker, and so are seeded."""
         return {}
@@ -97,7 +100,7 @@ class OptimizerComponent(Component):
     def read(self) -> Any:
         """A state dict of another form than PyTorch's, such as a wrapper's, is sent as it is."""
         state_dict = self.target.state_dict()
-        if {"state", "param_groups"} <= state_dict.keys():
+        if has_usual_form(state_dict):
             return state_dict
         groups = [  # A load changes the place of "params" among the keys.
             {k: v for k, v in group.items() if k != "params"}
@@ -171,7 +174,25 @@ class OptimizerComponent(Component):
         self._load(theirs, loaded, _uncast)
 
     def begin(self, theirs: Any, loaded: Mapping[str, torch.Tensor]) -> None:
-        self._load(theirs, loaded, lambda _, given: given)
+        self._load(theirs, loaded, _given)
+
+    def complete(self) -> None:
+        """A `load_state_dict` of its own may work something out from the tensors' values.
+
+        So it is called again, now that they have arrived. The state keeps the same tensors.
+        """
+        if self._loads_as_stock() or not has_usual_form(state_dict := self.target.state_dict()):
+            return
+        states = {param: _same_leaves(each) for param, each in self.target.state.items()}
+        self.target.load_state_dict(_same_leaves(state_dict))
+        for param, values in states.items():
+            self.target.state[param] = _put_back(self.target.state[param], values, _given)
+
+    def _loads_as_stock(self) -> bool:
+        return type(self.target).load_state_dict is torch.optim.Optimizer.load_state_dict and not (
+            self.target._optimizer_load_state_dict_pre_hooks
+            or self.target._optimizer_load_state_dict_post_hooks
+        )
 
     def _load(
         self, theirs: Any, loaded: Mapping[str, torch.Tensor], choose: Callable[..., torch.Tensor]
@@ -191,11 +212,8 @@ class OptimizerComponent(Component):
                 }
         # The stock method casts each tensor, after a search of the group that is slow in a large
         # one, and does nothing else with them. So it need not see them.
-        stock = type(self.target).load_state_dict is torch.optim.Optimizer.load_state_dict and not (
-            self.target._optimizer_load_state_dict_pre_hooks
-            or self.target._optimizer_load_state_dict_post_hooks
-        )
-        copies = {} if stock else pytree.tree_map(lambda leaf: leaf, state)  # It may edit them.
+        stock = self._loads_as_stock()
+        copies = {} if stock else _same_leaves(state)  # It may edit them.
         positions = itertools.count()
         self.target.load_state_dict(
             {
@@ -249,6 +267,16 @@ class OptimizerComponent(Component):
         }
 
 
+def has_usual_form(state_dict: Mapping[str, Any]) -> bool:
+    """Whether an optimizer's state dict is laid out as PyTorch's are."""
+    return {"state", "param_groups"} <= state_dict.keys()
+
+
+def _same_leaves(tree: Any) -> Any:
+    """New containers around the same tensors."""
+    return pytree.tree_map(lambda leaf: leaf, tree)
+
+
 def _kind_of(target: object) -> str:
     package, name = type(target).__module__.partition(".")[0], type(target).__name__
     return f"{package}'s {name}" if package in ("torch", "swarmfill") else name
@@ -280,3 +308,7 @@ def _put_back(loaded: Any, given: Any, choose: Callable[..., torch.Tensor]) -> A
 
 def _uncast(loaded: torch.Tensor, given: torch.Tensor) -> torch.Tensor:
     return loaded if loaded.dtype is given.dtype else given.to(loaded.device)
+
+
+def _given(loaded: torch.Tensor, given: torch.Tensor) -> torch.Tensor:
+    return given

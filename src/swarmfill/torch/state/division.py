@@ -2,30 +2,36 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import itertools
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+import logging
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 import torch
 from torch.optim import Optimizer
 
+from swarmfill.errors import UnsupportedValue
 from swarmfill.state.layout import Tensor
 from swarmfill.state.parts import Parts
 from swarmfill.state.placement import Places
-from swarmfill.torch.compat import stepping
+from swarmfill.torch.compat import catalog, stepping
 from swarmfill.torch.state import buffers, separable
 from swarmfill.torch.state.average import Average
 from swarmfill.torch.state.components import Stateful
-from swarmfill.torch.state.separable import Inseparable, Separable
 from swarmfill.torch.state.tensors import Flat
 from swarmfill.torch.state.torch_state import TorchState
 from swarmfill.updates.results import Update
+
+log = logging.getLogger(__name__)
 
 PART_BYTES = 8 << 20
 """Of parameters. Smaller ones are gathered up to this, so that a part is worth its round trip."""
 _FEWEST_PARTS = 32
 """A small model is divided more finely, as far as its parameters allow."""
 _MAX_COMMON_BYTES = 16_000_000
+_SURVEYED_STEPS = 3
+"""A third party's optimizer has made all the kinds of its state by then."""
 
 
 class Division:
@@ -36,7 +42,8 @@ class Division:
     ) -> None:
         self._state = state
         self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
-        self._separable: list[Separable] = []
+        ours = all(map(stepping.is_ours, self._optimizers.values()))
+        self._surveys_left = 0 if ours else _SURVEYED_STEPS
         flat, places = state.survey()
         self._survey = _leaders(state, objects, flat), _followers(state, objects), places
         self._divide()
@@ -85,10 +92,32 @@ class Division:
         positions = self.positions(update, names)
         return names if positions is None else [names[at] for at in positions]
 
-    def count_step(self, absent: Sequence[torch.Tensor]) -> None:
-        """These parameters take a step that this worker leaves to their donors."""
-        for each in self._separable:
-            each.count_step(absent)
+    @contextlib.contextmanager
+    def stepping(self, update: Update, absent: Sequence[torch.Tensor]) -> Iterator[None]:
+        """Spans the optimizers' step, which this worker leaves to the donors for those `absent`."""
+        for optimizer in self._optimizers.values() if absent else ():
+            separable.count_step(optimizer, set(map(id, absent)))
+        try:
+            yield
+        except Exception as error:  # It runs the user's optimizer, which may raise anything.
+            if not update.partial:
+                raise
+            # The join's last check finds whatever this has left wrong.
+            log.info("The optimizer failed on some of its parameters: %r", error)
+        if self._surveys_left and not update.partial:
+            self._surveys_left -= 1
+            self._require_sendable()
+
+    def _require_sendable(self) -> None:
+        """Otherwise a large state might train for hours before a join or a save first reads it."""
+        try:
+            self._state.survey()
+        except UnsupportedValue as error:
+            name, key = error.path.partition(".")[0], error.path.rpartition(".")[2]
+            if name not in self._optimizers:
+                raise
+            kind = type(self._optimizers[name]).__name__
+            raise catalog.keeps_an_object(name, kind, key, error.reason) from None
 
     def _in_memory(self, flat: Flat, places: Places) -> str:
         for name, place in places.items():
@@ -102,12 +131,8 @@ class Division:
 
     def _in_optimizers(self, probe: bool) -> str:
         for name, optimizer in self._optimizers.items():
-            if not probe and not stepping.is_ours(optimizer):
-                return f"{_titled(name, optimizer)} was not tried, because of probe=False"
-            try:
-                self._separable.append(separable.probe(optimizer))
-            except Inseparable as error:
-                return f"{_titled(name, optimizer)} {error}"
+            if obstacle := separable.obstacle_in(optimizer, probe):
+                return f"{_titled(name, optimizer)} {obstacle}"
         return ""
 
 

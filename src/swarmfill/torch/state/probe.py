@@ -1,11 +1,14 @@
 """Finds out, before anything is loaded, whether this machine steps as the group's machines do.
 
-A copy of the user's optimizer takes a few steps on fixed inputs. The founder's digest of the result
-is part of the replicated state, and a joiner must reproduce it.
+A new optimizer of the same class takes a few steps on fixed inputs. The founder's digest of the
+result is part of the replicated state, and a joiner must reproduce it. Only PyTorch's and
+Swarmfill's classes are probed, so none of the program's code runs. With any other, the roots that
+the group compares find a joiner whose steps differ.
 """
 
 from __future__ import annotations
 
+import copy
 import logging
 import math
 import platform
@@ -17,9 +20,9 @@ import numpy as np
 import torch
 import xxhash
 
-from swarmfill.errors import NotReproducible, UnsupportedValue
+from swarmfill.errors import ConfigError, NotReproducible, UnsupportedValue
 from swarmfill.state.placement import Strides
-from swarmfill.torch.compat import stepping, trial
+from swarmfill.torch.compat import stepping
 from swarmfill.torch.compat.wrappers import layers
 from swarmfill.torch.memory import assign
 from swarmfill.torch.state import tensors
@@ -27,11 +30,14 @@ from swarmfill.torch.state import tensors
 log = logging.getLogger(__name__)
 
 _STEPS = 3
+_RATE = 0.0123
+"""A warm-up starts at 0, which would prove nothing."""
 _GROUP_VALUES = 1 << 21
 """How many values of a group's own shapes are tried, beside `_ODD_SHAPE`."""
 _ODD_SHAPE: tuple[int, ...] = (131, 1031)
 """Large enough to be split between threads, and leaves every share with a scalar tail."""
 _UNPROBED = ("params", "param_names", "lr", "initial_lr", "max_lr", "min_lr")
+_FAILURES = (AssertionError, ConfigError, LookupError, RuntimeError, TypeError, ValueError)
 
 _Turned = Mapping[int, tuple[Strides, Strides]]
 """For some parameters' ids: the strides to try, and the others with which they are compared."""
@@ -39,8 +45,10 @@ _Turned = Mapping[int, tuple[Strides, Strides]]
 
 class Probe:
     def __init__(self, optimizers: dict[str, torch.optim.Optimizer], scheduled: bool) -> None:
-        self._optimizers = optimizers
-        settings = {name: _settings(optimizer) for name, optimizer in optimizers.items()}
+        self._given = optimizers
+        innermost = {name: layers(optimizer)[-1] for name, optimizer in optimizers.items()}
+        self._optimizers = {n: each for n, each in innermost.items() if stepping.is_ours(each)}
+        settings = {name: _settings(optimizer) for name, optimizer in self._optimizers.items()}
         self.record: dict[str, Any] = {
             "machine": _machine(optimizers),
             "settings": tensors.pack(settings),
@@ -53,9 +61,10 @@ class Probe:
         digests = self.record["digests"]
         if theirs["settings"] != self.record["settings"]:
             digests = self._digests(tensors.unpack(theirs["settings"]))
-        machines = f"here ({_machine(self._optimizers)}) than in the group ({theirs['machine']})"
+        machine = _machine(self._given)
+        machines = f"here ({machine}) than in the group ({theirs['machine']})"
         for name, digest in digests.items():
-            # An empty digest is of an optimizer that was not tried, and proves nothing.
+            # An empty digest is of an optimizer that could not be probed, and proves nothing.
             if digest and theirs["digests"][name] not in (digest, b""):
                 raise NotReproducible(
                     f"Cannot join: {name!r} ({type(self._optimizers[name]).__name__}) gives other "
@@ -69,80 +78,61 @@ class Probe:
                 f"bits {machines}. Nothing was loaded. Run the group's C library, or set the rate "
                 "with plain arithmetic in after_step instead of with a scheduler."
             )
+        if machine != theirs["machine"]:
+            self._name_unprobed(f"The machine is of another kind {machines}")
 
     def require_same_in(
         self, theirs: dict[str, Any], turned: Mapping[str, tuple[torch.Tensor, Strides]]
     ) -> None:
         """Raises `NotReproducible` if it matters that these parameters have other strides there."""
-        optimized = {
-            id(p) for o in self._optimizers.values() for g in o.param_groups for p in g["params"]
-        }
+        optimized = {id(p) for each in self._given.values() for p in stepping.params_of(each)}
         turned = {name: each for name, each in turned.items() if id(each[0]) in optimized}
         if not turned:
             return
         settings = tensors.unpack(theirs["settings"])
         here = self._digests(settings, {id(p): (p.stride(), s) for p, s in turned.values()})
         there = self._digests(settings, {id(p): (s, p.stride()) for p, s in turned.values()})
-        for owner in (name for name in here if here[name] != there[name]):
-            name, (param, strides) = next(iter(turned.items()))
+        name, (param, strides) = next(iter(turned.items()))
+        said = f"{name!r} has strides {list(param.stride())} here but {list(strides)} in the group"
+        for owner in (each for each in here if here[each] != there[each]):
             raise NotReproducible(
-                f"Cannot join: {name!r} has strides {list(param.stride())} here but "
-                f"{list(strides)} in the group, and with that {owner!r} gives other bits, so the "
+                f"Cannot join: {said}, and with that {owner!r} gives other bits, so the "
                 "replicas would drift apart. Nothing was loaded. Give the model the group's memory "
                 "format, or use an optimizer of swarmfill.torch.optim on every worker."
             )
+        self._name_unprobed(said)
+
+    def _name_unprobed(self, difference: str) -> None:
+        """The error of a joiner that cannot keep the group's roots does not know this cause."""
+        for name, optimizer in self._given.items():
+            if not stepping.is_ours(optimizer):
+                log.warning(
+                    "%s. If %r (%s) gives other bits for that reason, this worker will stop.",
+                    *(difference, name, type(optimizer).__name__),
+                )
 
     def _digests(
         self, settings: dict[str, list[dict[str, Any]]], turned: _Turned | None = None
     ) -> dict[str, bytes]:
         digests = {}
         for name, optimizer in self._optimizers.items():
-            if trial.reaches_the_program(optimizer):
-                digests[name] = b""  # The group's audits find a joiner that gives other bits.
-                continue
+            params = [group["params"] for group in optimizer.param_groups]
             try:
-                digests[name] = _digest(optimizer, settings[name], turned or {})
-            except UnsupportedValue as error:
-                raise UnsupportedValue(
-                    name,
-                    f"{type(optimizer).__name__} keeps {error.path.split('.', 2)[-1]!r} in its "
-                    f"state, and {error.reason}. DiLoCo can use it, since it sends no such state",
-                ) from None
-            except Exception as error:  # It runs the user's optimizer, which may raise anything.
+                digests[name] = _digest(optimizer, params, settings[name], turned or {})
+            except _FAILURES:
                 _require_a_step(name, optimizer)
                 digests[name] = b""
-                log.warning(
-                    "%r (%s) steps only parameters like its own (%r), so joiners' hardware is not "
-                    "checked beforehand. The group's audits find one that gives other bits.",
-                    *(name, type(optimizer).__name__, error),
-                )
         return digests
 
 
 def _require_a_step(name: str, optimizer: torch.optim.Optimizer) -> None:
-    """Tries a whole copy, which fails only where the group's first step would."""
+    """It may hold frozen parameters that it could not step, such as 8-bit ones."""
+    trained = [[p for p in group["params"] if p.requires_grad] for group in optimizer.param_groups]
     try:
-        copy, twins = trial.twin_of(optimizer, share_state=False)
-    except Exception:  # What cannot be copied may still step.
-        return
-    bits = np.random.PCG64(0)
-    for twin in (each for each in twins.values() if each.requires_grad):
-        trial.give_gradient(twin, trial.noise(bits, twin.shape, twin.dtype, twin.device))
-    try:
-        stepping.step(copy, 0)
-    except Exception as error:
-        kind, said = (
-            type(getattr(optimizer, "wrapper", optimizer)).__name__,
-            f"{type(error).__name__}: {error}",
-        )
-        reason = (
-            "needs a closure, to compute more gradients within a step"
-            if "closure" in said.lower()
-            else "cannot step on plain gradients"
-        )
-        raise UnsupportedValue(
-            name, f"{kind} {reason}, and a step of the group has only one mean gradient ({said})"
-        ) from error
+        _digest(optimizer, trained, _settings(optimizer), {})
+    except _FAILURES as error:
+        reason = f"{type(optimizer).__name__} cannot step these parameters ({error!r})"
+        raise UnsupportedValue(name, reason) from error
 
 
 def _settings(optimizer: torch.optim.Optimizer) -> list[dict[str, Any]]:
@@ -153,38 +143,55 @@ def _settings(optimizer: torch.optim.Optimizer) -> list[dict[str, Any]]:
 
 
 def _digest(
-    optimizer: torch.optim.Optimizer, settings: Sequence[dict[str, Any]], turned: _Turned
+    like: torch.optim.Optimizer,
+    params_by_group: Sequence[Sequence[torch.Tensor]],
+    settings: Sequence[dict[str, Any]],
+    turned: _Turned,
 ) -> bytes:
     bits = np.random.PCG64(0)
-    groups = trial.groups_of(optimizer, settings)
-    for own, group in zip(optimizer.param_groups, groups, strict=False):
-        group["params"] = [
-            trial.parameter(trial.noise(bits, shape, like.dtype, like.device), like)
-            for shape, like in _samples(own["params"], stepping.is_ours(optimizer))
-        ]
-        kinds = ((p.shape, p.dtype, p.device, turned.get(id(p))) for p in own["params"])
-        for shape, dtype, device, strides in dict.fromkeys(kinds if turned else ()):
-            if strides and dtype.is_floating_point:
-                param = torch.empty_strided(shape, strides[0], dtype=dtype, device=device)
-                assign(param, trial.noise(bits, shape, dtype, device))
-                group["params"].append(torch.nn.Parameter(param))
-    copy = trial.copy_of(optimizer, groups)
-    params = [param for group in groups for param in group["params"]]
-    for number in range(_STEPS):
+    groups = []
+    # Groups may have been added since the settings were recorded.
+    for own, real, chosen in zip(like.param_groups, params_by_group, settings, strict=False):
+        rate = torch.full_like(own["lr"], _RATE) if torch.is_tensor(own["lr"]) else _RATE
+        groups.append({**copy.deepcopy(chosen), "lr": rate, "params": _inputs(bits, real, turned)})
+    kind: Any = type(like)
+    optimizer = kind(groups)
+    step = kind.step.__wrapped__  # PyTorch's wrapper would call the program's global hooks.
+    params = stepping.params_of(optimizer)
+    for _ in range(_STEPS):
         for param in params:
-            trial.give_gradient(param, trial.noise(bits, param.shape, param.dtype, param.device))
-        stepping.step(copy, number)
-    states = [layer.state[param] for layer in layers(copy) for param in params]
-    return xxhash.xxh3_128_digest(tensors.pack((params, states)))
+            grad = torch.empty_like(param, dtype=stepping.gradient_dtype(param))
+            grad.copy_(_noise(bits, param.shape, param))
+            param.grad = grad.to_sparse(1) if stepping.is_sparse(optimizer) else grad
+        step(optimizer)
+    return xxhash.xxh3_128_digest(tensors.pack((params, [optimizer.state[p] for p in params])))
 
 
-def _samples(params: Sequence[torch.Tensor], ours: bool) -> list[tuple[Any, torch.Tensor]]:
-    """The group's own shapes, since they choose the kernels, and an odd one for each dtype.
+def _inputs(
+    bits: np.random.PCG64, real: Sequence[torch.Tensor], turned: _Turned
+) -> list[torch.Tensor]:
+    """Parameters that stand for the `real` ones of a group."""
+    params = [stepping.parameter(_noise(bits, shape, like), like) for shape, like in _samples(real)]
+    kinds = {(p.shape, p.dtype, p.device, turned[id(p)]): p for p in real if id(p) in turned}
+    for (shape, dtype, device, strides), like in kinds.items():
+        if dtype.is_floating_point:
+            values = torch.empty_strided(shape, strides[0], dtype=dtype, device=device)
+            assign(values, _noise(bits, shape, like))
+            params.append(stepping.parameter(values, like))
+    return params
 
-    A third party's optimizer is spared that if the model is smaller: its cost may grow steeply.
-    """
-    large = ours or any(param.numel() > math.prod(_ODD_SHAPE) for param in params)
-    samples = [(_ODD_SHAPE, like) for like in {p.dtype: p for p in params if large}.values()]
+
+def _noise(bits: np.random.PCG64, shape: Sequence[int], like: torch.Tensor) -> torch.Tensor:
+    """Values made by exact operations. The first is so small that its square is subnormal."""
+    integers = (bits.random_raw(math.prod(shape)) >> np.uint64(40)).astype(np.float32)
+    values = (integers - np.float32(2**23)) * np.float32(2**-26)
+    values[:1] = 2**-66
+    return torch.from_numpy(values).reshape(tuple(shape)).to(like.dtype).to(like.device)
+
+
+def _samples(params: Sequence[torch.Tensor]) -> list[tuple[Any, torch.Tensor]]:
+    """The group's own shapes, since they choose the kernels, and an odd one for each dtype."""
+    samples = [(_ODD_SHAPE, like) for like in {p.dtype: p for p in params}.values()]
     left = _GROUP_VALUES
     for like in {(p.shape, p.dtype): p for p in params}.values():
         if (cost := max(like.numel(), _GROUP_VALUES // 64)) <= left:

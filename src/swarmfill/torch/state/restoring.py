@@ -91,7 +91,7 @@ class Restore:
             lost_schedule,
             saved.prefer,
         )
-        settings.try_out(self._changes)
+        settings.require_state(self._changes)
 
     def saved_buffers(self) -> dict[str, torch.Tensor]:
         """The checkpoint's non-persistent buffers. Equal ones are one tensor."""

@@ -21,7 +21,7 @@ from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
-from swarmfill.torch.compat import stepping, trial
+from swarmfill.torch.compat import catalog, stepping
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.components import Stateful
 
@@ -136,19 +136,17 @@ class Settings:
                         *(_title(name, self._objects[name], path), value, known[path]),
                     )
 
-    def try_out(self, changes: Changes) -> None:
+    def require_state(self, changes: Changes) -> None:
         """Some settings, such as `amsgrad`, need state that the saved optimizer never made."""
         for name, optimizer in self._optimizers.items():
-            new = {p: pair for p, pair in changes.values[name].items() if not _is_rate(p)}
-            if new and type(optimizer).__module__.startswith("torch."):
-                try:
-                    _step_across(optimizer, new)
-                except (LookupError, RuntimeError, TypeError) as error:
+            for path, (before, now) in changes.values[name].items():
+                key = path.partition(".")[2]
+                if key in catalog.settings_with_state(optimizer) and now and not before:
                     raise ConfigError(
-                        f"Cannot restore: {name!r} cannot go on from its saved state with another "
-                        f"{', '.join(sorted({p.partition('.')[2] for p in new}))} ({error!r}). "
-                        "Nothing was loaded. Give it the saved run's."
-                    ) from None
+                        f"Cannot restore: {name!r} cannot go on with {key} = {now!r}, since that "
+                        "needs state that the saved run never made. Nothing was loaded. Give it "
+                        f"the saved run's {before!r}."
+                    )
 
     def apply(self, changes: Changes, step: int) -> None:
         """Once the checkpoint has been loaded."""
@@ -338,23 +336,3 @@ def _set_groups(optimizer: Optimizer, new: Choices, unknown: Choices) -> None:
             for param in group["params"]:
                 if torch.is_tensor(count := optimizer.state.get(param, {}).get("step")):
                     optimizer.state[param]["step"] = count.to(param.device if beside else "cpu")
-
-
-def _step_across(optimizer: Optimizer, changed: Mapping[str, tuple[Any, Any]]) -> None:
-    """Steps a copy with the old settings, and then with the new. The old may not run here."""
-    groups = trial.groups_of(optimizer)
-    for group in groups:
-        group["params"] = [torch.nn.Parameter(torch.ones(2, 2, device="cpu"))]
-        group["params"][0].grad = torch.ones(2, 2, device="cpu")
-    copied = trial.copy_of(optimizer, groups)
-    for side in (0, 1):
-        for path, pair in changed.items():
-            _set(*_slot(copied, path), pair[side])
-        for group in groups:
-            group.update(dict.fromkeys(group.keys() & {"fused", "capturable", "foreach"}, False))
-        try:
-            copied.step()
-        except (RuntimeError, TypeError):
-            if side:
-                raise
-            return  # Such as `SparseAdam`, which takes no dense gradient.

@@ -20,6 +20,7 @@ from swarmfill.state.layout import Description, Load, Tensor, require_same
 from swarmfill.state.parts import Parts, Touches
 from swarmfill.state.placement import Place, Placement, Places, Plan
 from swarmfill.state.restoring import Saved
+from swarmfill.torch.compat import catalog
 from swarmfill.torch.device import devices
 from swarmfill.torch.state import buffers, exportable, places, tensors
 from swarmfill.torch.state.components import Component, OptimizerComponent, Stateful
@@ -90,6 +91,8 @@ class TorchState:
         self.buffers = buffers.FirstBuffers(self._modules, self._weights.local, self._unset)
         optimizers = {n: o for n, o in objects.items() if isinstance(o, torch.optim.Optimizer)}
         self._optimizers = list(optimizers.values())
+        for name, optimizer in optimizers.items() if probe else ():
+            catalog.require_replicable(name, optimizer)
         self._name_parameters(optimizers)
         self._components = [
             component_of(name, each, self._weights, self.tensors) for name, each in objects.items()
@@ -249,10 +252,15 @@ class TorchState:
         """Every part is at one step. Runs `after_load`, if any has arrived since it last ran."""
         incomplete, self._incomplete = self._incomplete, False
         if incomplete:
-            self.buffers.hand_out()
-            self._unset.clear()
-            if self._after_load:
-                self._after_load()
+            for component in self._components:
+                component.complete()
+            self._end_load()
+
+    def _end_load(self) -> None:
+        self.buffers.hand_out()
+        self._unset.clear()
+        if self._after_load:
+            self._after_load()
 
     def survey(self) -> _Survey:
         """The replicated tensors as they are now, and how they lie."""
@@ -380,8 +388,8 @@ class TorchState:
         self._take_values(targets, said, description, whole=True)
         if resume:
             resume()
-        self._incomplete = True
-        self.complete()
+        self._incomplete = False
+        self._end_load()
 
     def _take_values(
         self,

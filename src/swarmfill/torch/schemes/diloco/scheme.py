@@ -284,8 +284,8 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self.loss = vector.loss if update.contributors else math.nan
         self._idle = finite and not update.partial and not vector.values.any()
         if finite:
-            self.division.count_step(vector.hand_out(only))
-            with self._sized_momentum(update.size):
+            absent = vector.hand_out(only)
+            with self.division.stepping(update, absent), self._sized_momentum(update.size):
                 self._outer.step()
             if self._names_outer:
                 stepping.copy_kept_gradients(self._outer)

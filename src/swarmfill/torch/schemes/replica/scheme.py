@@ -46,7 +46,6 @@ from swarmfill.torch.schemes.scaling import (
     update_scale,
 )
 from swarmfill.torch.schemes.vector import Vector
-from swarmfill.torch.state import separable
 from swarmfill.torch.state.average import Average
 from swarmfill.torch.state.components import Stateful
 from swarmfill.torch.state.division import Division
@@ -249,8 +248,8 @@ class Replica(Training):
         if finite := finite and self._clip(only):
             self._counts.hand_out(vector.sums_in(update))
             self._wake_sleepers()
-            self.division.count_step(vector.hand_out(only))
-            self._step_optimizers(update.step)
+            with self.division.stepping(update, vector.hand_out(only)):
+                self._step_optimizers(update.step)
             vector.clear()
             limited = (name for name in self._max_norms.names if name in vector.named)
             self._max_norms.enforce(self.division.names(update, limited))
@@ -317,7 +316,7 @@ class Replica(Training):
         due = {id(param) for param, flag in zip(vector.params, vector.flags, strict=True) if flag}
         trained = set(map(id, vector.params))
         for optimizer in self._optimizers.values():
-            if sleepers.wakes_late(optimizer, due) and separable.starts_from_zeros(optimizer):
+            if sleepers.wakes_late(optimizer, due):
                 sleepers.fill_in(optimizer, lambda param: id(param) in trained)
 
     def _step_optimizers(self, step: int) -> None:
