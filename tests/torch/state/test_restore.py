@@ -12,7 +12,7 @@ from swarmfill.checkpoint import file_format
 from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded, NotReproducible
 from swarmfill.state import restoring
 from swarmfill.torch import Quantized, Replica, TorchState, optim
-from swarmfill.torch.state import probe
+from swarmfill.torch.state import probe, tensors
 from swarmfill.torch.state.restoring import values_of
 from tests.torch import programs
 from tests.torch.programs import SAMPLES, Rotary, by_hand, rounds, sampled, scheduled
@@ -324,18 +324,51 @@ def test_a_restore_that_does_not_reach_the_programs_state_raises(forgets):
         Run(by_hand, extra={"own": Forgetful(1, forgets)}).restore(saved)
 
 
-@pytest.mark.parametrize("versions", [({"a": 1}, {"a": 1, "b": 2}), ({"a": 1, "b": 2}, {"a": 1})])
-def test_a_later_version_of_an_object_may_have_other_keys_at_any_depth(versions):
-    earlier, later = Forgetful(2), Forgetful(1, "stages")
-    earlier.state["stages"], later.state["stages"] = ([each] for each in versions)
-    Run(by_hand, extra={"own": later}).restore(Run(by_hand, extra={"own": earlier}))
+def with_stages(stages, seed, forgets=""):
+    (own := Forgetful(seed, forgets)).state["stages"] = [stages]
+    return own, Run(by_hand, extra={"own": own})
+
+
+def test_a_later_version_of_an_object_may_have_more_keys_at_any_depth():
+    later, run = with_stages({"a": 1, "b": 2}, 1, "stages")
+    run.restore(with_stages({"a": 1}, 2)[1])
     assert later.state["count"] == 2
 
 
-def test_a_later_version_of_an_object_may_convert_what_it_loads():
+def test_a_later_version_may_have_more_keys_than_a_checkpoint_that_does_not_record_them():
+    saved = Run(by_hand, extra={"own": Forgetful(2)})
+    record, trained = tensors.unpack(saved.state._began)
+    del record["swarmfill"]  # As up to commit 3bb0b7c.
+    saved.state._began = tensors.pack((record, trained))
+    (later := Forgetful(1)).state["version"] = 2
+    Run(by_hand, extra={"own": later}).restore(saved)
+    assert later.state["count"] == 2
+
+
+def test_a_later_version_of_an_object_drops_a_saved_value_only_if_the_program_says_so():
+    (later, run), saved = with_stages({"a": 1}, 1, "stages"), with_stages({"a": 1, "b": 2}, 2)[1]
+    with pytest.raises(Misloaded, match=r"own\.stages\.0\.b"):
+        run.restore(saved)
+    run.restore(saved, {"own.stages": "program"})
+    assert later.state["count"] == 2
+
+
+def test_a_new_key_does_not_hide_a_value_that_was_not_loaded():
     (later := Forgetful(1, "sums")).state["version"] = 2
-    Run(by_hand, extra={"own": later}).restore(Run(by_hand, extra={"own": Forgetful(2)}))
+    run, saved = Run(by_hand, extra={"own": later}), Run(by_hand, extra={"own": Forgetful(2)})
+    with pytest.raises(Misloaded, match=r"own\.sums"):
+        run.restore(saved)
+    run.restore(saved, {"own.sums": "program"})
     assert later.state["count"] == 2
+
+
+@pytest.mark.parametrize("trained", [{"a": 1}, {"a": 1, "b": 2, "c": 3}])
+def test_keys_that_training_has_added_or_removed_must_be_loaded(trained):
+    earlier, saved = with_stages({"a": 1, "b": 2}, 2)
+    earlier.state["stages"] = [trained]
+    with_stages({"a": 1, "b": 2}, 1)[1].restore(saved)
+    with pytest.raises(Misloaded, match=r"own\.stages\.0\.[bc]"):
+        with_stages({"a": 1, "b": 2}, 1, "stages")[1].restore(saved)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
@@ -453,8 +486,50 @@ def growing(model, lr=0.01, weight_decay=0.1):
 
 
 def test_a_group_that_was_added_keeps_its_rate_and_takes_a_new_default():
-    options = {"lr": 0.005, "weight_decay": 0.0}
-    second, wanted = Run(growing, **options).restore(Run(growing).train(5)), Run(growing, **options)
-    for run in (second, wanted.train(5)):
+    options, prefer = {"lr": 0.005, "weight_decay": 0.0}, {"*.lr": "checkpoint", "*": "program"}
+    second = Run(growing, **options).restore(Run(growing).train(5), prefer)
+    for run in (second, Run(growing, **options).train(5)):
         groups = run.train(1).optimizer.param_groups
         assert [(g["lr"], g["weight_decay"]) for g in groups] == [(0.005 / 64, 0), (0.02 / 16, 0)]
+
+
+class Milestones(lr_scheduler.LRScheduler):
+    def __init__(self, optimizer, steps):
+        self.steps = steps
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate / 2 ** sum(self.last_epoch >= s for s in self.steps) for rate in self.base_lrs]
+
+
+def inheriting(model, lr=0.01, eps=1e-8, weight_decay=0.1, steps=(3, 20)):
+    """Only the added group has the default weight decay."""
+    first = {"params": model.linear.parameters(), "weight_decay": 0.0}
+    optimizer = torch.optim.AdamW([first], lr, eps=eps, weight_decay=weight_decay)
+    scheduler = Milestones(optimizer, list(steps))
+
+    def add(step):
+        if step == 2:
+            optimizer.add_param_group({"params": model.norm.parameters(), "initial_lr": lr})
+            scheduler.base_lrs.append(lr)
+
+    return optimizer, Replica(model, optimizer, scheduler, after_step=add)
+
+
+@pytest.mark.parametrize("key", ["lr", "eps", "weight_decay"])
+def test_the_program_says_whether_a_new_setting_reaches_an_added_group(key):
+    first, run = Run(inheriting).train(5), Run(inheriting, **{key: 0.5})
+    assert replicated(Run(inheriting).restore(first).state) == replicated(first.state)
+    before = replicated(run.state)
+    with pytest.raises(ConfigError, match=rf"prefer=\{{'optimizer\.param_groups\.1\.{key}'"):
+        run.restore(first)
+    assert replicated(run.state) == before
+    for side, options in (("checkpoint", {}), ("program", {key: 0.5})):
+        runs = run.restore(first, {"optimizer": side}).train(1), Run(inheriting, **options).train(6)
+        got, wanted = (each.optimizer.param_groups[1][key] for each in runs)
+        assert got == wanted
+
+
+def test_a_schedulers_list_that_happens_to_be_as_long_as_the_groups_takes_its_new_values():
+    run = Run(inheriting, steps=(3, 6)).restore(Run(inheriting).train(5), {"*": "program"})
+    assert [group["lr"] for group in run.train(1).optimizer.param_groups] == [0.0025] * 2

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import functools
 import logging
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -20,7 +20,7 @@ from swarmfill.torch.memory import HostViews, on_host
 from swarmfill.torch.optim import Portable
 from swarmfill.torch.state import buffers, tensors
 from swarmfill.torch.state.components import Component, OptimizerComponent, specs_in
-from swarmfill.torch.state.settings import Settings, same
+from swarmfill.torch.state.settings import Settings
 
 log = logging.getLogger(__name__)
 
@@ -34,7 +34,7 @@ class NotTaken(Misloaded):
         return (
             f"Cannot restore: {name!r} differs from the checkpoint's after its load_state_dict. "
             "The state has been changed, so do not train on it. Make that method load it, or pass "
-            f"prefer={{{name!r}: 'program'}} if it is meant to keep its own value."
+            f"prefer={{{name!r}: 'program'}} if it is meant to keep or convert that value."
         )
 
 
@@ -83,6 +83,7 @@ class Restore:
         lost_schedule = any(map(self._is_schedule, self._dropped - self._fresh))
         self._check_digests(digests)
         began = self._theirs[OWN].get("began") or tensors.pack(({}, b""))
+        self._rewritten = settings.rewritten_objects(began)
         self._changes = settings.changes(
             began,
             self._ended(),
@@ -125,22 +126,18 @@ class Restore:
     def require_loaded(self, saved: Saved, held: tensors.Flat) -> None:
         """Compares what the program really holds with the `rewritten` checkpoint.
 
-        An object of its own may keep a value for which the program is preferred. One with other
-        keys than it saved is of a later version, which may convert its state.
+        An object of its own may keep a value for which the program is preferred. If it was built
+        with other keys than the saved run's was, it may also hold values that the file lacks.
         """
         theirs = values_of(saved.description)
         ours = values_of(Description(held.specs, held.values, b""))
         plain = [name for name, each in self._components.items() if _is_the_programs(each.target)]
-        converted = [name for name in plain if _is_converted(theirs[name], ours[name])]
-        for name in (name for name in plain if name in self._kept and name not in converted):
-            before, now = _leaves(theirs[name]), _leaves(ours[name])
-            for path in before | now:
-                if not (path in before and path in now and same(before[path], now[path])):
-                    self._require_meant(".".join([name, *path]))
-        skipped, specs = self._tensors_of(theirs, converted), set(held.specs)
-        programs = self._tensors_of(theirs, plain)
+        for name in (name for name in plain if name in self._kept):
+            for path in _differences(name, theirs[name], ours[name], name in self._rewritten):
+                self._require_meant(path)
+        specs, programs = set(held.specs), self._tensors_of(theirs, plain)
         for spec, content in zip(saved.description.tensors, saved.contents, strict=True):
-            if content.nbytes and spec in specs and spec.name not in skipped:
+            if content.nbytes and spec in specs:
                 own = HostViews([on_host(held.tensors[spec.name])]).buffers[0]
                 if xxh3_128_digest(own) != xxh3_128_digest(content):
                     if spec.name not in programs:
@@ -272,28 +269,24 @@ def _is_the_programs(target: object) -> bool:
     return not (isinstance(target, tools) or type(target).__module__.startswith("swarmfill."))
 
 
-def _is_converted(saved: Any, held: Any, nested: bool = False) -> bool:
-    """Whether it has other keys or more items, at any depth. A nested dict that is left empty
-    was not loaded."""
-    if isinstance(saved, dict) and isinstance(held, dict):
-        if saved.keys() != held.keys():
-            return bool(held) or not nested
-        return any(_is_converted(saved[key], held[key], True) for key in saved)
-    if isinstance(saved, list | tuple) and isinstance(held, list | tuple):
-        pairs = zip(saved, held, strict=False)
-        return len(held) > len(saved) or any(_is_converted(*pair, True) for pair in pairs)
-    return isinstance(saved, dict) != isinstance(held, dict)
-
-
-def _leaves(state: Any) -> dict[tuple[str, ...], Any]:
+def _differences(path: str, saved: Any, held: Any, may_gain_keys: bool) -> Iterator[str]:
     """A tensor's bytes are compared apart, and a load may change which two are one object."""
-    pairs, _ = pytree.tree_flatten_with_path(state)
-    return {
-        tuple(str(key).strip(".[]'") for key in path): each.shape
-        if isinstance(each, Tensor)
-        else each
-        for path, each in pairs
-    }
+    if isinstance(saved, dict) and isinstance(held, dict):
+        for key in {**saved, **held}:
+            if key in saved and key in held:
+                yield from _differences(f"{path}.{key}", saved[key], held[key], may_gain_keys)
+            elif key in saved or not may_gain_keys:
+                yield f"{path}.{key}"
+    elif isinstance(saved, list | tuple) and isinstance(held, list | tuple):
+        if len(saved) != len(held):
+            yield path
+        for at, pair in enumerate(zip(saved, held, strict=False)):
+            yield from _differences(f"{path}.{at}", *pair, may_gain_keys)
+    elif isinstance(saved, Tensor) and isinstance(held, Tensor):
+        if (saved.shape, saved.dtype) != (held.shape, held.dtype):
+            yield path
+    elif any(specs_in([saved, held])) or not tensors.same(saved, held):
+        yield path
 
 
 def _phases(state: Any) -> list[Any]:

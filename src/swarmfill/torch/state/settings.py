@@ -7,23 +7,27 @@ Where a checkpoint has no such record, the program must say whose value wins.
 
 from __future__ import annotations
 
-import contextlib
 import copy
 import logging
 import warnings
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from types import NoneType
 from typing import Any
 
 import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
+from torch.utils import _pytree as pytree
+from xxhash import xxh3_64_digest
 
 from swarmfill.errors import ConfigError
 from swarmfill.state import restoring
-from swarmfill.torch.compat import catalog, stepping
+from swarmfill.torch.compat import catalog
 from swarmfill.torch.state import tensors
+from swarmfill.torch.state.added_groups import AddedGroups
 from swarmfill.torch.state.components import Stateful
+from swarmfill.torch.state.tensors import same
 
 log = logging.getLogger(__name__)
 
@@ -36,8 +40,8 @@ _PROGRESS = frozenset(
 )
 """The keys under which PyTorch's schedulers and scaler count."""
 _RATES = ("lr", "initial_lr", "max_lr", "min_lr")
-_OF_PHASES = ("_schedulers", "_milestones", "_schedule_phases")
-"""A scheduler's lists that do not go by group."""
+_MORE = "swarmfill"
+"""No object has this name. The record's entry under it is missing up to commit 3bb0b7c."""
 _UNRECORDED = "in the checkpoint, which does not say what its run began with"
 _CYCLED = ("betas", "momentum", "max_momentum", "base_momentum")
 
@@ -50,7 +54,10 @@ class Settings:
         self._optimizers = {n: o for n, o in objects.items() if isinstance(o, Optimizer)}
         self._schedulers = {n: o for n, o in objects.items() if isinstance(o, LRScheduler)}
         self._unwound = {n: copy.deepcopy(s.state_dict()) for n, s in self._schedulers.items()}
-        self._defaults = {n: dict(getattr(o, "defaults", {})) for n, o in self._optimizers.items()}
+        self._added = {
+            name: AddedGroups(optimizer, self._schedulers_of(optimizer).values())
+            for name, optimizer in self._optimizers.items()
+        }
         self._rates = {
             name: [
                 {key: copy.deepcopy(group[key]) for key in (*_RATES, *_CYCLED) if key in group}
@@ -58,12 +65,21 @@ class Settings:
             ]
             for name, optimizer in self._optimizers.items()
         }
-        self.packed = tensors.pack(
-            (
-                {name: _choices(each, _state_of(each)) for name, each in objects.items()},
-                bytes(param.requires_grad for param in params.values()),
-            )
-        )
+        states = {name: _state_of(each) for name, each in objects.items()}
+        record = {name: _choices(objects[name], state) for name, state in states.items()}
+        record[_MORE] = {
+            "defaults": {name: _defaults(each) for name, each in self._optimizers.items()},
+            "keys": {n: _keys_digest(s) for n, s in states.items() if n not in self._optimizers},
+        }
+        self.packed = tensors.pack((record, bytes(p.requires_grad for p in params.values())))
+
+    def rewritten_objects(self, began: bytes) -> set[str]:
+        """Those that were built with other keys in their state dicts than in the saved run."""
+        ours, theirs = tensors.unpack(self.packed)[0], tensors.unpack(began)[0]
+        if _MORE not in theirs:  # It has only the keys of plain values at the top.
+            return {n for n in self._objects if n in theirs and theirs[n].keys() != ours[n].keys()}
+        digests = theirs[_MORE]["keys"]
+        return {name for name, each in ours[_MORE]["keys"].items() if digests.get(name) != each}
 
     def changes(
         self,
@@ -103,7 +119,6 @@ class Settings:
                 doubts[name] = f"has another requires_grad here than {_UNRECORDED}"
             if were_trained or prefer.winner(name) == "program":
                 changes.trained[name] = bool(now)
-        prefer.require(doubts)
         for name, optimizer in self._optimizers.items():
             rescheduled = any(
                 each not in kept
@@ -121,7 +136,39 @@ class Settings:
                     for path, value in changes.unknown[name].items()
                     if not _is_rate(path)
                 }
+            if name in ended:
+                defaults = (each.get(_MORE, {}).get("defaults", {}) for each in (theirs, ours))
+                before, now = (each.get(name, {}) for each in defaults)
+                saved = ended[name]["param_groups"]
+                doubts |= self._settle_added(name, saved, _differing(before, now), changes, prefer)
+        prefer.require(doubts)
         return changes
+
+    def _settle_added(
+        self,
+        name: str,
+        saved: Sequence[Mapping[str, Any]],
+        new_defaults: Mapping[str, tuple[Any, Any]],
+        changes: Changes,
+        prefer: restoring.Preferences,
+    ) -> dict[str, str]:
+        """Extends the `changes` to the added groups as preferred, and gives what was in doubt."""
+        optimizer, added, doubts = self._optimizers[name], self._added[name], {}
+        changed = {**new_defaults, **changes.values[name]}
+        settings = {path: pair for path, pair in changed.items() if not _is_rate(path)}
+        for path, (before, now) in added.holding(saved, settings).items():
+            title = _title(name, optimizer, path)
+            doubts[title] = f"is {before!r} in an added group, and the program now has {now!r}"
+            if prefer.winner(title) == "program":
+                changes.values[name][path] = before, now
+        if name in changes.rewound or any(map(_is_rate, changed)):
+            for number in added.numbers(saved):
+                title = _title(name, optimizer, f"{number}.lr")
+                doubts[title] = "is an added group's, and the program has a new rate or schedule"
+                if prefer.winner(title) == "program":
+                    changes.following.setdefault(name, set()).add(number)
+                    changes.rewound.add(name)
+        return doubts
 
     def log_taken_over(self, began: bytes) -> None:
         """A joiner does as the group does, whose run `began` so, whatever it was built with."""
@@ -177,60 +224,24 @@ class Settings:
             restoring.log_replaced(_title(name, target, path), repr(before), repr(now))
         new = {path: now for path, (_, now) in values.items()}
         if isinstance(target, Optimizer):
-            _set_groups(target, new | self._inherited(name, values), unknown)
+            _set_groups(target, new, unknown)
         elif new and isinstance(target, ReduceLROnPlateau | GradScaler):
             target.load_state_dict({**target.state_dict(), **new})
-
-    def _inherited(self, name: str, values: Mapping[str, tuple[Any, Any]]) -> Choices:
-        """A new default also goes to the groups that were added with the old one."""
-        optimizer = self._optimizers[name]
-        added = list(enumerate(optimizer.param_groups))[len(self._rates[name]) :]
-        return {
-            f"{number}.{key}": now
-            for path, (before, now) in values.items()
-            if not _is_rate(path)
-            and same(self._defaults[name].get(key := path.partition(".")[2]), now)
-            for number, group in added
-            if same(group.get(key), before)
-        }
 
     def _rewind(self, name: str, changes: Changes, step: int) -> None:
         """Most schedules work out each rate from the last, so a new one is played from step 0."""
         optimizer = self._optimizers[name]
         for group, first in zip(optimizer.param_groups, self._rates[name], strict=False):
-            for key in (*_RATES, *(_CYCLED if "max_momentum" in {**group, **first} else ())):
-                if key in first:
-                    _set(group, key, first[key])
-                else:
-                    group.pop(key, None)
-        with self._without_added_groups(name):
+            _take_rates(group, first)
+        following = changes.following.get(name, ())
+        with self._added[name].set_aside(following):
             self._replay(name, changes, step)
+        for number in following:
+            _take_rates(optimizer.param_groups[number], optimizer.param_groups[0])
         rates = ", ".join(
             f"{float(g['lr']):g}" for g in optimizer.param_groups if g.get("lr") is not None
         )
         log.warning("The rate of %r at step %d is now %s.", name, step, rates)
-
-    @contextlib.contextmanager
-    def _without_added_groups(self, name: str) -> Iterator[None]:
-        """Nothing says when `after_step` added them, or at what rate, so they go on as saved."""
-        optimizer, first = self._optimizers[name], len(self._rates[name])
-        count, schedulers = len(optimizer.param_groups), self._schedulers_of(optimizer).values()
-        holders = [optimizer, *(phase for each in schedulers for phase in stepping.phases(each))]
-        tails = [
-            (holder, key, value[first:])
-            for holder in holders
-            for key, value in vars(holder).items()
-            if (key == "param_groups" if holder is optimizer else key not in _OF_PHASES)
-            and isinstance(value, list)
-            and len(value) == count > first
-        ]
-        for holder, key, _ in tails:
-            del getattr(holder, key)[first:]
-        try:
-            yield
-        finally:
-            for holder, key, tail in tails:
-                getattr(holder, key)[first:] = tail
 
     def _replay(self, name: str, changes: Changes, step: int) -> None:
         counts = {}
@@ -267,6 +278,8 @@ class Changes:
         self.trained: dict[str, bool] = {}
         self.rewound: set[str] = set()
         """The optimizers whose rate or schedule is new."""
+        self.following: dict[str, set[int]] = {}
+        """For some of those, the added groups that take the first group's rate and schedule."""
 
 
 def _state_of(target: Stateful) -> Any:
@@ -290,6 +303,33 @@ def _choices(target: Stateful, state: Any) -> Choices:
     return {str(k): v for k, v in state.items() if type(v) in (bool, int, float, str)}
 
 
+def _defaults(optimizer: Optimizer) -> Choices:
+    """What a group takes if it is added without a value of its own."""
+    defaults, plain = getattr(optimizer, "defaults", {}), (bool, int, float, str, NoneType)
+    return {
+        f"defaults.{key}": value
+        for key, value in defaults.items()
+        if all(type(each) in plain for each in pytree.tree_leaves(value))
+    }
+
+
+def _differing(before: Choices, now: Choices) -> dict[str, tuple[Any, Any]]:
+    return {p: (old, now[p]) for p, old in before.items() if p in now and not same(old, now[p])}
+
+
+def _keys_digest(state: Any) -> bytes:
+    """Of the keys at any depth, whatever the values and the lengths of the lists."""
+    paths = {
+        ".".join(str(key.key) for key in path if isinstance(key, pytree.MappingKey))
+        for path, _ in pytree.tree_flatten_with_path(state, is_leaf=_is_empty)[0]
+    }
+    return xxh3_64_digest(tensors.pack(sorted(paths)))
+
+
+def _is_empty(value: Any) -> bool:
+    return isinstance(value, dict | list | tuple) and not value
+
+
 def _flattened(state: Mapping[str, Any], prefix: str) -> Iterator[tuple[str, Any]]:
     for key, value in state.items():
         if key == "_schedulers":
@@ -297,12 +337,6 @@ def _flattened(state: Mapping[str, Any], prefix: str) -> Iterator[tuple[str, Any
                 yield from _flattened(inner, f"{prefix}{number}.")
         elif key not in _PROGRESS:
             yield f"{prefix}{key}", value
-
-
-def same(one: Any, other: Any) -> bool:
-    """By their bytes, so that tensors and NaN compare too."""
-    numbers = {type(one), type(other)} <= {int, float}
-    return (numbers and one == other) or tensors.pack(one) == tensors.pack(other)
 
 
 def _is_rate(path: str) -> bool:
@@ -323,6 +357,15 @@ def _set(group: dict[str, Any], key: str, value: Any) -> None:
         old = group.get(key)
         value = value.to(old.device if isinstance(old, torch.Tensor) else value.device, copy=True)
     group[key] = value
+
+
+def _take_rates(group: dict[str, Any], source: Mapping[str, Any]) -> None:
+    """With the momentum, if a schedule cycles that."""
+    for key in (*_RATES, *(_CYCLED if "max_momentum" in {**group, **source} else ())):
+        if key in source:
+            _set(group, key, source[key])
+        else:
+            group.pop(key, None)
 
 
 def _set_groups(optimizer: Optimizer, new: Choices, unknown: Choices) -> None:

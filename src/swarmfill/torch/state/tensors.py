@@ -178,6 +178,12 @@ def pack(root: Any) -> bytes:
     return codec.encode((flat.values, contents))
 
 
+def same(one: Any, other: Any) -> bool:
+    """By their bytes, so that tensors and NaN compare too."""
+    numbers = {type(one), type(other)} <= {int, float}
+    return (numbers and one == other) or pack(one) == pack(other)
+
+
 def unpack(data: bytes) -> Any:
     """The inverse of `pack`, with every tensor on the CPU."""
     tensors = {}
