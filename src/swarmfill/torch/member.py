@@ -1,11 +1,9 @@
-"""Founding and joining, and the worker that a training loop holds. Shared by every scheme."""
+"""The worker that a training loop holds, and what it needs of a scheme."""
 
 from __future__ import annotations
 
 import contextlib
 import dataclasses
-import functools
-import gc
 import logging
 import math
 import sys
@@ -14,12 +12,11 @@ import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import torch
 
 from swarmfill import shortage
-from swarmfill.config import Config
 from swarmfill.data.sampler import Batch, Sampler
 from swarmfill.errors import ConfigError, SwarmfillError, WorkerClosed
 from swarmfill.group.events import MAX_NOTE_BYTES, Reduction
@@ -28,13 +25,9 @@ from swarmfill.torch.data.loader import Loader, Seen, Unreadable
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.torch.state.torch_state import TorchState
-from swarmfill.updates.gradients import require_room
 from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker import api, handled
 from swarmfill.worker.joining.promotion import AfterPromotion
-
-if TYPE_CHECKING:
-    from swarmfill.torch.ranks.team import Team
 
 log = logging.getLogger(__name__)
 
@@ -42,7 +35,6 @@ T = TypeVar("T")
 
 NO_WEIGHT = 1e-20
 """For a worker that has no data. The group takes no weight of 0, and float32 rounds this away."""
-_NEVER = (1 << 31) - 1
 
 
 class GaveUp(WorkerClosed):
@@ -55,14 +47,10 @@ class GaveUp(WorkerClosed):
 class Training(ABC):
     """A model and the rule by which the group changes it."""
 
-    _model: torch.nn.Module
-    _has_entered = False
     state: TorchState
     division: Division
     seeded: SeededGuard
     sampler: Sampler | None
-    team: Team | None = None
-    """The ranks, if this worker is several processes."""
     reduction: Reduction = "mean"
     loss = math.nan
     """The contributors' mean loss in the last update."""
@@ -71,49 +59,6 @@ class Training(ABC):
     """For the sampler: the batches of this worker's share that its gradient leaves out."""
     gave_up = False
     """A notice has ended the latest worker's wait for its first batches, so it can only save."""
-
-    def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
-        """Starts a new run from this model, and returns once it has `size` members."""
-        self._drop_gradients()
-        enter = functools.partial(self._found, config, size, step)
-        return self.team.found(enter) if self.team else enter()
-
-    def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
-        """Overwrites this model with the group's, and returns once this worker is a member."""
-        self._drop_gradients()
-        enter = functools.partial(self._join, config, on_progress)
-        return self.team.join(enter, config.reuse_state) if self.team else enter()
-
-    def standby(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Standby:
-        """Like `join`, but stops short of membership. Call `wait` next."""
-        self._drop_gradients()
-        enter = functools.partial(self._standby, config, on_progress)
-        return self.team.standby(enter, config.reuse_state) if self.team else enter()
-
-    def _drop_gradients(self) -> None:
-        """One that an earlier worker never committed is of a batch that is dealt again."""
-        if self._has_entered:
-            self._model.zero_grad()
-        self._has_entered = True
-
-    def _found(self, config: Config, size: int, step: int) -> Worker:
-        self.state.begin_run()
-        self._review()
-        options: dict[str, Any] = {"size": size, "reduction": self.reduction, "step": step}
-        return self.worker(self._enter(api.found, config, **options))
-
-    def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
-        self._review()
-        with _no_full_collection():
-            return self.worker(self._enter(api.join, config, on_progress=on_progress))
-
-    def _standby(self, config: Config, on_progress: api.OnProgress | None) -> Standby:
-        self._review()
-        return Standby(self, self._enter(api.standby, config, on_progress=on_progress))
-
-    def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
-        on_start = self.team.node.links.on_death if self.team else None
-        return how(self.state, self._apply_any, config, on_start=on_start, **options)
 
     def _apply_any(self, update: Update) -> None:
         update, departs = last_word.heard(update)
@@ -134,10 +79,6 @@ class Training(ABC):
 
     def _commit_note(self, core: api.Worker, note: bytes) -> None:
         core.commit(None, note=note)
-
-    def _review(self) -> None:
-        require_room(self.update_bytes())
-        self.division.review()
 
     def worker(self, core: api.Worker) -> Worker:
         return Worker(self, core)
@@ -435,18 +376,6 @@ def _entered(training: Training, core: api.Worker | api.Standby) -> contextlib.E
         stack.enter_context(core)
         training.state.complete()
         return stack.pop_all()
-
-
-@contextlib.contextmanager
-def _no_full_collection() -> Iterator[None]:
-    """Thousands of new tensors would set one off, and with PyTorch loaded it outlasts a join."""
-    young, middle, old = gc.get_threshold()
-    gc.set_threshold(young, middle, _NEVER)
-    try:
-        yield
-    finally:
-        if old != _NEVER:  # Otherwise another thread's join puts it back.
-            gc.set_threshold(young, middle, old)
 
 
 def named(name: str, given: T | Sequence[T] | None, kind: type[T]) -> dict[str, T]:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 import torch
 from torch.amp.grad_scaler import GradScaler, OptState
@@ -12,11 +12,11 @@ from torch.optim import Optimizer
 
 from swarmfill.errors import ConfigError, UnsupportedValue
 from swarmfill.torch.compat.wrappers import layers
+from swarmfill.torch.member import Training
 from swarmfill.torch.memory import assign
 from swarmfill.torch.ranks.feed import Feed
 from swarmfill.torch.ranks.node import Node, name_of
 from swarmfill.torch.ranks.wholes import Wholes, room_for
-from swarmfill.torch.ranks.worker import Life, RankStandby, RankWorker
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.components import Component, Stateful
 from swarmfill.torch.state.extras import LAMBDAS, LambdasComponent
@@ -29,9 +29,6 @@ from swarmfill.torch.state.sharding import (
     sharding_of,
 )
 from swarmfill.torch.state.weights import Weights, require_no_inner_ddp
-
-if TYPE_CHECKING:
-    from swarmfill.torch.member import Standby, Training, Worker
 
 T = TypeVar("T")
 Tensors = Mapping[str, torch.Tensor]
@@ -144,19 +141,6 @@ class Team:
 
     # For every rank at once.
 
-    def found(self, enter: Callable[[], Worker]) -> Worker:
-        def lead() -> Worker:
-            self.wholes.require_values()
-            return self._after_gathering(enter, True)
-
-        return RankWorker(Life(self), "found", lead)
-
-    def join(self, enter: Callable[[], Worker], reuse: bool) -> Worker:
-        return RankWorker(Life(self), "join", lambda: self._after_gathering(enter, reuse))
-
-    def standby(self, enter: Callable[[], Standby], reuse: bool) -> Standby:
-        return RankStandby(Life(self), lambda: self._after_gathering(enter, reuse))
-
     def call(self, name: str, lead: Callable[[list[Any]], T], given: Any = None) -> T:
         """See `Node.call`. When it ends, each rank has what rank 0 has made of the model."""
 
@@ -207,7 +191,7 @@ class Team:
     def scatter(self) -> None:
         self._scatter(False, self.wholes.offer(False))
 
-    def _after_gathering(self, enter: Callable[[], T], needed: bool) -> T:
+    def after_gathering(self, enter: Callable[[], T], needed: bool) -> T:
         """Outside a worker's life, the program may have written to its shards."""
         self.wholes.require_unmoved()
         if needed:
@@ -215,7 +199,7 @@ class Team:
         return enter()
 
     def _restore(self, restore: Callable[[], None]) -> None:
-        self.call("restore", lambda _: self._after_gathering(restore, False))
+        self.call("restore", lambda _: self.after_gathering(restore, False))
 
     def _hand_out(self) -> None:
         loaded, applied = self._loaded, self.applied

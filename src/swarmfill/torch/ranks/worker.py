@@ -6,7 +6,7 @@ import contextlib
 import math
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 import torch
@@ -14,19 +14,35 @@ import torch
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
+from swarmfill.torch.ranks.team import Team
 from swarmfill.updates.results import Commit, JoinReport, Statistics
 from swarmfill.worker import api
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
 from swarmfill.worker.notice import Notice
-
-if TYPE_CHECKING:
-    from swarmfill.torch.ranks.team import Team
 
 T = TypeVar("T")
 
 _END = object()
 _Identity = tuple[str, str, JoinReport | None]
 """A worker's name, its address and the report of its join."""
+
+
+def found(team: Team, enter: Callable[[], Worker]) -> Worker:
+    """Every rank calls this, or one of the next two, and only rank 0 runs `enter`."""
+
+    def lead() -> Worker:
+        team.wholes.require_values()
+        return team.after_gathering(enter, True)
+
+    return RankWorker(Life(team), "found", lead)
+
+
+def join(team: Team, enter: Callable[[], Worker], reuse: bool) -> Worker:
+    return RankWorker(Life(team), "join", lambda: team.after_gathering(enter, reuse))
+
+
+def standby(team: Team, enter: Callable[[], Standby], reuse: bool) -> Standby:
+    return RankStandby(Life(team), lambda: team.after_gathering(enter, reuse))
 
 
 class _View(NamedTuple):

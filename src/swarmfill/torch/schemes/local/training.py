@@ -22,8 +22,9 @@ from swarmfill.outer.progress import Progress, Timing
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.device.devices import Device
-from swarmfill.torch.member import GaveUp, Training, Worker
+from swarmfill.torch.member import GaveUp, Worker
 from swarmfill.torch.memory import kept_from_children
+from swarmfill.torch.schemes.base import Scheme
 from swarmfill.torch.schemes.local.inner import Inner
 from swarmfill.torch.schemes.local.spread import spread_inner
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
@@ -73,7 +74,7 @@ class LocalState(TorchState):
         self.schedules = seeded.get("schedules", b"")
 
 
-class LocalTraining(Training, Generic[S]):
+class LocalTraining(Scheme, Generic[S]):
     state: LocalState
     _inner: Inner
 

@@ -23,13 +23,13 @@ from swarmfill.torch.compat import sleepers, stepping
 from swarmfill.torch.compat.wrappers import bare
 from swarmfill.torch.member import (
     NO_WEIGHT,
-    Training,
     Worker,
     named,
     require_clip_norm,
     sampler_entries,
 )
 from swarmfill.torch.ranks.team import open_model
+from swarmfill.torch.schemes.base import Scheme
 from swarmfill.torch.schemes.gradients import GradientWatch
 from swarmfill.torch.schemes.padding import padding_in
 from swarmfill.torch.schemes.replica.compression import Dense
@@ -60,7 +60,7 @@ log = logging.getLogger(__name__)
 _NAME_AGAIN_STEPS = 100
 
 
-class Replica(Training):
+class Replica(Scheme):
     """One worker's copy of a model, its optimizers, and whatever else changes with each step.
 
     Change any of them only in `after_step(step)`, which also runs for the steps that a joiner

@@ -1,0 +1,90 @@
+"""Founding and joining a run, in one process or on several ranks. Shared by every scheme."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import gc
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
+
+import torch
+
+from swarmfill.config import Config
+from swarmfill.torch.member import Standby, Training, Worker
+from swarmfill.torch.ranks import worker as ranks
+from swarmfill.torch.ranks.team import Team
+from swarmfill.updates.gradients import require_room
+from swarmfill.worker import api
+
+T = TypeVar("T")
+
+_NEVER = (1 << 31) - 1
+
+
+class Scheme(Training):
+    """A `Training` that a program can take into a run."""
+
+    _model: torch.nn.Module
+    _has_entered = False
+    team: Team | None = None
+    """The ranks, if this worker is several processes."""
+
+    def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
+        """Starts a new run from this model, and returns once it has `size` members."""
+        self._drop_gradients()
+        enter = functools.partial(self._found, config, size, step)
+        return ranks.found(self.team, enter) if self.team else enter()
+
+    def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
+        """Overwrites this model with the group's, and returns once this worker is a member."""
+        self._drop_gradients()
+        enter = functools.partial(self._join, config, on_progress)
+        return ranks.join(self.team, enter, config.reuse_state) if self.team else enter()
+
+    def standby(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Standby:
+        """Like `join`, but stops short of membership. Call `wait` next."""
+        self._drop_gradients()
+        enter = functools.partial(self._standby, config, on_progress)
+        return ranks.standby(self.team, enter, config.reuse_state) if self.team else enter()
+
+    def _drop_gradients(self) -> None:
+        """One that an earlier worker never committed is of a batch that is dealt again."""
+        if self._has_entered:
+            self._model.zero_grad()
+        self._has_entered = True
+
+    def _found(self, config: Config, size: int, step: int) -> Worker:
+        self.state.begin_run()
+        self._review()
+        options: dict[str, Any] = {"size": size, "reduction": self.reduction, "step": step}
+        return self.worker(self._enter(api.found, config, **options))
+
+    def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
+        self._review()
+        with _no_full_collection():
+            return self.worker(self._enter(api.join, config, on_progress=on_progress))
+
+    def _standby(self, config: Config, on_progress: api.OnProgress | None) -> Standby:
+        self._review()
+        return Standby(self, self._enter(api.standby, config, on_progress=on_progress))
+
+    def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
+        on_start = self.team.node.links.on_death if self.team else None
+        return how(self.state, self._apply_any, config, on_start=on_start, **options)
+
+    def _review(self) -> None:
+        require_room(self.update_bytes())
+        self.division.review()
+
+
+@contextlib.contextmanager
+def _no_full_collection() -> Iterator[None]:
+    """Thousands of new tensors would set one off, and with PyTorch loaded it outlasts a join."""
+    young, middle, old = gc.get_threshold()
+    gc.set_threshold(young, middle, _NEVER)
+    try:
+        yield
+    finally:
+        if old != _NEVER:  # Otherwise another thread's join puts it back.
+            gc.set_threshold(young, middle, old)
