@@ -32,4 +32,16 @@ cannot hide a new rate. A buffer needs no answer if it is on `meta` or unset aft
 **A table from another processor.** The last bit of a rotary frequency is multiplied by the position, so a table of cosines differs by far more than its own rounding, and an unchanged program was refused.
 Taking the saved values whenever they are near would undo a small new setting. But neither a random draw nor unset memory comes within 1% of the saved values' spread. So such a buffer was computed, and keeps the program's values, which is right in both cases.
 
+**Groups that `after_step` has added.** A new setting reached such a group if it held the old value, and a new rate never did.
+
+| option | result |
+| --- | --- |
+| Test whether the group's value is the very object in `defaults` | Python merges equal constants, and a load replaces both. |
+| Wrap `add_param_group`, and record which keys it was given | It misreads `lr=args.lr`, which is given and should still follow. No stored checkpoint has the record. |
+| **Ask, if the group holds the old value of a changed setting, or if the rate or schedule is new** | An unchanged program is never asked. A value that differs from the old one is the group's own, and stays. |
+
+**An object with other keys.** It counted as a later version, and was not compared. Whether it is one is a fact, so the record now holds a digest of the keys with which each object was built. The keys themselves
+would double the plain values of an object with a large dict. A later version may hold further keys. A saved value that is missing or changed always needs the argument. Older checkpoints record only the top level's plain values,
+so beside them a new nested key needs it too.
+
 **Cost.** A new rotary base needs the argument. So do unseeded random features, and an unchanged program whose hook sets the rate, beside a checkpoint from before 028297a.

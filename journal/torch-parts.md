@@ -21,6 +21,8 @@ value that changes for each parameter fails the trial.
 
 ## Whether it is separable
 
+The trials of this entry were later [replaced by a table](no-optimizer-trials.md).
+
 A list of known classes would leave out every third party's optimizer. Relying on the last check alone would
 make each join with Prodigy pull the state twice. So two copies of the optimizer take eight steps on tiny
 parameters of the model's ranks and dtypes. One is loaded through the joiner's own code, with noise where parts

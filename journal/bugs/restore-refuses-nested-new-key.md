@@ -8,8 +8,6 @@ Subject: Training. Rank 3. Fixed.
 
 **Cause.** [The check of a restore](restore-is-not-checked-under-pytorch.md) knew a later version only by its top-level keys.
 
-**Fix.** An object with other keys or a longer list, at any depth, is not compared. A nested dict that comes back empty is logged.
+**Fix.** An object that is built with other keys than in the saved run, at any depth, may hold values that the file lacks. At first it was not compared at all, which [hid partial loads](restore-skips-object-with-other-keys.md).
 
-**Cost.** An object that loads only some keys of a nested dict passes, as at 028297a.
-
-**Test.** `tests/torch/state/test_restore.py::test_a_later_version_of_an_object_may_have_other_keys_at_any_depth`.
+**Test.** `tests/torch/state/test_restore.py::test_a_later_version_of_an_object_may_have_more_keys_at_any_depth`.

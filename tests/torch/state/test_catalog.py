@@ -10,7 +10,7 @@ from swarmfill import ConfigError, UnsupportedValue
 from swarmfill.torch import Replica, optim
 from swarmfill.torch.compat import catalog, sleepers
 from tests.torch.runs import Run, with_scheduler
-from tests.torch.state.test_parts import advance, roll
+from tests.torch.state.by_hand import advance, roll
 from tests.torch.support import Net, bits, replicated
 
 pytestmark = pytest.mark.filterwarnings("ignore")
