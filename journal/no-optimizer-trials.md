@@ -9,7 +9,7 @@ Leaving out the optimizers that hold a function of the program's was [one more g
 | Does a state of zeros equal no state? | Two copies, four steps | A table of 12 classes. |
 | Does a new setting need state that the checkpoint lacks? | A copy, two steps | A table of three settings. |
 | Can it step on one gradient, and can its state be sent? | A copy of the whole model | A table, or else the run's first three real steps. |
-| Does this machine give the group's bits? | A copy, three steps | A new optimizer of PyTorch's or Swarmfill's class. Any other is left to the roots. |
+| Does this machine give the group's bits? | A copy, three steps | A new optimizer of PyTorch's or Swarmfill's class. PyTorch's AdamW stands in for any other. |
 
 The tables were taken from one last run of the trials over PyTorch 2.13, pytorch_optimizer 4.1.2 and schedulefree 1.4.1. A test rolls every optimizer of the first two that can be built with its defaults
 and is given parts, over 80, and compares the bits. The entry for dadaptation was not run: it follows from pytorch_optimizer's versions of the same methods.
@@ -32,8 +32,10 @@ Three things had to change so that a wrong assumption costs only time.
 Without the hardware probe, a joiner on another processor pulls the state several times, and then stops with an error that cannot name the cause. No table can say which machines agree, since that depends on the kernels,
 the threads and the flushing of subnormals. So the probe stays for the classes whose code is not the program's. It builds a new optimizer from the groups' settings, and calls its `step` beneath PyTorch's hooks.
 
-**Cost.** With a third party's optimizer, a joiner that gives other bits is no longer refused before the load. It is warned if its machine or its strides differ, and it stops when its roots do. A test joins two such workers to
-a lone founder, who trains on unharmed.
+At first any other class was left to the roots, with a warning. A test joined two workers with other bits to a lone founder, and under load the founder stopped in 3 of 10 runs, because
+[a skipped step had counted as proof](bugs/skipped-step-proves-a-joiners-apply.md) of a joiner's `apply`. So PyTorch's AdamW now stands in for such a class, and other strides than the group's are refused.
+
+**Cost.** A third party's optimizer that does give the same bits on unlike machines, or in another memory format, needs `probe=False`. One that differs where AdamW does not, as in a matrix product, is left to the roots.
 
 A schedule-free optimizer's `eval()` still runs on a stand-in that holds copies of the parameters. That is no trial: it runs once, when the program calls it.
 

@@ -12,11 +12,22 @@ from swarmfill.errors import NotReproducible
 from swarmfill.torch import Quantized, Replica, optim
 from tests.torch.support import replicated, update_from
 
+
+class OwnSGD(torch.optim.SGD):
+    pass
+
+
+class OwnAdamW(optim.AdamW):
+    pass
+
+
 KINDS = {
     "AdamW": lambda params: optim.AdamW(params, lr=0.01),
     "SGD": lambda params: optim.SGD(params, 0.01, 0.9, weight_decay=0.1, nesterov=True),
     "Muon": lambda params: optim.Muon(params, lr=0.01),
     "torch AdamW": lambda params: torch.optim.AdamW(params, lr=0.01),
+    "torch SGD's subclass": lambda params: OwnSGD(params, lr=0.01, momentum=0.9),
+    "AdamW's subclass": lambda params: OwnAdamW(params, lr=0.01),
     "torch SGD": lambda params: torch.optim.SGD(params, lr=0.01, momentum=0.9),
 }
 

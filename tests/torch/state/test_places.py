@@ -116,15 +116,11 @@ FORMATS = [torch.channels_last, torch.contiguous_format]
 
 
 @pytest.mark.parametrize("formats", [FORMATS, FORMATS[::-1]])
-def test_another_memory_format_is_refused_if_it_changes_the_step(formats):
-    donor, joiner = (in_format(0, each, torch.optim.Adafactor)[1].state for each in formats)
+@pytest.mark.parametrize("kind", [Summing, torch.optim.Adafactor])
+def test_another_memory_format_is_refused_if_it_changes_the_step(formats, kind):
+    donor, joiner = (in_format(0, each, kind)[1].state for each in formats)
     assert replicated(donor) == replicated(joiner)
     refused(NotReproducible, r"'model\.conv\.weight' has strides", donor, joiner)
-
-
-def test_another_memory_format_is_named_if_the_optimizer_is_not_probed(caplog):
-    send(*(in_format(0, each, Summing)[1].state for each in FORMATS))
-    assert "'model.conv.weight' has strides" in caplog.text and "Summing" in caplog.text
 
 
 @pytest.mark.parametrize("formats", [FORMATS, FORMATS[::-1]])

@@ -1,15 +1,13 @@
 """Finds out, before anything is loaded, whether this machine steps as the group's machines do.
 
 A new optimizer of the same class takes a few steps on fixed inputs. The founder's digest of the
-result is part of the replicated state, and a joiner must reproduce it. Only PyTorch's and
-Swarmfill's classes are probed, so none of the program's code runs. With any other, the roots that
-the group compares find a joiner whose steps differ.
+result is part of the replicated state, and a joiner must reproduce it. None of the program's code
+may run here, so PyTorch's AdamW stands in for any class that is neither PyTorch's nor Swarmfill's.
 """
 
 from __future__ import annotations
 
 import copy
-import logging
 import math
 import platform
 import struct
@@ -22,12 +20,11 @@ import xxhash
 
 from swarmfill.errors import ConfigError, NotReproducible, UnsupportedValue
 from swarmfill.state.placement import Strides
+from swarmfill.torch import optim
 from swarmfill.torch.compat import stepping
 from swarmfill.torch.compat.wrappers import layers
 from swarmfill.torch.memory import assign
 from swarmfill.torch.state import tensors
-
-log = logging.getLogger(__name__)
 
 _STEPS = 3
 _RATE = 0.0123
@@ -46,8 +43,7 @@ _Turned = Mapping[int, tuple[Strides, Strides]]
 class Probe:
     def __init__(self, optimizers: dict[str, torch.optim.Optimizer], scheduled: bool) -> None:
         self._given = optimizers
-        innermost = {name: layers(optimizer)[-1] for name, optimizer in optimizers.items()}
-        self._optimizers = {n: each for n, each in innermost.items() if stepping.is_ours(each)}
+        self._optimizers = {name: _probed_for(each) for name, each in optimizers.items()}
         settings = {name: _settings(optimizer) for name, optimizer in self._optimizers.items()}
         self.record: dict[str, Any] = {
             "machine": _machine(optimizers),
@@ -67,10 +63,10 @@ class Probe:
             # An empty digest is of an optimizer that could not be probed, and proves nothing.
             if digest and theirs["digests"][name] not in (digest, b""):
                 raise NotReproducible(
-                    f"Cannot join: {name!r} ({type(self._optimizers[name]).__name__}) gives other "
+                    f"Cannot join: {name!r} ({type(self._given[name]).__name__}) gives other "
                     f"bits {machines}, so the replicas would drift apart. Nothing was loaded. Use "
                     "an optimizer of swarmfill.torch.optim on every worker, or match the group's "
-                    "PyTorch, processor and thread count."
+                    f"PyTorch, processor and thread count.{_way_out(self._given[name])}"
                 )
         if theirs["libm"] != self.record["libm"]:
             raise NotReproducible(
@@ -78,8 +74,6 @@ class Probe:
                 f"bits {machines}. Nothing was loaded. Run the group's C library, or set the rate "
                 "with plain arithmetic in after_step instead of with a scheduler."
             )
-        if machine != theirs["machine"]:
-            self._name_unprobed(f"The machine is of another kind {machines}")
 
     def require_same_in(
         self, theirs: dict[str, Any], turned: Mapping[str, tuple[torch.Tensor, Strides]]
@@ -92,23 +86,17 @@ class Probe:
         settings = tensors.unpack(theirs["settings"])
         here = self._digests(settings, {id(p): (p.stride(), s) for p, s in turned.values()})
         there = self._digests(settings, {id(p): (s, p.stride()) for p, s in turned.values()})
-        name, (param, strides) = next(iter(turned.items()))
-        said = f"{name!r} has strides {list(param.stride())} here but {list(strides)} in the group"
-        for owner in (each for each in here if here[each] != there[each]):
-            raise NotReproducible(
-                f"Cannot join: {said}, and with that {owner!r} gives other bits, so the "
-                "replicas would drift apart. Nothing was loaded. Give the model the group's memory "
-                "format, or use an optimizer of swarmfill.torch.optim on every worker."
-            )
-        self._name_unprobed(said)
-
-    def _name_unprobed(self, difference: str) -> None:
-        """The error of a joiner that cannot keep the group's roots does not know this cause."""
-        for name, optimizer in self._given.items():
-            if not stepping.is_ours(optimizer):
-                log.warning(
-                    "%s. If %r (%s) gives other bits for that reason, this worker will stop.",
-                    *(difference, name, type(optimizer).__name__),
+        for owner, optimizer in self._given.items():
+            held = set(map(id, stepping.params_of(optimizer)))
+            names = [name for name, (param, _) in turned.items() if id(param) in held]
+            # No stand-in can show whether another class sums in the order of memory.
+            if names and (here[owner] != there[owner] or not stepping.is_ours(optimizer)):
+                param, strides = turned[names[0]]
+                raise NotReproducible(
+                    f"Cannot join: {names[0]!r} has strides {list(param.stride())} here but "
+                    f"{list(strides)} in the group, and with that {owner!r} can give other bits. "
+                    "Nothing was loaded. Give the model the group's memory format, or use an "
+                    f"optimizer of swarmfill.torch.optim on every worker.{_way_out(optimizer)}"
                 )
 
     def _digests(
@@ -120,9 +108,25 @@ class Probe:
             try:
                 digests[name] = _digest(optimizer, params, settings[name], turned or {})
             except _FAILURES:
-                _require_a_step(name, optimizer)
+                if optimizer is self._given[name]:
+                    _require_a_step(name, optimizer)
                 digests[name] = b""
         return digests
+
+
+def _probed_for(optimizer: torch.optim.Optimizer) -> torch.optim.Optimizer:
+    """The optimizer whose class, settings and shapes the probe takes. It is never stepped."""
+    inner: torch.optim.Optimizer = layers(optimizer)[-1]
+    if stepping.is_ours(inner):
+        return inner
+    kind = optim.AdamW if isinstance(inner, optim.Portable) else torch.optim.AdamW
+    return kind([{"params": list(dict.fromkeys(stepping.params_of(inner)))}])
+
+
+def _way_out(optimizer: torch.optim.Optimizer) -> str:
+    if stepping.is_ours(optimizer):
+        return ""
+    return " Your own class was not run. If it does give the same bits, pass probe=False on all."
 
 
 def _require_a_step(name: str, optimizer: torch.optim.Optimizer) -> None:

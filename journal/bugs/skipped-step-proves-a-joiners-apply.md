@@ -1,0 +1,12 @@
+# A step in which the optimizer does not run counts as proof of a joiner's `apply`
+
+Subject: Group. Rank 3. Open.
+
+**Found by** a test of joiners that the hardware probe cannot see, by a model.
+
+**How it showed.** Two joiners whose optimizer gives other bits joined a lone founder that skipped every fifth step. On overloaded cores, the founder stopped with "none has a majority" in 3 of 10 runs. In the run that
+was read, it wrote a rescue file, so nothing was lost.
+
+**Cause.** Each tie came just after a skipped step: at steps 26, 31 and 41. By reading, a joiner that matches the root of such a step counts as proven, and then has as much say as the founder.
+
+**Test.** `tests/known/test_skipped_step.py::test_a_skipped_step_gives_a_joiner_with_other_bits_no_say`

@@ -1,0 +1,32 @@
+"""See journal/bugs/skipped-step-proves-a-joiners-apply.md."""
+
+import math
+
+import pytest
+
+torch = pytest.importorskip("torch")
+
+from swarmfill import NotReproducible  # noqa: E402
+from swarmfill.torch import Replica  # noqa: E402
+from tests.torch.conftest import configs as configs  # noqa: E402
+from tests.torch.optimizers import Momentum  # noqa: E402
+from tests.torch.support import together  # noqa: E402
+
+
+@pytest.mark.xfail(strict=False, reason="journal/bugs/skipped-step-proves-a-joiners-apply.md")
+def test_a_skipped_step_gives_a_joiner_with_other_bits_no_say(configs):
+    models = [torch.nn.Linear(2, 2) for _ in range(2)]
+    optimizers = [Momentum(model.parameters()) for model in models]
+    optimizers[1].factor = lambda *_: 1.5
+
+    def stops(index, worker):
+        try:
+            while worker.step < 20:
+                scale = math.inf if worker.step < 8 else 1
+                (models[index](torch.ones(2)).sum() * scale).backward()
+                worker.commit()
+        except NotReproducible:
+            return True
+        return False
+
+    assert together(configs, list(map(Replica, models, optimizers)), stops) == [False, True]
