@@ -379,7 +379,7 @@ def test_a_donor_that_was_asked_about_its_own_parts_is_no_second_witness(place):
     """The joiner's own parts fail the first check, so their donors are asked in the next."""
     world = between_audits(LAB, part_bytes=(8 << 20,) * 6)
     for each in world.live():
-        each._host = dataclasses.replace(each._host, compute_s=8.0)
+        each.host = dataclasses.replace(each.host, compute_s=8.0)
     next_step(world)
     world.timeline.run(2)
     world.join(Host("first"), ("w0",))

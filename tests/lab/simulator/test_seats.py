@@ -89,7 +89,7 @@ def test_stable_members_get_their_votes_without_a_step():
     world = group("aaa")
     next_step(world)
     for each in world.live():
-        each._host = replace(each._host, compute_s=300)
+        each.host = replace(each.host, compute_s=300)
     world.timeline.run(2)
     step = view(world).step
     stable_standbys(world, "stuvx")

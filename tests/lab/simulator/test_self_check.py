@@ -346,7 +346,7 @@ def test_an_outsider_that_is_outvoted_with_its_juror_joins_although_steps_are_sl
     world = group(LAB)
     world.timeline.run(8)
     for each in world.live():
-        each._host = dataclasses.replace(each._host, compute_s=step_s)
+        each.host = dataclasses.replace(each.host, compute_s=step_s)
     next_step(world)
     next_step(world)
     world.timeline.run(0.5)

@@ -4,25 +4,20 @@ from __future__ import annotations
 
 import array
 import math
-from typing import TYPE_CHECKING
 
 from swarmfill.errors import JoinRefused, NotReproducible
 from swarmfill.group import bits, events
 from swarmfill.group.log.records import Record, View
+from swarmfill.group.node.machine import Node
 from swarmfill.group.paxos.recovery import Survivor
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt
+from swarmfill.lab.simulator.observed import Holder, Process, Scene
 from swarmfill.lab.simulator.part_checker import PartChecker
 from swarmfill.lab.simulator.spot_checker import SpotChecker
 from swarmfill.lab.simulator.truth import Run, Truth
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.report import Pulled
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.checkpoint import Checkpoint
-    from swarmfill.lab.simulator.sidecar import Sidecar
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
 
 __all__ = ["Checker", "Violation"]
 
@@ -30,11 +25,11 @@ _JOIN_S = 2.0
 
 
 class Checker:
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: Scene) -> None:
         self._world = world
         self.runs: dict[bytes, Run] = {}
         self.truth = Truth(world)
-        self.parts = PartChecker(world)
+        self.parts = PartChecker(world, self.runs)
         self.latest: View | None = None
         self.step_times: list[float] = []
         self.calm = True
@@ -42,7 +37,7 @@ class Checker:
         self.recoveries = 0
         self.flipped = False
         """Some worker's state has been wrong."""
-        self._seen: dict[Sidecar, tuple[bytes, int]] = {}
+        self._seen: dict[Node, tuple[bytes, int]] = {}
         self._gradients: dict[tuple[str, int], list[tuple[float, bytes]]] = {}
         self._offered: dict[tuple[bytes | None, str, int], set[bytes]] = {}
         """The roots that went out with each worker's gradients, by run and step."""
@@ -53,27 +48,27 @@ class Checker:
         self._unchecked: dict[tuple[bytes | None, str, int], str] = {}
         """The gradients from wrong states that must not count, and why."""
         self._spots = SpotChecker()
-        self._misled: set[Worker] = set()
+        self._misled: set[Process] = set()
         """They have copied another program's state, and given no root since."""
-        self._on_one_word: dict[Worker, str] = {}
+        self._on_one_word: dict[Process, str] = {}
         """Wrong copies that have yet to be compared with a second juror's."""
         self._verified: set[str] = set()
         self._next = Run(world.job, {0: world.job.first_state})
 
-    def polled(self, sidecar: Sidecar) -> None:
-        view = sidecar.node.view
-        if view is None or (seen := self._seen.get(sidecar)) == (view.run, view.index):
+    def polled(self, node: Node) -> None:
+        view = node.view
+        if view is None or (seen := self._seen.get(node)) == (view.run, view.index):
             return
-        self._seen[sidecar], log = (view.run, view.index), sidecar.node.context.log
+        self._seen[node], log = (view.run, view.index), node.context.log
         if view.run not in self.runs:
-            self._check_founding(sidecar, log.base)
+            self._check_founding(node, log.base)
         index = max(log.base.index, seen[1] if seen and seen[0] == view.run else 0)
         self._check_record(log.base)
         while entry := log.after(index):
             self._check_record(entry.view, entry.record, bytes(entry.payload))
             index += 1
 
-    def told(self, worker: Worker, command: events.Command) -> None:
+    def told(self, worker: Process, command: events.Command) -> None:
         """Promise 1: only a worker with the whole, right state asks to be admitted."""
         if isinstance(command, events.Testimony) and worker in self._on_one_word:
             self._check_second(worker, self._on_one_word.pop(worker), command.disputes)
@@ -99,13 +94,13 @@ class Checker:
             if command.root:
                 self._misled.discard(worker)
 
-    def published(self, worker: Worker) -> None:
+    def published(self, worker: Process) -> None:
         if worker.corrupt:
             self._offerers.setdefault((worker.step, worker.state), set()).add(worker.name)
             authors = self._wrong.setdefault((worker.step, worker.state), set())
             authors |= {worker.name} if worker.defect == "apply" else set()
 
-    def loaded(self, worker: Worker, run_id: bytes, step: int) -> None:
+    def loaded(self, worker: Process, run_id: bytes, step: int) -> None:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         run = self.runs[run_id]
         self._on_one_word.pop(worker, None)
@@ -126,11 +121,11 @@ class Checker:
                 self.truth.copied(run, worker, step, what)
         self._check_state(worker, run_id, step, "3: finished a pull")
 
-    def _may_ask_second(self, run: Run, worker: Worker) -> bool:
-        pulled = worker.pulls.pulled
+    def _may_ask_second(self, run: Run, worker: Process) -> bool:
+        pulled = worker.pulled
         return bool(pulled and len(pulled.witnesses) == 1 and self.truth.right_jurors(run))
 
-    def _check_second(self, worker: Worker, what: str, disputes: bool) -> None:
+    def _check_second(self, worker: Process, what: str, disputes: bool) -> None:
         """It passes for verified only if no right juror could be asked through its donor."""
         run, world = self.runs[worker.life.run or b""], self._world
         if disputes or run.knows(worker.step, worker.state):
@@ -148,7 +143,7 @@ class Checker:
             raise Violation(f"{what}, though {seconds[0]} could have been asked")
         self.truth.copied(run, worker, worker.step, what)
 
-    def saved(self, checkpoint: Checkpoint, outcome: Pulled | JoinRefused) -> None:
+    def saved(self, checkpoint: Holder, outcome: Pulled | JoinRefused) -> None:
         """A checkpoint is of one step, and wrong only if all who vouched for it were."""
         if isinstance(outcome, JoinRefused):
             if self.calm and not self._world.departed:
@@ -160,7 +155,7 @@ class Checker:
         if not isinstance(outcome, JoinRefused) and len(outcome.witnesses) > 1:
             self.truth.confirmed(self.runs[outcome.run], outcome, checkpoint.state)
 
-    def _is_from_another_program(self, run: Run, step: int, worker: Worker) -> bool:
+    def _is_from_another_program(self, run: Run, step: int, worker: Process) -> bool:
         """Each wrong block is one that two workers computed, and a juror among them vouched for.
 
         A pull asks only a few jurors about each, so the copy counts only after an audit or a turn.
@@ -177,11 +172,11 @@ class Checker:
             any(block == each[place] for each in known) for place, block in enumerate(worker.state)
         )
 
-    def reverted(self, worker: Worker) -> None:
+    def reverted(self, worker: Process) -> None:
         runs = self.runs.values()
         worker.corrupt = not any(run.is_right(worker.step, worker.state) for run in runs)
 
-    def replaced(self, worker: Worker, part: int) -> None:
+    def replaced(self, worker: Process, part: int) -> None:
         """A damaged part is overwritten only with the right bytes, or with those it had before."""
         run = self.runs[worker.life.run or b""]
         self._world.trace(worker.name, f"repairs part {part}")
@@ -191,7 +186,7 @@ class Checker:
             raise Violation(f"{worker.name} repaired part {part} from a wrong copy")
         worker.corrupt = not run.is_right(worker.step, worker.state)
 
-    def outvoted(self, worker: Worker) -> None:
+    def outvoted(self, worker: Process) -> None:
         """A verified copy that is right is never given up on one worker's word."""
         run = self.runs.get(worker.life.run or b"")
         if not run or worker not in self.truth.copies(run):
@@ -203,7 +198,7 @@ class Checker:
             what, winner = f"{worker.name} gave up a right copy", max(run.states.items())
             self.truth.excuse(what, run, run.view, winner, self.truth.can_speak)
 
-    def stopped(self, worker: Worker, error: NotReproducible) -> None:
+    def stopped(self, worker: Process, error: NotReproducible) -> None:
         """Only a wrong `apply` stops a worker, or a verdict, which has been judged already."""
         run = self.runs[worker.life.run or b""]
         named = any(worker in each.named for each in self.runs.values())
@@ -216,24 +211,24 @@ class Checker:
             raise Violation(f"{worker.name} is sound, and was stopped: {error}")
         self.truth.excuse(f"{worker.name} stops", run, run.view, None, self.truth.can_speak)
 
-    def fell_back(self, worker: Worker, reason: str) -> None:
+    def fell_back(self, worker: Process, reason: str) -> None:
         """Only a wrong `apply` or a wrong bit is a reason to stop rolling."""
         if self._world.job.honest and not self.flipped:
             raise Violation(f"{worker.name} pulls a sound state whole: {reason}")
 
-    def joined(self, worker: Worker) -> None:
+    def joined(self, worker: Process) -> None:
         """Promise 5: on healthy links a join is quick, and needs no second attempt."""
         job = self._world.job
         if self.calm and self.step_times and worker.began_at > self.step_times[0]:
             # The freezes of joins that overlap queue up.
             limit_s = _JOIN_S + job.transfer_s + 3 * job.freeze_s
-            if job.shared_uplink or worker.sidecar.host.budget_bytes:  # They may go one by one.
+            if job.shared_uplink or worker.host.budget_bytes:  # They may go one by one.
                 rivals = [each for each in self._world.live() if each.began_at > self.step_times[0]]
                 limit_s *= len(rivals) + len(self._world.checkpoints)
             if not worker.standby and job.honest and (worker.join_s or 0.0) > limit_s:
                 raise Violation(f"promise 5: {worker.name} took {worker.join_s:.2f} s to join")
 
-    def applied(self, worker: Worker, stepped: events.Stepped, scope: set[int] | None) -> None:
+    def applied(self, worker: Process, stepped: events.Stepped, scope: set[int] | None) -> None:
         """Promises 6 and 2: one update for each step, on a state that nothing else has changed."""
         run = self.runs[worker.life.run or b""]
         if run.updates.get(stepped.step) is None:
@@ -246,22 +241,22 @@ class Checker:
         else:
             self.parts.applied(worker, stepped, scope)
 
-    def left(self, sidecar: Sidecar) -> None:
+    def left(self, node: Node) -> None:
         """A leaver takes no decided update with it, unless its group cannot be reached."""
-        view, world = sidecar.node.view, self._world
+        view, world, leaver = node.view, self._world, node.context.me.name
         if self.calm and view and view.voters:
             removed_at = max(
-                (i + 1 for i, v in self.runs[view.run].views.items() if self._has(v, sidecar)),
+                (i + 1 for i, v in self.runs[view.run].views.items() if leaver in v.members),
                 default=0,
             )
-            holders = [world.workers[name].sidecar.node.view for name in view.voters]
+            holders = [world.workers[name].node.view for name in view.voters]
             if sum(bool(each and each.index >= removed_at) for each in holders) < view.majority:
-                raise Violation(f"{sidecar.host.name} left before the next voters held its record")
+                raise Violation(f"{leaver} left before the next voters held its record")
 
-    def recovered(self, origin: Worker, survivors: list[Survivor], chosen: bool = True) -> None:
+    def recovered(self, origin: Process, survivors: list[Survivor], chosen: bool = True) -> None:
         """A wrong copy starts a run only if no two survivors held a right one."""
         self.recoveries, self.calm = self.recoveries + 1, False
-        run, view = self.runs[origin.life.run or b""], origin.sidecar.node.context.view
+        run, view = self.runs[origin.life.run or b""], origin.node.context.view
         # After a wrong state has won, the holders of the one that lost are marked as corrupt.
         if origin.corrupt and origin not in self.truth.copies(run):
             asked = {each.name for each in survivors if each.held}
@@ -278,14 +273,10 @@ class Checker:
             self.truth.adopt(run, origin.step, origin.state)
         self._next = run.successor(origin.step, origin.state, view.step)
 
-    @staticmethod
-    def _has(view: View, sidecar: Sidecar) -> bool:
-        return sidecar.host.name in view.members
-
-    def _check_founding(self, sidecar: Sidecar, view: View) -> None:
+    def _check_founding(self, node: Node, view: View) -> None:
         """Promise 6: only a founder or an operator starts a history."""
         if len(self.runs) > self.recoveries:
-            raise Violation(f"promise 6: {sidecar.host.name} started a second run")
+            raise Violation(f"promise 6: {node.context.me.name} started a second run")
         self.runs[view.run] = self._next
         self.latest = view
 
@@ -385,7 +376,7 @@ class Checker:
         sums = (a + weight * b for a, b in zip(so_far, values, strict=False))
         return array.array("f", sums).tobytes()
 
-    def _check_state(self, worker: Worker, run_id: bytes | None, step: int, promise: str) -> None:
+    def _check_state(self, worker: Process, run_id: bytes | None, step: int, promise: str) -> None:
         run = self.runs.get(run_id or b"")
         if worker.corrupt or (run and run.is_right(step, worker.state)):
             return

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from swarmfill.errors import JoinRefused
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.puller import Puller
 from swarmfill.lab.simulator.target import Target
 from swarmfill.lab.simulator.timeline import Lane
@@ -14,12 +15,16 @@ from swarmfill.transfer.fetch.roster import Terms
 from swarmfill.transfer.fetch.whole import Whole
 from swarmfill.transfer.report import Pulled
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.world import World
+
+class Site(Environment, Protocol):
+    """An environment that keeps a list of the checkpoints."""
+
+    @property
+    def checkpoints(self) -> list[Checkpoint]: ...
 
 
 class Checkpoint:
-    def __init__(self, world: World, region: str, neighbors: tuple[str, ...]) -> None:
+    def __init__(self, world: Site, region: str, neighbors: tuple[str, ...]) -> None:
         self._world, self.name = world, f"operator{next(world.serials)}"
         self.state: model.Blocks = ()
         self.step = 0

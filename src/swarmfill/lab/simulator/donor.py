@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING
 
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Examine
 from swarmfill.group.node import status
+from swarmfill.group.node.machine import Node
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.shards import cut_of
+from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc
@@ -18,31 +20,28 @@ from swarmfill.transfer.serve.membership import Membership
 from swarmfill.transfer.serve.server import ShardServer
 from swarmfill.transfer.serve.session import Session
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.sidecar import Sidecar
-    from swarmfill.lab.simulator.world import World
-
 _SOON_S, _NEWS_S, _IDLE_S = 1e-4, 0.025, 0.2
 
 
 class Donor:
     def __init__(
-        self, world: World, sidecar: Sidecar, tell: Callable[[ipc.ToReader], None]
+        self, world: Environment, node: Node, lane: Lane, tell: Callable[[ipc.ToReader], None]
     ) -> None:
-        self._world, self._sidecar = world, sidecar
+        self._world, self._node, self._lane = world, node, lane
+        self._name = node.context.me.name
         self._server = ShardServer(Membership(self), tell)
         self._sessions: dict[Line, Session] = {}
         self._settle_at = 0.0
 
     @property
     def held(self) -> tuple[int, bytes] | None:
-        worker = self._world.workers[self._sidecar.host.name]
-        step = worker.state_reader.verified_step
+        worker = self._world.workers[self._name]
+        step = worker.verified_step
         return None if step is None else (step, model.root_of(worker.state))
 
     def examine(self) -> tuple[int, bytes] | None:
         """What an operator finds. A state reader checks the seals before it gives a whole root."""
-        held, seals = self.held, self._world.workers[self._sidecar.host.name].seals
+        held, seals = self.held, self._world.workers[self._name].seals
         return held if held and seals.verify() else None
 
     @property
@@ -60,14 +59,14 @@ class Donor:
     # What the server asks of the group.
 
     def run_id(self) -> bytes | None:
-        node = self._sidecar.node
+        node = self._node
         return node.context.run if node.member else None
 
     def addresses(self) -> Sequence[str]:
-        return self._sidecar.node.addresses(own=False)
+        return self._node.addresses(own=False)
 
     def credit(self, asker: str) -> status.Credit:
-        credit = status.credit(self._sidecar.node, asker)
+        credit = status.credit(self._node, asker)
         began, others, logged = credit[-3:]
         began = began and (began[0], self._as_pulled(began[1]))
         others = tuple((*each[:2], self._as_pulled(each[2])) for each in others)
@@ -81,10 +80,10 @@ class Donor:
         return root and whole_root(cut.roots(model.state_of(root), (COMMON, WHOLE)))
 
     def ask_seconds(self, step: int) -> None:
-        seconds.ask_for_operator(self._sidecar.node.context, step)
+        seconds.ask_for_operator(self._node.context, step)
 
     def outvoted_at(self) -> int | None:
-        return self._sidecar.node.context.conduct.outvoted.get(self._sidecar.host.name)
+        return self._node.context.conduct.outvoted.get(self._name)
 
     # What the server is told.
 
@@ -103,7 +102,7 @@ class Donor:
     def attest(self, asked: Examine) -> None:
         def answer(held: tuple[int, bytes] | None) -> None:
             held = held and (held[0], self._world.roots[held[1]])
-            seconds.answer(self._sidecar.node.context, asked, held)
+            seconds.answer(self._node.context, asked, held)
 
         self._server.examine(answer, asked.step)
 
@@ -115,7 +114,7 @@ class Donor:
         now = self._world.timeline.now
         if not now < self._settle_at <= now + delay_s:
             self._settle_at = now + delay_s
-            self._sidecar.lane.later(delay_s, self._settle, self._settle_at, delay_s)
+            self._lane.later(delay_s, self._settle, self._settle_at, delay_s)
 
     def _settle(self, at: float, after_s: float) -> None:
         if at == self._settle_at:

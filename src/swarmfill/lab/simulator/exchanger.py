@@ -3,25 +3,34 @@
 from __future__ import annotations
 
 import array
-from typing import TYPE_CHECKING
+from typing import Protocol, cast
 
 from swarmfill.group.allreduce.attempts import Exchange, Headway
 from swarmfill.group.allreduce.stripes import Circuit
 from swarmfill.group.context import Summed
 from swarmfill.group.log.records import digest
 from swarmfill.group.messages import StripePlan
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.sidecar import Sidecar
-    from swarmfill.lab.simulator.world import World
+from swarmfill.lab.simulator.environment import Environment
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.timeline import Lane
 
 _CLOGGED_S, _CRAWLING_S = 0.5, 2.0
 _KEPT_RECORDS = 16
 _Tag = tuple[bytes, StripePlan]
 
 
+class Driver(Protocol):
+    """The sidecar that an exchanger runs in."""
+
+    host: Host
+    lane: Lane
+    exchanger: Exchanger
+
+    def on_headway(self, exchange: Exchange, headway: Headway) -> None: ...
+
+
 class Exchanger:
-    def __init__(self, world: World, sidecar: Sidecar) -> None:
+    def __init__(self, world: Environment, sidecar: Driver) -> None:
         self._world, self._sidecar = world, sidecar
         self._exchange: Exchange | None = None
         self._early: dict[tuple[str, int], tuple[_Tag, dict[int, list[float]]]] = {}
@@ -87,10 +96,10 @@ class Exchanger:
         if name not in exchange.peers:
             return
         network, me = self._world.network, self._sidecar.host.name
-        peer = self._world.workers[name].sidecar
+        peer = cast("Driver | None", network.listening.get(name))
         delay_s = network.stream_s(me, name, 4 * len(values))
-        if peer.lane.dead or not network.flows(me, name) or (delay_s or 0.0) > _CRAWLING_S:
+        if not peer or not network.flows(me, name) or (delay_s or 0.0) > _CRAWLING_S:
             self._stuck.setdefault(name, self._world.timeline.now)
-        if delay_s is not None:
+        if peer and delay_s is not None:
             tag = exchange.run, exchange.plan
             peer.lane.later(delay_s, peer.exchanger.receive, me, tag, stripe, values)

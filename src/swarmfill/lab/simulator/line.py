@@ -6,22 +6,35 @@ import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, cast
+from typing import Protocol, cast
 
 from swarmfill.bulk.streams import Counters
+from swarmfill.lab.simulator.environment import Environment
+from swarmfill.lab.simulator.target import Sink
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer import wire
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.sidecar import Sidecar
-    from swarmfill.lab.simulator.target import Sink
-    from swarmfill.lab.simulator.world import World
 
 _CONNECT_S = 10.0
 _RESEND_S = 0.2
 _STREAMS = 4
 """Whatever the joiner asks for, since that depends on the cores of the machine that it runs on."""
+
+
+class Server(Protocol):
+    """The donor at the far end of a line."""
+
+    @property
+    def crowd(self) -> int: ...
+    def hear(self, line: Line, request: wire.Request) -> None: ...
+    def settle_soon(self) -> None: ...
+
+
+class Listener(Protocol):
+    """The sidecar that it runs in."""
+
+    lane: Lane
+    donor: Server
 
 
 @dataclass(eq=False)
@@ -44,14 +57,14 @@ class Line:
     warm_rate = 0.0
 
     def __init__(
-        self, world: World, joiner: str, lane: Lane, address: str, on_news: Callable[[], None]
+        self, world: Environment, joiner: str, lane: Lane, address: str, on_news: Callable[[], None]
     ) -> None:
         self._world, self.joiner, self._lane, self._on_news = world, joiner, lane, on_news
         self.address, self.name, self.rtt_s = address, "", math.inf
         self.error: Exception | None = None
         self.counters = Counters()
         self._delay_s = world.network.rtt_s(joiner, address) / 2
-        self._sidecar: Sidecar | None = None
+        self._sidecar: Listener | None = None
         self._requests: deque[tuple[float, wire.Request]] = deque()
         self._answers: deque[tuple[float, wire.Answer, bytes]] = deque()
         self._sink: tuple[Sink, int] | None = None
@@ -143,7 +156,7 @@ class Line:
 
     def carry(self, room_bytes: float, senders: int) -> None:
         """Moves its share of so many bytes, which is the less the more joiners the donor has."""
-        sidecar = cast("Sidecar", self._sidecar)
+        sidecar = cast("Listener", self._sidecar)
         room = int(room_bytes / max(senders, sidecar.donor.crowd))
         while room and self.flowing:
             first = self.shipments[0]
@@ -185,7 +198,7 @@ class Line:
 
     def _connect(self, give_up_at: float) -> None:
         timeline = self._world.timeline
-        sidecar = cast("Sidecar | None", self._world.network.listening.get(self.address))
+        sidecar = cast("Listener | None", self._world.network.listening.get(self.address))
         admitted = self._world.network.admits(self.joiner, self.address)
         if self.error:
             return
@@ -200,7 +213,7 @@ class Line:
             self.error = TimeoutError("no answer")
         self._on_news()
 
-    def _deliver(self, sidecar: Sidecar) -> None:
+    def _deliver(self, sidecar: Listener) -> None:
         requests, now = self._requests, self._world.timeline.now
         if self._hung_up or not requests:
             return
@@ -210,7 +223,7 @@ class Line:
         while requests and requests[0][0] <= now:
             sidecar.donor.hear(self, requests.popleft()[1])
 
-    def _ping(self, sidecar: Sidecar) -> None:
+    def _ping(self, sidecar: Listener) -> None:
         """Each end counts the other's silence only while it runs itself."""
         joiner_up = not (self._lane.dead or self._lane.stops or self.error)
         donor_up = not (sidecar.lane.dead or sidecar.lane.stops or self._hung_up)
@@ -226,7 +239,7 @@ class Line:
         if not ((self.error or self._lane.dead) and (self._hung_up or sidecar.lane.dead)):
             self._world.timeline.later(wire.PING_S, self._ping, sidecar)
 
-    def _hang_up(self, sidecar: Sidecar) -> None:
+    def _hang_up(self, sidecar: Listener) -> None:
         if not self._hung_up:
             self._hung_up = True
             self._shipped += (each.serial for each in self.shipments)

@@ -15,6 +15,7 @@ from swarmfill.transfer.division import COMMON
 Blocks = tuple[int, ...]
 """With parts, the common state and then one block for each part."""
 Claim = Literal["", "exact", "own", "wrong"]
+Defect = Literal["", "apply", "length", "nan"]
 _PLAIN_BLOCKS = 4
 _PLAIN_BYTES = 16 << 16
 _COMMON_BYTES = 1000
@@ -33,7 +34,7 @@ class Host:
     region: str = "a"
     compute_s: float = 0.2
     gbps: float = 25.0
-    defect: Literal["", "apply", "length", "nan"] = ""
+    defect: Defect = ""
     """What is wrong with the first process that is started on it."""
     differs_at: int | None = None
     """The first step that this process's `apply` gets wrong, as do all others with this number."""

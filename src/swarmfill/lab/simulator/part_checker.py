@@ -3,19 +3,16 @@
 from __future__ import annotations
 
 import struct
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, cast
+from typing import cast
 
 from swarmfill.group.events import Stepped
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.observed import Holder, Process, Scene
+from swarmfill.lab.simulator.truth import Run
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.division import COMMON, Shape
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.target import Holder
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
 
 _RECEIPT = struct.Struct("=3Q")
 """Of a donor's copy: its version, its part, and the number of its run."""
@@ -37,8 +34,8 @@ class _Pull:
 class PartChecker:
     """A production check would mend most of what this finds, and so hide it."""
 
-    def __init__(self, world: World) -> None:
-        self._world = world
+    def __init__(self, world: Scene, histories: Mapping[bytes, Run]) -> None:
+        self._world, self._histories = world, histories
         self._runs: list[bytes] = []
         self.rolls = 0
         """How many have passed their check."""
@@ -68,7 +65,7 @@ class PartChecker:
         pull.coming.pop(shard, None)
         pull.steps[shard] = step
 
-    def given(self, worker: Worker, shape: Shape, shard: int, step: int) -> bytes:
+    def given(self, worker: Process, shape: Shape, shard: int, step: int) -> bytes:
         """What a donor copies is of the step that it says, even if it is still joining.
 
         Returns a receipt for `covers`.
@@ -93,18 +90,18 @@ class PartChecker:
         job = self._world.job
         if first >= last or part == COMMON or not job.claim:
             return first == last
-        payloads = self._world.checker.runs[run].payloads
+        payloads = self._histories[run].payloads
         updates = (payloads.get(step) for step in range(first + 1, last + 1))
         return all(u is not None and part not in (model.claimed(job, u) or ()) for u in updates)
 
     def _brought_up(self, holder: Holder, pull: _Pull, steps: dict[int, int]) -> None:
         """Shards that no update has touched since their own step are at the pull's."""
         if self._world.job.claim and pull.shape.layout == b"parts":
-            run, owners = cast("Worker", holder).life.run or b"", pull.shape.owners
+            run, owners = cast("Process", holder).life.run or b"", pull.shape.owners
             same = (n for n, at in steps.items() if self._is_same(run, owners[n], at, pull.step))
             steps |= dict.fromkeys(same, pull.step)
 
-    def applied(self, worker: Worker, stepped: Stepped, scope: Collection[int]) -> None:
+    def applied(self, worker: Process, stepped: Stepped, scope: Collection[int]) -> None:
         """Each part gets each update after its own step, once, with that step's common state."""
         pull, step, job = self._pulls[worker], stepped.step, self._world.job
         touched = model.claimed(job, stepped.payload) or range(len(pull.shape.shards))
@@ -138,7 +135,7 @@ class PartChecker:
             raise Violation(f"{holder.name} holds pieces at {pull.steps} for step {pull.step}")
         pull.hashed.update(part_groups)
 
-    def checked(self, worker: Worker) -> None:
+    def checked(self, worker: Process) -> None:
         pull = self._pulls[worker]
         stale = {*range(len(pull.shape.shards))} - pull.hashed
         self.hashed(worker, range(len(pull.shape.shards)))

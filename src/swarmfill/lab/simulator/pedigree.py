@@ -8,10 +8,9 @@ from __future__ import annotations
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
+from swarmfill.lab.simulator.observed import Process
 
 
 class Pedigree(NamedTuple):
@@ -36,16 +35,16 @@ class _Seen:
 
 class Pedigrees:
     def __init__(self) -> None:
-        self._seen: defaultdict[Worker, _Seen] = defaultdict(_Seen)
+        self._seen: defaultdict[Process, _Seen] = defaultdict(_Seen)
         self._vouchers: defaultdict[str, set[str]] = defaultdict(set)
 
     def vouched(self, donor: str, puller: str) -> None:
         self._vouchers[puller].add(donor)
 
-    def loaded(self, worker: Worker, step: int) -> None:
+    def loaded(self, worker: Process, step: int) -> None:
         self._seen[worker] = _Seen(step)
 
-    def gave(self, worker: Worker, step: int, root: bytes) -> None:
+    def gave(self, worker: Process, step: int, root: bytes) -> None:
         self._seen[worker].roots = {(worker.life.run, step): root}
 
     def ruled(self, run: bytes, step: int, root: bytes) -> None:
@@ -54,11 +53,11 @@ class Pedigrees:
                 seen.matched, seen.proven = step, seen.proven or seen.loaded < step
 
     @staticmethod
-    def claimed(worker: Worker) -> Pedigree:
+    def claimed(worker: Process) -> Pedigree:
         said = worker.lineage
         return Pedigree(worker.name, worker.proven, said.matched, said.since - 1, said.donor)
 
-    def of(self, worker: Worker) -> Pedigree:
+    def of(self, worker: Process) -> Pedigree:
         seen, said = self._seen[worker], worker.lineage
         one_word = said.donor in self._vouchers[worker.name] or not said.donor
         copied = min(said.since - 1, seen.loaded) if one_word else -1

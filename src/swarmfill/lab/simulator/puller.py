@@ -4,16 +4,14 @@ from __future__ import annotations
 
 import math
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, TypeVar
 
 from swarmfill.errors import JoinRefused
+from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.transfer.fetch.join import Calls, Join, Target, Task
 from swarmfill.transfer.fetch.roster import Terms
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.world import World
 
 J = TypeVar("J", bound=Join)
 
@@ -26,7 +24,7 @@ _SLOW_WORK_S = 0.03
 class Puller:
     """Its lines outlast a pull, until `close`."""
 
-    def __init__(self, world: World, name: str, lane: Lane) -> None:
+    def __init__(self, world: Environment, name: str, lane: Lane) -> None:
         self._world, self._name, self._lane = world, name, lane
         self._lines: dict[str, Line] = {}
         self._known: dict[str, None] = {}

@@ -2,14 +2,16 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.puller import Puller
+from swarmfill.lab.simulator.state_reader import Serving, StateReader
 from swarmfill.lab.simulator.target import SpareTarget, Target
 from swarmfill.roots import Table
 from swarmfill.transfer.fetch.join import Calls, Restart, Task
@@ -24,13 +26,21 @@ from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.versions import Versions
 from swarmfill.worker import effects
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
-
 _REPAIR_DONORS = 8
 
 Effect = effects.Pull | effects.Rolling | effects.Witness | effects.FetchPart
+
+
+class Pulling(Serving, Protocol):
+    """A worker, as its pulls see it."""
+
+    state_reader: StateReader
+    neighbors: tuple[str, ...]
+
+    @property
+    def behind(self) -> events.Behind | None: ...
+    def pinned(self, run: bytes, step: int, sources: Sequence[str], size_bytes: int, /) -> None: ...
+    def tell(self, command: events.Command) -> None: ...
 
 
 class _FellBehind(Exception):
@@ -47,7 +57,7 @@ class _Spare:
 
 
 class Pulls:
-    def __init__(self, world: World, worker: Worker) -> None:
+    def __init__(self, world: Environment, worker: Pulling) -> None:
         self._world, self._worker = world, worker
         self._puller = Puller(world, worker.name, worker.lane)
         self._calls = Calls(worker.pinned, self._progressed, self._offer)

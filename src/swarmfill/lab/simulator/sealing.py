@@ -3,21 +3,25 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
+from swarmfill.lab.simulator.pulls import Pulling, Pulls
 from swarmfill.roots import Seals
 from swarmfill.worker.effects import Damage, Sealed
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
 
 _BROKEN = 1 << 63
 
 
+class Checking(Pulling, Protocol):
+    """A worker, as its seals see it."""
+
+    pulls: Pulls
+
+
 class Sealing:
-    def __init__(self, world: World, worker: Worker) -> None:
+    def __init__(self, world: Environment, worker: Checking) -> None:
         self._world, self._worker, self.seals = world, worker, Seals()
         self._touched: set[int] = set()
         self.seals.bind(self)

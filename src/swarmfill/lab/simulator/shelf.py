@@ -6,19 +6,17 @@ import math
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import retention
 from swarmfill.lab.simulator.violation import Violation
+from swarmfill.lab.simulator.worker import Worker
+from swarmfill.lab.simulator.world import World
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import root_of
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
 
 _NAME = "checkpoint.safetensors"
 

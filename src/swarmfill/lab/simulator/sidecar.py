@@ -5,7 +5,6 @@ from __future__ import annotations
 import functools
 import time
 from collections.abc import Callable
-from typing import TYPE_CHECKING
 
 from swarmfill.group import events
 from swarmfill.group.allreduce.attempts import Exchange, Headway
@@ -15,6 +14,7 @@ from swarmfill.group.messages import Disconnect, Examine, Knock, Send
 from swarmfill.group.node import status
 from swarmfill.group.node.machine import TICK_S, Node
 from swarmfill.lab.simulator.donor import Donor
+from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.exchanger import Exchanger
 from swarmfill.lab.simulator.model import GRADIENT, Host
 from swarmfill.lab.simulator.network import Link
@@ -22,16 +22,13 @@ from swarmfill.lab.simulator.timeline import Lane
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.serve import ipc
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.world import World
-
 _QUIET_S = 20.0
 
 
 class Sidecar:
     def __init__(
         self,
-        world: World,
+        world: Environment,
         host: Host,
         neighbors: tuple[str, ...],
         on_notice: Callable[[events.Notice], None],
@@ -47,8 +44,8 @@ class Sidecar:
         large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
         log_bytes = world.job.log_steps * GRADIENT.size
         self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)
-        self.donor = Donor(world, self, tell_reader)
-        self.exchanger = Exchanger(world, self)
+        self.donor = Donor(world, self.node, self.lane, tell_reader)
+        self.exchanger: Exchanger = Exchanger(world, self)
         self.deciding_s = 0.0
         """Real time, for benchmarks. Nothing simulated depends on it."""
         self.lost_at = 0.0
@@ -127,7 +124,7 @@ class Sidecar:
         self.deciding_s += time.perf_counter() - began
         if self.node.beats.stalls.current.cause == "majority":
             self.lost_at = self._timeline.now
-        self._world.checker.polled(self)
+        self._world.checker.polled(self.node)
         for output in outputs:
             if isinstance(output, Send):
                 self._network.send(self, output)
@@ -146,6 +143,6 @@ class Sidecar:
         if not isinstance(notice, events.Stepped | events.Standing | events.Verdict | events.Roots):
             self._world.trace(self.host.name, notice)
         if isinstance(notice, events.Left):
-            self._world.checker.left(self)
+            self._world.checker.left(self.node)
             self.lane.later(0.0, self.exit)
         self._on_notice(notice)

@@ -5,23 +5,28 @@ from __future__ import annotations
 
 import mmap
 from collections.abc import Callable, Sequence
-from typing import TYPE_CHECKING, NamedTuple, cast
+from typing import NamedTuple, Protocol, cast
 
 from swarmfill.group.events import Freezing, Stepped
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
+from swarmfill.lab.simulator.observed import Process
 from swarmfill.lab.simulator.shards import Cut, cut_of
+from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.serve import ipc, pool
 from swarmfill.transfer.serve.read_queue import ReadQueue, Window
 from swarmfill.transfer.serve.step_reader import Damaged, StepReader
 from swarmfill.transfer.versions import Tracker, Versions
 
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
-
 _READ_S = 0.001
 _BRIEF_S, _STAY_S = 0.1, 1.0
+
+
+class Serving(Process, Protocol):
+    """A worker, as its state reader sees it."""
+
+    sidecar: Sidecar
 
 
 class _Step(NamedTuple):
@@ -38,7 +43,7 @@ class _Reading(NamedTuple):
 
 
 class StateReader:
-    def __init__(self, world: World, worker: Worker) -> None:
+    def __init__(self, world: Environment, worker: Serving) -> None:
         self._world, self._worker, job = world, worker, world.job
         # A trainer can hang with its other threads running, or with them stopped too.
         self._lane = worker.lane if job.part_bytes else worker.sidecar.lane

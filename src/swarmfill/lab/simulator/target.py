@@ -5,23 +5,15 @@ from __future__ import annotations
 import itertools
 from array import array
 from collections.abc import Iterable, Sequence
-from typing import TYPE_CHECKING, Protocol
 
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
+from swarmfill.lab.simulator.observed import Holder
+from swarmfill.lab.simulator.part_checker import PartChecker
 from swarmfill.lab.simulator.shards import Cut, cut_of
 from swarmfill.transfer.division import COMMON, Shape
 from swarmfill.transfer.fetch.join import Outline
 from swarmfill.transfer.fetch.ledger import Given
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.part_checker import PartChecker
-    from swarmfill.lab.simulator.world import World
-
-
-class Holder(Protocol):
-    name: str
-    state: model.Blocks
-    step: int
 
 
 class Sink:
@@ -73,7 +65,7 @@ class Sink:
 class Target:
     """An outline's description is the common state's integer, and then its true step."""
 
-    def __init__(self, world: World, holder: Holder, whole: bool) -> None:
+    def __init__(self, world: Environment, holder: Holder, whole: bool) -> None:
         self._holder, self._checker = holder, world.checker.parts
         self._blank = (0,) * len(world.job.first_state)
         self._cut, self._whole = cut_of(world.job, whole), whole

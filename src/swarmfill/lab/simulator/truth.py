@@ -9,19 +9,16 @@ from __future__ import annotations
 
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 from swarmfill.group.events import Verdict
 from swarmfill.group.log.records import View
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt, doubt, voices
+from swarmfill.lab.simulator.observed import Process, Scene
 from swarmfill.lab.simulator.pedigree import Pedigrees
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.report import Pulled
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.worker import Worker
-    from swarmfill.lab.simulator.world import World
 
 _WAY_S = 0.5
 """The time for a root to reach the leader, and for its record to be decided."""
@@ -39,7 +36,7 @@ class Run:
     losers: list[tuple[int, model.Blocks]] = field(default_factory=list)
     """Each state that was right until another won, with its step."""
     tied: bool = False
-    named: set[Worker] = field(default_factory=set)
+    named: set[Process] = field(default_factory=set)
     """Those that a verdict has heard and ruled against."""
     outvoted: set[tuple[int, model.Blocks]] = field(default_factory=set)
     """What they held then, with its step."""
@@ -99,7 +96,7 @@ class Excuse(NamedTuple):
 
 
 class Truth:
-    def __init__(self, world: World) -> None:
+    def __init__(self, world: Scene) -> None:
         self._world = world
         self.excuses: list[Excuse] = []
         self.pedigrees = Pedigrees()
@@ -116,16 +113,17 @@ class Truth:
         self._extinct: tuple[int, model.Blocks] | None = None
         """The same once its last copy has gone. Roots that were given before may still win."""
 
-    def copies(self, run: Run) -> list[Worker]:
+    def copies(self, run: Run) -> list[Process]:
         """Every live worker that holds the right state, verified."""
-        held = [w for w in self._world.live() if w.sidecar.donor.held and w.defect != "apply"]
+        verified = (each for each in self._world.live() if each.verified_step is not None)
+        held = [each for each in verified if each.defect != "apply"]
         if wronged := self._wronged:
             if right := [each for each in held if run.meet((each.step, each.state), wronged)]:
                 return right
             self._wronged, self._extinct = None, wronged
         return [each for each in held if not each.corrupt]
 
-    def right_jurors(self, run: Run) -> list[Worker]:
+    def right_jurors(self, run: Run) -> list[Process]:
         return [each for each in self.copies(run) if self.is_juror(run.view, each)]
 
     def ruled(self, run: Run, view: View, verdict: Verdict) -> None:
@@ -176,7 +174,7 @@ class Truth:
         if not (self._is_right(run, pulled.step, state) or self._has_won(run, pulled.step, state)):
             self._require_two(what, run, (pulled.step, state), self.copies(run))
 
-    def unasked(self, run: Run, origin: Worker, asked: Collection[str]) -> None:
+    def unasked(self, run: Run, origin: Process, asked: Collection[str]) -> None:
         """Where one worker's wrong state meets a right one of its step, the operator chooses."""
         wrong = origin.step, origin.state
         right = [w for w in self.copies(run) if w.name in asked and w.step == origin.step]
@@ -190,7 +188,7 @@ class Truth:
         return any(run.meet((step, state), each) for each in self._winners)
 
     def _require_two(
-        self, what: str, run: Run, wrong: tuple[int, model.Blocks], right: list[Worker]
+        self, what: str, run: Run, wrong: tuple[int, model.Blocks], right: list[Process]
     ) -> None:
         """No doubt excuses it unless two workers have each come to the wrong state by themselves.
 
@@ -202,7 +200,7 @@ class Truth:
     def _authors(self, run: Run, wrong: tuple[int, model.Blocks]) -> set[int]:
         return {serial for serial, state in self.flips if run.meet(state, wrong)}
 
-    def copied(self, run: Run, worker: Worker, step: int, what: str) -> None:
+    def copied(self, run: Run, worker: Process, step: int, what: str) -> None:
         state = worker.state
         self.concede(what, self.could_copy(run, worker, step, what))
         if (step, state) in run.outvoted:  # It lost its audit meanwhile, so it is not the run's.
@@ -210,13 +208,13 @@ class Truth:
         else:
             self.adopt(run, step, state)
 
-    def could_copy(self, run: Run, worker: Worker, step: int, what: str) -> Doubt:
+    def could_copy(self, run: Run, worker: Process, step: int, what: str) -> Doubt:
         """Only jurors that it can dial vouch for a pull, and none that was seated after its pin."""
         pinned = next((view for view in run.views.values() if view.step == step), run.view)
 
         network, hidden = self._world.network, {*pinned.hidden, *run.view.hidden}
 
-        def asked(view: View, each: Worker) -> bool:
+        def asked(view: View, each: Process) -> bool:
             # A wrong mark is no excuse.
             reached = network.admits("" if each.name in hidden else worker.name, each.name)
             if (at := self._world.opened_at.get(each.name)) is not None:
@@ -225,15 +223,15 @@ class Truth:
 
         return self._doubt(what, run, run.view, (step, worker.state), asked)
 
-    def can_speak(self, view: View, worker: Worker) -> bool:
+    def can_speak(self, view: View, worker: Process) -> bool:
         """A juror is waited for until it is dropped. Any other has to be within reach."""
         if worker.name in view.ranked and self.is_juror(view, worker):
             return True
-        ready_s = self._world.timeline.now - max(worker.verified_at, worker.sidecar.lost_at)
-        following = worker.life.run == view.run and worker.sidecar.node.view is not None
+        ready_s = self._world.timeline.now - max(worker.verified_at, worker.lost_at)
+        following = worker.life.run == view.run and worker.node.view is not None
         return following and ready_s > _WAY_S and not self._world.troubled(worker.name)
 
-    def has_spoken(self, view: View, worker: Worker) -> bool:
+    def has_spoken(self, view: View, worker: Process) -> bool:
         """It is a juror, or has given its root of this step in time."""
         step, at = worker.last_root
         at = max(at, self.led_since)
@@ -241,8 +239,8 @@ class Truth:
         return self.can_speak(view, worker) and (given or self.is_juror(view, worker))
 
     @staticmethod
-    def is_juror(view: View, worker: Worker) -> bool:
-        incarnation = worker.sidecar.node.context.me.incarnation
+    def is_juror(view: View, worker: Process) -> bool:
+        incarnation = worker.node.context.me.incarnation
         return view.has(worker.name, incarnation) and worker.name not in view.unproven
 
     def excuse(
@@ -251,7 +249,7 @@ class Truth:
         run: Run,
         view: View,
         wrong: tuple[int, model.Blocks] | None,
-        heard: Callable[[View, Worker], bool],
+        heard: Callable[[View, Process], bool],
     ) -> None:
         """Raises `Violation` unless those who were `heard` leave a doubt."""
         self.concede(what, self._doubt(what, run, view, wrong, heard))
@@ -288,8 +286,8 @@ class Truth:
         self,
         what: str,
         tied: bool,
-        speakers: list[Worker],
-        heard: Callable[[View, Worker], bool],
+        speakers: list[Process],
+        heard: Callable[[View, Process], bool],
         no_rival: str,
     ) -> None:
         """Its holder could have known, so one right copy is enough, and no vote is needed.
@@ -307,7 +305,7 @@ class Truth:
         run: Run,
         view: View,
         wrong: tuple[int, model.Blocks] | None,
-        heard: Callable[[View, Worker], bool],
+        heard: Callable[[View, Process], bool],
         no_rival: str = "",
     ) -> Doubt:
         right = self.copies(run)

@@ -5,24 +5,24 @@ from __future__ import annotations
 import functools
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any
+from typing import Any, Protocol
 
-from swarmfill.errors import JoinRefused, NotReproducible, WorkerClosed
+from swarmfill.errors import JoinRefused, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.group import events
+from swarmfill.group.node.machine import Node
 from swarmfill.lab.simulator import model
+from swarmfill.lab.simulator.environment import Environment
 from swarmfill.lab.simulator.model import PIPE_S
 from swarmfill.lab.simulator.pulls import Pulls
 from swarmfill.lab.simulator.sealing import Sealing
 from swarmfill.lab.simulator.sidecar import Sidecar
 from swarmfill.lab.simulator.state_reader import StateReader
 from swarmfill.lab.simulator.timeline import Lane
-from swarmfill.roots import Lineage
+from swarmfill.roots import Lineage, Seals
 from swarmfill.transfer.division import COMMON
+from swarmfill.transfer.report import Pulled
 from swarmfill.worker import effects
 from swarmfill.worker.life import Life
-
-if TYPE_CHECKING:
-    from swarmfill.lab.simulator.world import World
 
 _APPLY_S = 0.004
 _BACKLOG_BYTES = 1 << 20
@@ -34,25 +34,32 @@ class _Sleep:
     seconds: float
 
 
+class Supervisor(Environment, Protocol):
+    """An environment that hears of each worker's end."""
+
+    def failed(self, worker: Worker, error: SwarmfillError) -> None: ...
+    def closed(self, worker: Worker, error: SwarmfillError) -> None: ...
+
+
 class Worker:
     """Founds a run of `founding_size`, or else joins through `neighbors`."""
 
     def __init__(
         self,
-        world: World,
+        world: Supervisor,
         host: model.Host,
         neighbors: tuple[str, ...],
         founding_size: int = 0,
         standby: bool = False,
     ) -> None:
-        self._world, self.name, self._host, self.neighbors = world, host.name, host, neighbors
+        self._world, self.name, self.host, self.neighbors = world, host.name, host, neighbors
         self.serial = next(world.serials)
         self.lane = Lane(world.timeline)
         self.sidecar = Sidecar(
             world, host, neighbors, self._noticed, lambda each: self.state_reader.tell(each)
         )
         self.sealing = Sealing(world, self)
-        self.seals = self.sealing.seals
+        self.seals: Seals = self.sealing.seals
         self.state_reader: StateReader = StateReader(world, self)
         self.life = Life(host.wanted_size, host.name, host.stable)
         self.state: model.Blocks = world.job.first_state if founding_size else ()
@@ -90,13 +97,30 @@ class Worker:
         self._hashed: dict[events.Spot, model.Blocks] = {}
         """What a hash that runs beside the computing of the gradient has seen."""
         self._kept: tuple[model.Blocks, int] | None = None
-        self.pulls = Pulls(world, self)
+        self.pulls: Pulls = Pulls(world, self)
         self._flow = self._program(founding_size)
         self.lane.later(0.0, self._resume, 0, None)
 
     @property
     def training(self) -> bool:
         return not self.lane.dead and self.join_s is not None and self.life.rank is not None
+
+    @property
+    def node(self) -> Node:
+        return self.sidecar.node
+
+    @property
+    def verified_step(self) -> int | None:
+        """That of the whole, verified state which it has on offer."""
+        return self.state_reader.verified_step
+
+    @property
+    def lost_at(self) -> float:
+        return self.sidecar.lost_at
+
+    @property
+    def pulled(self) -> Pulled | None:
+        return self.pulls.pulled
 
     @property
     def rolling(self) -> bool:
@@ -136,7 +160,7 @@ class Worker:
     @property
     def _is_small(self) -> bool:
         job = self._world.job
-        return job.hash_s <= events.SEAL_SHARE * max(job.step_s, self._host.compute_s)
+        return job.hash_s <= events.SEAL_SHARE * max(job.step_s, self.host.compute_s)
 
     def describe(self) -> str:
         node = self.sidecar.node
@@ -197,7 +221,7 @@ class Worker:
             if life.rank is not None:
                 yield _Sleep(max(0.0, next_at - timeline.now))
                 next_at = timeline.now + job.step_s
-                yield _Sleep(self._host.compute_s)
+                yield _Sleep(self.host.compute_s)
             self._sent_wrong_length = self.defect == "length"
             # A guarded state's offer is made from one part, which is checked as it is read.
             part = life.step % len(self.state)

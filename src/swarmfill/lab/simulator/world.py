@@ -7,7 +7,7 @@ import dataclasses
 import itertools
 import random
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from swarmfill.errors import NotReproducible, SwarmfillError
 from swarmfill.group.messages import Moved
@@ -33,7 +33,7 @@ class World:
     def __init__(self, seed: int, job: Job, tracer: Callable[[str], None] | None = None) -> None:
         self.job, self._tracer = job, tracer
         self.chance = random.Random(seed)
-        self.serials = itertools.count(1)
+        self.serials: Iterator[int] = itertools.count(1)
         self.timeline = Timeline()
         self.network = Network(self.timeline, self.chance, job)
         self.checker = Checker(self)
@@ -342,7 +342,7 @@ class World:
             return refusal
         self.trace(origin.name, "is where an operator recovers the run")
         self.checker.recovered(origin, found, chosen=bool(wanted))
-        self.checker.polled(origin.sidecar)  # A survivor may act on the new run at once.
+        self.checker.polled(origin.node)  # A survivor may act on the new run at once.
         new = origin.sidecar.node.context.view
         for worker in reached:
             with contextlib.suppress(SwarmfillError):
