@@ -81,5 +81,5 @@ Three processes also saved to one name for 50 s, with a silence of 0.5 s, twice 
 What a resume would read was of one save each time, and no older than the last that had returned. It was the spare 363 times.
 
 **Costs.** Every save reads its files once more, to hash them. Own code that saves over a checkpoint writes twice as much. After a kill or a takeover the folder keeps a spare, also in later runs, and that outlasts the folder if the user deletes it, until a run that began afresh saves there. A save there
-takes room for a third copy for a moment, and on a full disk deletes the former spare first. A writer that wakes, writes and is killed before its next beat can [spoil a save of the program's own code unseen](bugs/woken-writer-dies-unseen.md).
+takes room for a third copy for a moment, and on a full disk deletes the former spare first. Beside the mark of a writer of the same run, the program's own code [saves at least twice](bugs/woken-writer-dies-unseen.md).
 The code did not shrink: the reader of the old folders, the hashes and the putting back outweigh what went.

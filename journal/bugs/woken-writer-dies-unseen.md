@@ -1,6 +1,6 @@
 # A paused writer that wakes, writes and dies at once can spoil another's save
 
-Subject: Connectors. Rank 3. Open.
+Subject: Connectors. Rank 3. Limit.
 
 **Found by.** [The entry on the tools' checkpoints](../tools-checkpoints.md) foresaw it, and an independent test, by a model, showed it with the writes ordered by hand.
 
@@ -8,7 +8,15 @@ Subject: Connectors. Rank 3. Open.
 
 **Cause.** A writer says that it is awake from another thread. That thread's wait has run out during the pause, so the gap is short, but nothing orders it before the next write.
 
-**Fixed in part.** A save by a draft knows its hashes beforehand, so it checks its spare against them and begins again. The program's own saving code writes under the real name, and its files are hashed only afterwards.
-Nothing tells the other writer's file from its own.
+**Fix.** A save by a draft knows its hashes beforehand, so it checks its spare against them and begins again. The program's own saving code writes under the real name, where nothing tells another writer's file from its own.
+So while a writer of the same run has a mark on the folder, that code runs again until each file has come out the same twice. A hook that appends to a log then appends more than once.
 
-**Test.** `tests/torch/integrations/test_writers.py::test_a_draft_is_moved_in_again_if_a_woken_writer_has_spoilt_it_unseen` passes. `test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code` is an expected failure.
+| other option, weighed by reading | fault |
+| --- | --- |
+| Hash each file as it is closed, by an audit hook | PyTorch and safetensors open their files in native code. |
+| Watch the folder with inotify | It does not say which process wrote, and sees no other machine. |
+| Have the writer look at the clock before each native call | It may be paused inside the call that opens the file. |
+
+**Limit.** A save is not repeated for an earlier run's mark, which would stay for good. Accelerate alone mixes the files of two jobs in the same way. A file whose bytes differ in every pass cannot be checked either.
+
+**Test.** `tests/torch/integrations/test_writers.py::test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code` and `test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too`.

@@ -10,13 +10,15 @@ import threading
 import time
 from pathlib import Path
 
+import accelerate
 import pytest
+import torch
 
 from swarmfill import ConfigError
 from swarmfill.checkpoint.writers import beating
 from swarmfill.torch.integrations import folders, in_place, rotation, spares
 from tests.torch.integrations.kills import Killed, dead_writer_of, kill
-from tests.torch.integrations.programs import group  # noqa: F401
+from tests.torch.integrations.programs import Steps, group  # noqa: F401
 from tests.torch.integrations.tools import (
     Trainer,
     alone,  # noqa: F401
@@ -446,13 +448,46 @@ def test_a_draft_is_moved_in_again_if_a_woken_writer_has_spoilt_it_unseen(target
     assert read(target) == ["b8"] * 2
 
 
-@pytest.mark.xfail(reason="Its file passes for this save's.", raises=AssertionError, strict=True)
-def test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code(target):
+@pytest.mark.parametrize("clock", [False, True])
+@pytest.mark.parametrize("at", [0, 1, 2])
+def test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code(target, at, clock):
+    """It wakes in any one pass of the save. With a `clock`, one file differs in every pass."""
+
+    def files():
+        for name in ("x", "y", *["clock"] * clock):
+            (target / name).write_text(str(len(passes)) if name == "clock" else "b8")
+        if len(passes) == at:
+            wake_and_die(target)
+        passes.append(at)
+
     save(target, 2, "a")
     dead_writer_of(target)
-    acts = [lambda: wake_and_die(target)]
-    save(target, 8, "b", "x", lambda: acts and acts.pop()(), "y")
+    passes = []
+    with folders.claim(target.parent, folders.Stamp(1, 8, "b"), lambda: False) as claim:
+        in_place.write(target, claim, files, in_place.Layout("y"))
     assert read(target) == ["b8"] * 2
+
+
+def test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too(tmp_path):
+    """So a save is not repeated for the mark that a former run has left."""
+
+    def job(value):
+        accelerator, model = accelerate.Accelerator(cpu=True), torch.nn.Linear(1, 1)
+        torch.nn.init.constant_(accelerator.prepare(model).bias, value)
+        accelerator.register_for_checkpointing(steps := Steps())
+        steps.count = value
+        return accelerator, model, steps
+
+    def wake():
+        with contextlib.suppress(Killed):
+            earlier.save_state(tmp_path)
+        return {"count": 8}
+
+    (earlier, _, dying), (later, model, steps) = job(4), job(8)
+    dying.state_dict, steps.state_dict = kill, wake
+    later.save_state(tmp_path)
+    later.load_state(tmp_path)
+    assert (model.bias.item(), steps.count) == (4, 8)
 
 
 def test_a_first_save_that_begins_again_within_one_tick_of_file_times_finishes(target, monkeypatch):

@@ -31,6 +31,7 @@ log = logging.getLogger(__name__)
 
 _TURN, _DISTURBED, _PARTIAL = "turn", "disturbed", "partial"
 """In a writer's folder. It touches the first while it lives, and makes a spare in the last."""
+_MOST_REPEATS = 3
 _TICK_S = 2.5
 """Longer than the step of any file system's times."""
 
@@ -181,7 +182,29 @@ class _Writer:
             self._give_way(spare)
         else:
             self._drop_rewritten()
-            self._finish(self.drafted or self._manifest_of(now))
+            self._finish(self.drafted or self._confirmed(save, self._manifest_of(now)))
+
+    def _confirmed(self, save: Callable[[], object], manifest: Manifest) -> Manifest:
+        """Another writer of this run may have woken, written a file and died, all unseen.
+
+        Only saving again shows what this save's files hold. A file stands once it has come out the
+        same twice, or differently three times, as one with a clock in it does.
+        """
+        run = f"@{WRITER}{self._claim.stamp.founded_ns}-"
+        others = set(spares.marked_writers(self._target)) - {self._own}
+        earlier: list[dict[str, str]] = []
+
+        def stands(name: str) -> bool:
+            before = [each.get(name) for each in earlier]
+            return manifest.hashes[name] in before or 1 < len(before) == len(set(before))
+
+        doubts = any(run in each.name for each in others)
+        while doubts and len(earlier) < _MOST_REPEATS and not all(map(stands, manifest.hashes)):
+            self._require_undisturbed()
+            earlier.append(manifest.hashes)
+            save()
+            manifest = self._manifest_of(files_in(self._target))
+        return manifest
 
     def _await_new_time(self, files: dict[str, tuple[int, ...]]) -> None:
         """Some file systems count whole seconds. A write must change the time of any of `files`."""
