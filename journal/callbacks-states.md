@@ -17,7 +17,43 @@ The same bytes can mean the group's steps or this worker's batches, and no rule 
 This is what DDP's sampler does. It is exact at any size, and nothing is sent. Only programs that have such a state are padded, so the others see each sample once, as before. The batch is loaded again,
 since a program may change a batch in place.
 
-## A step that was missed by being late
+## The group waits, and whoever missed a step is a joiner
+
+The sections after this one describe the design before it, which left two wrong answers: a late worker kept a short state unless its bytes equalled another's, and a joiner began afresh past 768 MiB or behind NAT.
+Both came from treating lateness as ordinary. A slow save made its writer late, so a late worker could not be overwritten, and a long fetch made a joiner late again.
+
+Now a trainer with such a state asks its sidecar for a deadline of 600 s, which is DDP's default under NCCL. Only a fault then makes a worker miss a step, and that worker does what a joiner does.
+The price is that a hung trainer beside a live sidecar stops such a group for 10 minutes instead of 2.4 s.
+
+- Small states are still told with each commit. To fetch them too would have been one mechanism fewer, but they would be lost to a worker that wakes after the run's end, or whose only companion is behind NAT.
+- A late worker keeps an entry only if the teller's was the same before and after the missed steps. The rule by entry that [failed before](bugs/callbacks-miss-steps-sat-out.md) kept what differed between the workers. This one takes both a sum and its count, since both changed.
+- Large states are packed after the commit in which they were asked for, so both workers are at the same point of the loop. A state may therefore hold the model or its optimizer, which are loaded with the values that they already have.
+- They travel in pieces of 16 MiB on the control link, and no longer in the description, which other joiners and rescue files also got.
+
+| other way to carry them | why it was not built |
+| --- | --- |
+| A `transfer.Server` in the teller's trainer | It needs a second open port. |
+| One piece in each of several empty steps | Every count of steps would have to leave those out, and the sampler would miss departures in them. |
+
+The test was the one under [Large states](#large-states), on three cores of a busy machine, with one run of each size. No count fell short.
+
+| state | the founder's longest step | the joiner's first step |
+| --- | --- | --- |
+| 10 MB | 0.14 s | 0.22 s |
+| 100 MB | 0.55 s | 0.71 s |
+| 500 MB | 2.6 s | 2.9 s |
+| 1,200 MB | 6.0 s | 6.7 s |
+
+Where no worker can give a state, a joiner is refused. A member is not, since it may be the only one that others can dial. Its checkpoints are marked instead, and the resume is refused, so no weights are lost for the sake of a count.
+A worker that wakes in a later epoch is marked for one turn too. It must run its own epoch's end first, and the group's state has been through that already. To let its loop go on in the later epoch would leave the program's own `epoch` variable wrong.
+
+## Steps with no batch at all
+
+With one of two workers stalled for 4 s on the run's last batch, a run of 30 steps took 165, 222 and 261. The sampler keeps an absent worker's batch from the only worker that is left, since the batch may have ended the first.
+That worker had nothing else to do, and committed an empty step every few milliseconds. No weight changed, but `global_step`, and with it the saves by steps, ran on. Now the pause before such a step doubles up to 1 s, and the same run took 37 steps in each of three tries.
+It cannot stop committing, because the sampler learns of a return or a departure only from a step.
+
+## The earlier design: a step that was missed by being late
 
 The plain rule would be to take all states from the worker that has missed the fewest steps. It was tried before, and [lost the best checkpoint](bugs/slow-writer-forgets-its-best.md): the late worker
 is usually the one that has just written a checkpoint, and only it has noted the metric. So a late worker only fast-forwards. It keeps the first and the last state that each teller has told since
@@ -39,9 +75,11 @@ A large state is not told, and one that holds a value of this worker's own equal
 | Merge by entry | It gave [a mean of 1.25 for 2.0](bugs/callbacks-miss-steps-sat-out.md). |
 | Give the loop one padded turn for each missed step | Counts are right at any size, but an average sees the newest weights each time. A turn takes as long as the group's step, so the worker is late again at once. |
 | Tell a hash of each large state, and fetch it as a joiner does | Every worker reads the state at every step, and the fetch of 500 MB made a joiner late again. It does nothing for states that differ. |
-| The group waits for each live worker in such a program, as DDP does | It is exact for slow saves and evaluations, at any size, and costs only time. It needs a deadline that the program's kind decides, and a worker that is cut off still misses steps. It is the one to try next. |
+| The group waits for each live worker in such a program, as DDP does | It is exact for slow saves and evaluations, at any size, and costs only time. It needs a deadline that the program's kind decides, and a worker that is cut off still misses steps. It is the present design. |
 
 ## Large states
+
+This too is the earlier design.
 
 | option | fault |
 | --- | --- |

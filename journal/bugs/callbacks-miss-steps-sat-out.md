@@ -1,6 +1,6 @@
 # A program's own callbacks lack what only other workers' hooks have seen
 
-Subject: Connectors. Rank 2. Open.
+Subject: Connectors. Rank 2. Fixed.
 
 **Found by.** A reading of the connectors, by a model.
 
@@ -20,7 +20,7 @@ and every loss at 2.0:
 
 | rule | steps short | a mean from a sum and a count in one object | from a local sum and a registered count |
 | --- | --- | --- | --- |
-| none, as today | 14 to 15 | 2.0 | 2.0 |
+| none | 14 to 15 | 2.0 | 2.0 |
 | each entry that was equal | 0 | 1.25 | 1.25 |
 | each object that was equal | 0 | 2.0 | 1.25 |
 
@@ -28,10 +28,7 @@ Both make a program wrong that is right today and was at 028297a, so both were u
 equal states at every commit. One means the group's steps and must be taken, and the other means this worker's batches and must not. No rule
 that sees only the states can serve both. Neither rule mended a run's last step either, since no commit follows its hooks.
 
-**Fixed in part.** A registered state now always means the group's. A worker with no batch runs its loop on a repeated one, and a late worker fast-forwards the states that were the same as another's. See [the design](../callbacks-states.md).
+**Fix.** A registered state always means the group's. The group waits for each live worker of such a program, and a worker with no batch runs its loop on a repeated one. A worker that was paused or cut off takes another's states, of any size.
+Where none can be had, its checkpoints are marked, and a resume from them is refused. See [the design](../callbacks-states.md).
 
-**Still open.** An independent test, by a model, found that a late worker keeps a short count in a state over 2 KiB, such as an average of the weights. It does so too in a small state that holds one value of its own.
-A warning now names the object, but that worker's checkpoints hold the short state. The design lists [the options that were weighed](../callbacks-states.md#the-states-that-cannot-be-fast-forwarded).
-A third finding, [a forgotten best metric](late-worker-forgets-its-best.md), is fixed.
-
-**Test.** `tests/torch/integrations/test_hooked.py::test_a_worker_that_sits_a_step_out_has_counted_it` and `test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted` pass. `test_a_late_worker_has_counted_every_step_in_any_state` is an expected failure.
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_late_worker_has_counted_every_step_in_any_state`, `test_the_group_waits_for_a_slow_worker_whose_hooks_have_a_state` and `test_a_worker_that_is_late_over_the_runs_end_saves_no_short_state_unmarked`.

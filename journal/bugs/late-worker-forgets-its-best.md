@@ -15,4 +15,4 @@ Subject: Connectors. Rank 2. Fixed.
 **Cost.** Each worker keeps up to four told states of 2 KiB for each teller.
 
 **Test.** `tests/torch/integrations/test_hooked.py::test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there`, `test_a_worker_that_is_late_over_an_epochs_end_counts_each_evaluation_once` and
-`test_a_late_worker_loads_only_from_the_teller_whose_state_was_its_own`
+`test_a_late_worker_keeps_the_entries_that_the_missed_hooks_left_alone`

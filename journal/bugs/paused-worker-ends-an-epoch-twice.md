@@ -13,5 +13,5 @@ load [did not mend that](paused-worker-counts-an-evaluation-twice.md). Now only 
 
 **Cost.** None.
 
-**Test.** `tests/torch/integrations/test_hooked.py::test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once` and
-`test_a_joiner_that_has_passed_steps_loads_again_after_what_it_makes_up`
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there` and
+`test_a_worker_that_is_late_over_an_epochs_end_counts_each_evaluation_once`

@@ -16,4 +16,4 @@ where each rule so far had brought a bug. To share nothing would start each join
 
 **Cost.** A state that it keeps [lacks the steps that it has missed](callbacks-miss-steps-sat-out.md).
 
-**Test.** `tests/torch/integrations/test_hooked.py::test_a_worker_that_falls_behind_keeps_what_only_it_has_noted`
+**Test.** `tests/torch/integrations/test_hooked.py::test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted`

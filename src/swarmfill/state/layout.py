@@ -91,6 +91,12 @@ def arrangement_of(capture: Capture) -> bytes:
     return bytes(getattr(capture, "arrangement", bytes)())
 
 
+def attached_to(capture: Capture, piece: int) -> bytes:
+    """A capture may have `attached()`, pieces of bytes that are no part of the state."""
+    pieces: Sequence[bytes] = getattr(capture, "attached", tuple)()
+    return pieces[piece] if piece < len(pieces) else b""
+
+
 def is_swapped(capture: Capture) -> bool:
     """A capture may have `swapped()`, which says that its memory holds other values for a while."""
     return bool(getattr(capture, "swapped", bool)())

@@ -1,27 +1,41 @@
 """The state of a program's own callbacks and registered objects is the group's."""
 
+import collections
+import contextlib
 import functools
+import logging
 import os
-import random
+import signal
+import time
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
 
+from swarmfill import ConfigError, JoinRefused
 from swarmfill.state import codec
-from swarmfill.torch.integrations.hooked import Hooked, Kept, choose
-from swarmfill.torch.integrations.missed import Missed, Telling
-from tests.torch.integrations.pairs import hear, hooks, tell, together  # noqa: F401
+from swarmfill.torch.integrations import attachments, lockstep, planned
+from swarmfill.torch.integrations.hooked import Hooked, Kept
+from tests.torch.integrations.pairs import hear, hooks, tell
+from tests.torch.integrations.pairs import together as together
 from tests.torch.integrations.programs import Loop, Steps, fit
 from tests.torch.integrations.tools import (
     DATA,
-    alone,  # noqa: F401
     lightning,
     loader_of,
     trainer_of,
     transformers,
 )
+from tests.torch.integrations.tools import alone as alone
 
 pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+@pytest.fixture
+def impatient(monkeypatch):
+    """The group goes on without a worker that is held up, as it does without a paused one."""
+    monkeypatch.setattr(lockstep, "PATIENCE_S", 0.0)
 
 
 class Counting(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
@@ -88,7 +102,7 @@ def under_lightning(group, note):
     fit(group, loader=loader_of(DATA * 12), callback=Batches, limit_val_batches=0, **options)
 
 
-def shortfalls(together, under):  # noqa: F811
+def shortfalls(together, under):
     """By how much each worker's count fell short of the group's steps, whenever it had trained."""
 
     def work(group, index):
@@ -102,51 +116,15 @@ def shortfalls(together, under):  # noqa: F811
 
 
 @pytest.mark.parametrize("under", [under_trainer, under_accelerate, under_lightning])
-def test_a_joiner_has_the_state_of_a_programs_own_callback(together, under):  # noqa: F811
+def test_a_joiner_has_the_state_of_a_programs_own_callback(together, under):
     assert shortfalls(together, under) == [{0}, {0}]
 
 
-def test_a_joiner_has_a_large_state_of_a_registered_object(together):  # noqa: F811
+def test_a_joiner_has_a_large_state_of_a_registered_object(together):
     assert shortfalls(together, functools.partial(under_accelerate, kind=Large)) == [{0}, {0}]
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_a_joiner_takes_the_tellers_count_and_then_keeps_its_own(seed):
-    def worker(steps=None):
-        return (counted := Steps()), Hooked([Kept.of(counted)], steps)
-
-    dice, workers, told = random.Random(seed), [worker(0), *(worker() for _ in range(5))], (0, b"")
-    for step in range(1, 60):
-        if dice.random() < 0.2:
-            workers[dice.randrange(1, 6)] = worker()
-        busy = [
-            (rank, *each) for rank, each in enumerate(workers) if not rank or dice.random() < 0.6
-        ]
-        tellings = [hooked.before_commit(rank, told) for rank, _, hooked in busy]
-        told = max([told, *filter(None, tellings)])
-        for _, steps, hooked in busy:
-            due = steps.count + 1 if steps.count else step
-            hooked.after_commit(step, told)
-            steps.count += 1
-            assert steps.count == due
-
-
-def test_a_worker_that_falls_behind_keeps_what_only_it_has_noted(alone):  # noqa: F811
-    """While it writes the third step's checkpoint, another worker goes on, and tells."""
-    loop, steps = Loop(group := alone()), Steps()
-    loop.accelerator.register_for_checkpointing(steps)
-    for _ in loop.accelerator.epochs(1):
-        for batch in loop.loader:
-            loop.usual(batch)
-            if group.step == 3:
-                steps.count = -1
-                (theirs := Steps()).count = 5
-                (teller := Hooked([Kept.of(theirs)], 5)).after_commit(5, (0, b""))
-                group.replica.state.notes["hooked"] = teller.before_commit(0, (0, b""))
-    assert steps.count == -1
-
-
-def test_a_worker_that_sits_a_step_out_has_counted_it(together):  # noqa: F811
+def test_a_worker_that_sits_a_step_out_has_counted_it(together):
     def work(group, _):
         loop, steps = Loop(own := group(), list(torch.ones(5, 2))), Steps()
         loop.accelerator.register_for_checkpointing(steps)
@@ -160,7 +138,7 @@ def test_a_worker_that_sits_a_step_out_has_counted_it(together):  # noqa: F811
 
 
 @pytest.mark.parametrize("data", [200, 100], ids=["a resume", "a new stage"])
-def test_all_workers_begin_with_the_state_that_the_founder_restored(together, alone, data):  # noqa: F811
+def test_all_workers_begin_with_the_state_that_the_founder_restored(together, alone, data):
     def run(group, data, resume, steps):
         loop, counted, counts = Loop(group, list(torch.ones(data, 2))), Steps(), []
         loop.accelerator.register_for_checkpointing(counted)
@@ -177,33 +155,6 @@ def test_all_workers_begin_with_the_state_that_the_founder_restored(together, al
     assert together(lambda group, index: run(group(), data, not index, 6)[1]) == [3, 3]
 
 
-def test_every_worker_tells_once_the_first_have_fallen_silent():
-    hooked = Hooked([Kept.of(Steps())], 7)
-    hooked.after_commit(8, (7, b""))
-    assert [bool(hooked.before_commit(9, (steps, b""))) for steps in (7, 6)] == [False, True]
-
-
-def test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared():
-    ours, theirs = {"steps": 1, "seconds": 0.0}, {"steps": 0, "seconds": 9.0}
-    hooked, other = (Hooked([Kept(each, each.copy, each.update)], None) for each in (ours, theirs))
-    hooked.before_commit(0, (0, b""))
-    ours["seconds"] += 1
-    hooked.after_commit(1, (0, b""))
-    other.catch_up(hooked.before_commit(0, (0, b"")))
-    assert theirs == {"steps": 1, "seconds": 9.0}
-
-
-def test_a_joiner_that_has_passed_steps_loads_again_after_what_it_makes_up():
-    teller, late = Hooked([Kept.of(Steps())], 7), Hooked([Kept.of(steps := Steps())], None)
-    teller.after_commit(8, (0, b""))
-    late.after_commit(9, told := teller.before_commit(0, (0, b"")), passed=True)
-    steps.count += 1
-    teller.after_commit(9, told)
-    assert not late.before_commit(1, told)
-    late.after_commit(10, teller.before_commit(0, told))
-    assert steps.count == 0
-
-
 @pytest.mark.parametrize(("until", "due"), [(5, [8]), (4, [4, 8])], ids=["passed", "reached"])
 @pytest.mark.parametrize(
     "tool",
@@ -216,18 +167,19 @@ def test_a_joiner_that_has_passed_steps_loads_again_after_what_it_makes_up():
     ],
     ids=["trainer", "lightning", "across epochs", "accumulating", "by the data"],
 )
-def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, tool, until, due):  # noqa: F811
+def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, tool, until, due):
     def commit_late(*arguments):
         """Meanwhile another worker evaluates step 4, and tells its state."""
         del group.worker.commit
         group.worker.commit(*arguments)
         while group.step < until:
             group.replica.sit_out(group.worker.core)
-        group.replica.state.notes["hooked"] = until - 1, codec.encode({})
+        group.replica.state.notes["told"] = until - 1, "another", codec.encode({}), until, 0
 
     def join(*_):
         if group.step == 2:
-            group._hooked, group.worker.commit = Hooked([], None), commit_late
+            hooked, group.worker.commit = Hooked([Kept.of(Steps())]), commit_late
+            group._lockstep = lockstep.Lockstep(hooked, group.replica, group.worker, False)
 
     class Validations(lightning.Callback):
         on_train_batch_start = join
@@ -254,74 +206,7 @@ def test_a_joiner_does_not_make_up_an_evaluation_that_its_state_holds(alone, too
     assert evaluated == due
 
 
-def test_a_worker_that_is_held_up_over_an_epochs_end_counts_it_once(alone):  # noqa: F811
-    def commit_late(*arguments):
-        """Meanwhile another worker ends the epoch, and tells its state in the next."""
-        del group.worker.commit
-        group.worker.commit(*arguments)
-        (theirs := Steps()).count = 1
-        (teller := Hooked([Kept.of(theirs)], 7)).after_commit(7, (0, b""))
-        while group.step < 8:
-            if group.step == 7:
-                group.replica.telling_hooked = teller.before_commit(0, (0, b""))
-            group.replica.sit_out(group.worker.core)
-
-    loop, epochs, counts = Loop(group := alone()), Steps(), []
-    loop.accelerator.register_for_checkpointing(epochs)
-    for _ in loop.accelerator.epochs(2):
-        for batch in loop.loader:
-            if group.step == 3:
-                group.worker.commit = commit_late
-            loop.usual(batch)
-        epochs.count += 1
-        counts.append(epochs.count)
-    assert counts == [1, 2]
-
-
-@pytest.mark.parametrize(
-    ("state", "arrives"),
-    [
-        (torch.ones(1000), True),
-        ([0.5] * 1000, True),
-        (print, False),
-        ({"the model's": (WEIGHTS := torch.ones(1000))[1:]}, False),
-        (torch.ones(20_000), False),
-    ],
-)
-def test_a_state_arrives_or_is_named_and_costs_no_other(state, arrives, caplog, monkeypatch):
-    monkeypatch.setattr("swarmfill.torch.integrations.hooked.MAX_LARGE_BYTES", 50_000)
-    hooked = Hooked([Kept(odd := Large(), lambda: state, id), Kept.of(steps := Steps())], 0)
-    hooked.after_commit(1, (0, b""))
-    steps.count, loaded = 1, []
-    joiner = Hooked([Kept(odd, dict, loaded.append), Kept.of(theirs := Steps())], None)
-    joiner.catch_up(told := hooked.before_commit(0, (0, b"")))
-    if joiner.lacks_large(told):
-        joiner.load_large(hooked.pack_large({WEIGHTS.untyped_storage().data_ptr()}))
-    assert theirs.count == 1
-    torch.testing.assert_close(loaded, [state] * arrives)
-    assert caplog.text.count("A joiner will lack the state of Large") == (not arrives)
-
-
-def test_a_joiner_that_lacks_a_state_does_not_pass_for_a_worker_that_has_it(caplog):
-    def worker(steps=None):
-        return Hooked([Kept.of(Large()), Kept.of(Steps())], steps)
-
-    founder, lacking, later = worker(7), worker(), worker()
-    founder.after_commit(8, (0, b""))
-    told = founder.before_commit(0, (0, b""))
-    assert lacking.lacks_large(told)
-    lacking.load_large(b"")
-    lacking.after_commit(9, told)
-    assert not lacking.before_commit(0, told)
-
-    caplog.clear()  # The founder leaves, and another worker joins.
-    lacking.after_commit(10, told := (1, told[1]))
-    assert later.lacks_large(lacking.before_commit(0, told))
-    later.load_large(lacking.pack_large(()))
-    assert "A joiner will lack the state of Large, since its source lacks it too" in caplog.text
-
-
-def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners(together):  # noqa: F811
+def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners(together):
     """The second worker outcounts the founder, leaves, and comes back as a joiner."""
 
     def batches(group, best):
@@ -365,29 +250,6 @@ def test_a_survivor_that_has_sat_steps_out_tells_its_state_to_joiners(together):
     assert together(work, size=1) == [-1, -1]
 
 
-@pytest.mark.parametrize(
-    ("tellings", "staying", "kept"),
-    [
-        ([(20, b"new", "b")], "ab", (124, b"old", "a")),
-        ([(20, b"new", "b")], "b", (20, b"new", "b")),
-        ([(125, b"last", "a"), (20, b"new", "b")], "b", (20, b"new", "b")),
-        ([(125, b"last", "a")], "b", (1, b"last", "a")),
-        ([], "b", (1, b"old", "a")),
-    ],
-)
-def test_a_departed_workers_state_is_kept_only_until_another_is_told(tellings, staying, kept):
-    assert choose([(124, b"old", "a"), *tellings], set(staying)) == kept
-
-
-def test_a_joiner_whose_teller_leaves_in_its_first_step_takes_the_later_state():
-    teller, late = Hooked([Kept.of(theirs := Steps())], 7), Hooked([Kept.of(ours := Steps())], None)
-    teller.after_commit(8, (0, b""))
-    late.catch_up(teller.before_commit(0, (0, b"")))
-    theirs.count = 9
-    late.after_commit(10, (1, teller.before_commit(0, (0, b""))[1]))
-    assert ours.count == 9
-
-
 class Average:
     """Of a model's weights, kept by the loop. It also holds what the group's steps change."""
 
@@ -406,7 +268,7 @@ class Average:
 
 
 @pytest.mark.parametrize("resumed", [False, True], ids=["joins", "is there for a resume"])
-def test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner(together, alone, resumed):  # noqa: F811
+def test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner(together, alone, resumed):
     def run(group, steps, resume):
         loop, seen = Loop(group, list(torch.ones(200, 2))), {}
         loop.accelerator.register_for_checkpointing(average := Average(loop))
@@ -433,7 +295,7 @@ def test_a_large_average_that_the_loop_keeps_is_the_same_on_a_joiner(together, a
 
 
 @pytest.mark.parametrize("tool", ["trainer", "accelerate", "lightning"])
-def test_hooks_run_for_a_step_with_no_batch_and_its_gradient_is_thrown_away(together, alone, tool):  # noqa: F811
+def test_hooks_run_for_a_step_with_no_batch_and_its_gradient_is_thrown_away(together, alone, tool):
     """Three batches for two workers, so one has none for the last step."""
 
     class Batches(Steps, lightning.Callback):
@@ -468,7 +330,8 @@ def test_hooks_run_for_a_step_with_no_batch_and_its_gradient_is_thrown_away(toge
     torch.testing.assert_close(ours[1], plain[1])
 
 
-def test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted(together):  # noqa: F811
+@pytest.mark.usefixtures("impatient")
+def test_a_late_worker_takes_the_count_and_keeps_what_only_it_has_noted(together):
     """The second worker notes a best metric at step 6, and is then slow to write it."""
 
     def work(group, index):
@@ -501,9 +364,9 @@ class Noting(Steps):
         return {"count": self.count, "own": os.getpid()}
 
 
-@pytest.mark.xfail(reason="A late worker keeps its own.", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("kind", [Large, Noting])
-def test_a_late_worker_has_counted_every_step_in_any_state(together, kind):  # noqa: F811
+@pytest.mark.usefixtures("impatient")
+def test_a_late_worker_has_counted_every_step_in_any_state(together, kind):
     def work(group, index):
         loop, steps = Loop(own := group(), list(torch.ones(400, 2))), kind()
         loop.accelerator.register_for_checkpointing(steps)
@@ -537,7 +400,7 @@ def hold_up(group, at, until):
 
 
 @pytest.mark.parametrize(("at", "until"), [(6, 13), (10, 11), (6, 24)])
-def test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there(together, at, until):  # noqa: F811
+def test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there(together, at, until):
     """An epoch has 10 steps."""
 
     def work(group, index):
@@ -549,6 +412,7 @@ def test_a_worker_that_is_late_over_an_epochs_end_keeps_what_it_notes_there(toge
                 loop.usual(batch)
                 steps.count += 1
             epochs.count += 1
+            assert epochs.count == epoch + 1
             if index and not epoch:
                 best.count = -1
         return own.step - steps.count, epochs.count, best.count
@@ -563,7 +427,7 @@ def counts(number):
 @pytest.mark.parametrize("tool", ["trainer", "lightning", "across epochs", "by the data"])
 @pytest.mark.parametrize(("every", "at", "until"), [(4, 4, 11), (4, 9, 13), (5, 8, 11)])
 def test_a_worker_that_is_late_over_an_epochs_end_counts_each_evaluation_once(
-    together,  # noqa: F811
+    together,
     tool,
     every,
     at,
@@ -610,29 +474,241 @@ def test_a_worker_that_is_late_over_an_epochs_end_counts_each_evaluation_once(
     assert late == founder >= 4
 
 
-def test_a_late_worker_loads_only_from_the_teller_whose_state_was_its_own(caplog):
-    """Another teller has seen more steps, but never knew the best metric."""
-
-    def told(*values):
-        objects = counts(len(values))
-        for each, value in zip(objects, values, strict=True):
-            each.count = value
-        return Hooked(map(Kept.of, objects), 0).founding()[1]
-
-    steps, best, own = objects = counts(3)
-    steps.count, best.count, own.count = 3, -1, -2
-    late, missed = Hooked(map(Kept.of, objects), 3), Missed()
-    for step in (4, 5, 6):
-        missed.hear("a", Telling(step, step - 1, told(step - 1, 0, 0)), later_epoch=False)
-    for step in (4, 5):
-        missed.hear("b", Telling(step, step - 1, told(step - 1, -1, 0)), later_epoch=False)
-    late.before_commit(2, (0, b""))
-    late.after_commit(6, (5, told(5, 0, 0)), passed=True, missed=missed.take())
-    assert [each.count for each in objects] == [5, -1, -2]
-    assert caplog.text.count("This worker was late, so its Steps lacks") == 1
-
-
-@pytest.mark.xfail(reason="It only gets a warning.", raises=AssertionError, strict=True)
-def test_a_joiner_has_a_state_that_is_too_large_for_a_description(together, monkeypatch):  # noqa: F811
-    monkeypatch.setattr("swarmfill.torch.integrations.hooked.MAX_LARGE_BYTES", 3000)
+@pytest.mark.parametrize("piece_bytes", [63, 1000])
+def test_a_joiner_has_a_state_that_is_too_large_for_a_description(
+    together, monkeypatch, piece_bytes
+):
+    monkeypatch.setattr(attachments, "PIECE_BYTES", piece_bytes)
     assert shortfalls(together, functools.partial(under_accelerate, kind=Large)) == [{0}, {0}]
+
+
+def test_the_group_waits_for_a_slow_worker_whose_hooks_have_a_state(together):
+    def work(group, index):
+        loop, seen = Loop(own := group(), list(torch.ones(48, 2))), []
+        loop.accelerator.register_for_checkpointing(Steps())
+
+        def turn(loop, batch):
+            loop.usual(batch)
+            seen.append(own.step)
+            time.sleep(4.0 * (index and own.step == 6))  # The usual deadline is 2.4 s.
+
+        loop.run(turn, epochs=1)
+        return seen
+
+    assert together(work) == [list(range(1, 13))] * 2
+
+
+def test_what_a_commit_changes_stays_each_workers_and_the_rest_is_shared():
+    ours, theirs = {"steps": 1, "seconds": 0.0}, {"steps": 0, "seconds": 9.0}
+    hooked, other = (Hooked([Kept(each, each.copy, each.update)]) for each in (ours, theirs))
+    before = hooked.read()
+    ours["seconds"] += 1
+    hooked.note_commit(before)
+    assert not other.load(hooked.read(), {})
+    assert theirs == {"steps": 1, "seconds": 9.0}
+
+
+def test_a_late_worker_keeps_the_entries_that_the_missed_hooks_left_alone():
+    theirs, ours = {"steps": 3, "best": 9.0}, {"steps": 3, "best": 0.5, "path": "best.pt"}
+    teller, late = (Hooked([Kept(each, each.copy, each.update)]) for each in (theirs, ours))
+    base = teller.read()
+    theirs["steps"] = 5
+    late.load(teller.read(), base)
+    assert ours == {"steps": 5, "best": 0.5, "path": "best.pt"}
+
+
+class Unusual(Steps):
+    """Its count is in a deque, beside a value that cannot be sent."""
+
+    size, folder = 0, staticmethod(lambda: Path("out"))
+
+    def state_dict(self):
+        recent = collections.deque([self.count], 3)
+        return {"recent": recent, "folder": self.folder(), "average": torch.zeros(self.size)}
+
+    def load_state_dict(self, state):
+        assert (state["recent"].maxlen, state["folder"]) == (3, self.folder())
+        self.count = state["recent"][0]
+
+
+@pytest.mark.parametrize("size", [0, 1000])
+def test_a_joiner_has_a_state_with_a_deque_and_a_path(together, monkeypatch, size):
+    monkeypatch.setattr(Unusual, "size", size)
+    assert shortfalls(together, functools.partial(under_accelerate, kind=Unusual)) == [{0}, {0}]
+
+
+def test_a_joiner_has_a_large_state_that_holds_the_model_and_its_optimizer(together):
+    class Wrapper(Large):
+        def state_dict(self):
+            return [super().state_dict(), *(each.state_dict() for each in self.held)]
+
+        def load_state_dict(self, states):
+            for each, state in zip([super(), *self.held], states, strict=True):
+                each.load_state_dict(state)
+
+    def under(group, note):
+        loop, steps = Loop(group, list(torch.ones(200, 2))), Wrapper()
+        steps.held = loop.models, loop.first
+        loop.accelerator.register_for_checkpointing(steps)
+        for _ in loop.accelerator.epochs(steps=30):
+            for batch in loop.loader:
+                meet(group)
+                loop.usual(batch)
+                steps.count += 1
+                note(steps.count + group.worker.statistics().reloads)
+
+    assert shortfalls(together, under) == [{0}, {0}]
+
+
+def test_every_worker_tells_once_the_first_have_fallen_silent(together, monkeypatch):
+    def work(group, index):
+        if index:
+            hear("under way")
+        own, found = group(), []
+        under_accelerate(own, lambda count: found.append((own.step - count, own._lockstep.stale)))
+        return found
+
+    monkeypatch.setattr(lockstep, "_TELLERS", 0)
+    _, joiner = together(work, size=1)
+    assert joiner[0] in ((0, False), (1, True)) and set(joiner[1:]) == {(0, False)}
+
+
+def cut_off(monkeypatch):
+    """No worker can be dialled for its large states."""
+
+    def fetch(_, address):
+        raise JoinRefused(f"{address} did not answer")
+
+    monkeypatch.setattr(attachments, "fetch", fetch)
+
+
+@pytest.mark.parametrize("allowed", [False, True])
+@pytest.mark.parametrize(("kind", "why"), [(Large, "did not answer"), (Unusual, "a PosixPath")])
+def test_a_joiner_that_cannot_get_a_state_is_refused_by_name(
+    together, monkeypatch, kind, why, allowed
+):
+    def work(group, index):
+        if index:
+            hear("under way")
+        own, counts = group(), []
+        own._allow_stale = allowed
+        try:
+            under_accelerate(own, counts.append, kind)
+        except JoinRefused as refusal:
+            tell("joined")
+            assert not counts
+            return str(refusal)
+        return own.save()._counts().stale
+
+    cut_off(monkeypatch)
+    monkeypatch.setattr(Unusual, "folder", staticmethod(lambda: Path(str(os.getpid()))))
+    founder, joiner = together(work, size=1)
+    assert founder is False
+    assert joiner is True if allowed else f"state of {kind.__name__}" in joiner and why in joiner
+
+
+@pytest.mark.usefixtures("impatient")
+@pytest.mark.parametrize("kind", [Steps, Large])
+def test_a_worker_that_is_late_over_the_runs_end_saves_no_short_state_unmarked(
+    together, alone, kind
+):
+    """A small state is in the group's last step. A large one has gone with the other worker."""
+
+    def make(group):
+        loop, steps = Loop(group, list(torch.ones(400, 2))), kind()
+        loop.accelerator.register_for_checkpointing(steps)
+        return loop, steps
+
+    def work(group, index):
+        loop, steps = make(own := group())
+        for _ in loop.accelerator.epochs(steps=10):
+            for batch in loop.loader:
+                loop.usual(batch)
+                steps.count += 1
+                if own.step == 10:
+                    tell(f"{index} ended")
+                    hear("1 ended")
+                elif index and own.step >= 6:
+                    hear("0 ended")
+        loop.accelerator.save_state(f"saved{index}")
+
+    def resume(folder, **options):
+        loop, steps = make(alone(**options))
+        loop.accelerator.load_state(folder)
+        list(loop.accelerator.epochs(steps=10))
+        return steps.count, loop.models.state_dict()
+
+    together(work)
+    count, weights = resume("saved0")
+    if kind is Large:
+        with pytest.raises(ConfigError, match="had missed steps"):
+            resume("saved1")
+    late = resume("saved1", allow_stale_callbacks=kind is Large)
+    assert count == 10 and (late[0] == 10) == (kind is Steps)
+    torch.testing.assert_close(late[1], weights)
+
+
+@pytest.mark.parametrize(("at", "until"), [(6, 13), (10, 11), (6, 10), (6, 9)])
+def test_a_large_state_is_fetched_in_the_epoch_of_the_loop(together, at, until):
+    def work(group, _):
+        loop, steps, epochs = Loop(own := group(), [torch.ones(2)] * 40), Large(), Large()
+        loop.accelerator.register_for_checkpointing(steps, epochs)
+        for epoch in loop.accelerator.epochs(3):
+            for batch in loop.loader:
+                hold_up(own, at, until)
+                loop.usual(batch)
+                steps.count += 1
+                assert (steps.count != own.step) == own.save()._counts().stale
+            epochs.count += 1
+            assert epochs.count == epoch + 1
+        return own.step - steps.count
+
+    assert together(work) == [0, 0]
+
+
+def test_steps_with_no_batch_are_paced_while_a_stalled_worker_holds_the_last(together, monkeypatch):
+    def work(group, index):
+        loop, pauses, sleep = Loop(own := group(), [torch.ones(2)] * 40), [], time.sleep
+
+        def pause(seconds):
+            pauses.extend([seconds] * bool(seconds))
+            if len(pauses) == 3 or own.step > 20:
+                tell("waited")
+            sleep(seconds)
+
+        def turn(loop, batch):
+            if index and own.step == 9:
+                while not any(Path(f"{each}.event").exists() for each in ("waited", "0 done")):
+                    sleep(0.01)
+                os.kill(os.getpid(), signal.SIGKILL)
+            loop.usual(batch)
+
+        monkeypatch.setattr(planned, "time", SimpleNamespace(sleep=pause), raising=False)
+        loop.run(turn, epochs=1)
+        return own.step, pauses
+
+    (steps, pauses), _ = together(work)
+    assert steps - len(pauses) <= 13
+
+
+def test_a_joiner_that_outlives_a_large_states_last_holder_saves_the_weights(together):
+    def work(group, index):
+        if index:
+            hear("under way")
+        loop = Loop(own := group(), list(torch.ones(200, 2)))
+        loop.accelerator.register_for_checkpointing(Large())
+        logging.getLogger("swarmfill").addHandler(logging.FileHandler(f"{index}.log"))
+        refused = pytest.raises(JoinRefused, match="state of Large")
+        with refused if index else contextlib.nullcontext():
+            for _ in loop.accelerator.epochs(steps=30):
+                for batch in loop.loader:
+                    meet(own)
+                    if index:
+                        hear("0 done")
+                    elif own.step == 5:
+                        own.close()
+                        return
+                    loop.usual(batch)
+
+    together(work, size=1)
+    assert "The run's last worker stops" in Path("1.log").read_text()

@@ -1,60 +1,88 @@
-"""Carries large states of a program's hooks from a teller to a joiner.
-
-The joiner asks in a note, and sits steps out. The teller attaches the states to its description at
-its next commit, and says so in its note. The joiner fetches them while the group waits for its next
-gradient. So the states are of a known point in the loop, and cost nothing while nobody joins.
-"""
+"""Carries states of any size from one worker to another, in pieces, beside the group's state."""
 
 from __future__ import annotations
 
+import io
 import time
+from collections.abc import Iterator
+from typing import Any
 
-from swarmfill.torch.integrations.hooked import Hooked
-from swarmfill.torch.integrations.planned import PlannedReplica
-from swarmfill.torch.member import Worker
+from swarmfill import headroom
+from swarmfill.errors import JoinRefused
+from swarmfill.state import codec
+from swarmfill.state.layout import Tensor
+from swarmfill.torch.memory import HostViews, on_host
 from swarmfill.torch.state import tensors
-from swarmfill.transfer import Puller, wire
+from swarmfill.transfer import Puller
+from swarmfill.worker import api
 
-_ASKING_STEPS = 8
-_PATIENCE_S, _POLL_S = 120.0, 0.005
-
-
-def attach(hooked: Hooked, replica: PlannedReplica, worker: Worker) -> None:
-    """For each commit. The states stay for one step more, in case the joiner is slow to ask."""
-    state, (step, name, _) = replica.state, replica.attachment
-    replica.attaching = ""
-    if (step, name) == (worker.step, worker.core.name):
-        return
-    state.attached = b""
-    tells = replica.teller in ("", worker.core.name) and not hooked.lacks_large(replica.hooked)
-    if replica.attachment_is_wanted and tells:
-        shared = {each.untyped_storage().data_ptr() for each in state.survey()[0].tensors.values()}
-        state.attached, replica.attaching = hooked.pack_large(shared - {0}), worker.address
+PIECE_BYTES = 16 << 20
+_PATIENCE_S, _POLL_S = 300.0, 0.01
 
 
-def fetch(hooked: Hooked, replica: PlannedReplica, worker: Worker) -> None:
-    """For a joiner that has just committed. In a later epoch it tries again."""
-    for _ in range(_ASKING_STEPS):
-        if not hooked.lacks_large(replica.hooked) or replica.has_left_epoch:
-            return
-        step, name, address = replica.attachment
-        if name and step == worker.step:
-            hooked.load_large(_attached_by(worker, name, address))
-            return
-        if not replica.steps_left():
-            break
-        replica.ask_for_attachment(worker.core)
-    hooked.load_large(b"")
+def pack(step: int, root: Any) -> list[bytes]:
+    """The first piece has the step and the size of the outline, with which the others begin."""
+    flat = tensors.Flat().of(root)
+    if (size := sum(spec.nbytes for spec in flat.specs)) > headroom.free_memory_bytes():
+        return refusal(step, f"it has no memory for a copy of {size:,} bytes")
+    specs = [(each.name, each.dtype, each.shape, each.nbytes) for each in flat.specs]
+    outline = codec.encode((flat.values, specs))
+    pieces, piece = [codec.encode((step, len(outline)))], io.BytesIO()
+
+    def add(view: memoryview) -> None:
+        nonlocal piece
+        while view:
+            view = view[piece.write(view[: PIECE_BYTES - piece.tell()]) :]
+            if piece.tell() == PIECE_BYTES:
+                pieces.append(piece.getvalue())
+                piece = io.BytesIO()
+
+    add(memoryview(outline))
+    for tensor in flat.tensors.values():
+        views = HostViews([on_host(tensor)])
+        add(views.buffers[0])
+    return [*pieces, piece.getvalue()]
 
 
-def _attached_by(worker: Worker, name: str, address: str) -> bytes:
-    engine, give_up_at = worker.core._engine, time.monotonic() + _PATIENCE_S
+def refusal(step: int, reason: str) -> list[bytes]:
+    return [codec.encode((step, reason))]
+
+
+def fetch(core: api.Worker, address: str) -> Any:
+    """What that worker has packed at this worker's step. Raises `JoinRefused`."""
+    engine, give_up_at = core._engine, time.monotonic() + _PATIENCE_S
     with Puller(engine.credentials, [address], run=engine.life.run) as puller:
-        asking = puller.describe(worker.step, name)
-        while not asking.outline:
-            teller = asking.roster.members.get(address)
-            if (teller and teller.failure) or time.monotonic() > give_up_at:
-                return b""
+        get = puller.attachment(core.step)
+        while not (head := get(0)) or codec.decode(head)[0] < core.step:
+            if time.monotonic() > give_up_at:
+                raise JoinRefused(f"{address} made no copy within {_PATIENCE_S:.0f} s")
             time.sleep(_POLL_S)
-        seeded = wire.unpack_description(asking.outline.description).seeded
-    return bytes(tensors.unpack(seeded).get("attached", b""))
+        step, size = codec.decode(head)
+        if step != core.step or isinstance(size, str):
+            raise JoinRefused(f"{address} says: {size if step == core.step else 'it has gone on'}")
+
+        def pieces() -> Iterator[memoryview]:
+            number = 0
+            while piece := get(number := number + 1):
+                yield memoryview(piece)
+            raise JoinRefused(f"{address} went on during the copy")
+
+        source, rest = pieces(), memoryview(b"")
+
+        def fill(view: memoryview) -> None:
+            nonlocal rest
+            while view:
+                rest = rest or next(source)
+                count = min(len(view), len(rest))
+                view[:count] = rest[:count]
+                view, rest = view[count:], rest[count:]
+
+        fill(memoryview(outline := bytearray(size)))
+        values, specs = codec.decode(bytes(outline))
+        found = {spec[0]: tensors.allocate(Tensor(*spec)) for spec in specs}
+        for tensor in found.values():
+            views = HostViews([tensor])
+            fill(views.buffers[0])
+        if get(0) != head:  # The last pieces may be those of a later step.
+            raise JoinRefused(f"{address} went on during the copy")
+    return tensors.rebuild(values, found.__getitem__)

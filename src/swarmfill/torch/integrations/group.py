@@ -21,9 +21,10 @@ from swarmfill.errors import ConfigError
 from swarmfill.state import codec
 from swarmfill.torch.compat.wrappers import bare
 from swarmfill.torch.data.reading import seeded
-from swarmfill.torch.integrations import attachments, passing, stages
+from swarmfill.torch.integrations import passing, stages
 from swarmfill.torch.integrations.folders import Stamp
 from swarmfill.torch.integrations.hooked import Hooked, Kept
+from swarmfill.torch.integrations.lockstep import Lockstep
 from swarmfill.torch.integrations.padding import PaddedWorker, Padding
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica, TrimmedSampler
 from swarmfill.torch.integrations.saved import Saved
@@ -58,18 +59,25 @@ class Group:
 
     `size` is the number of workers that the run is planned for, and is the same on all of them. The
     one worker with `found` starts the run, and waits for so many. `config` is `Config.load()` by
-    default, and `options` are those of `Replica`.
+    default, and `options` are those of `Replica`. With `allow_stale_callbacks`, a joiner or a
+    resume goes on although the state of one of the program's callbacks is missing or lacks steps.
     """
 
     def __init__(
-        self, size: int = 1, *, found: bool = False, config: Config | None = None, **options: Any
+        self,
+        size: int = 1,
+        *,
+        found: bool = False,
+        config: Config | None = None,
+        allow_stale_callbacks: bool = False,
+        **options: Any,
     ) -> None:
         if not isinstance(size, int) or size < 1:
             raise ConfigError(f"size must be a whole number above 0, not {size!r}")
         if "sampler" in options:
             raise ConfigError("a Group makes its sampler from the data loader, so leave it out")
         self.size, self.founds, self.options = size, found, options
-        self.config = config or Config.load()
+        self.config, self._allow_stale = config or Config.load(), allow_stale_callbacks
         self.replica: PlannedReplica
         self.worker: Worker
         """Both are there once the training has begun."""
@@ -145,6 +153,8 @@ class Group:
             passing.try_loader(loader, self._loading, epochs)
         saved, new_stage = saved if self.founds else None, False
         if saved:
+            if hooked and not self._allow_stale:
+                saved.require_current()
             scheduled = epochs if paces and not by_step else None
             new_stage = not counts_epochs and saved.is_earlier_stage(sampler.length, scheduled)
             saved.load(sampler, self._objects(), new_stage)
@@ -152,15 +162,14 @@ class Group:
         options = {"clip_norm": clip_norm or None, **self.options, **(further or {})}
         self.replica = PlannedReplica(plan, sampler, model, optimizer, schedulers, scaler, options)
         given = set(map(id, self._objects().values()))
-        own = [each for each in hooked if id(each.target) not in given]
+        own = Hooked(each for each in hooked if id(each.target) not in given)
         if self.founds:
             self._found(saved, new_stage, tally, own)
         else:
             stages.wait_out(self.config)
             self.worker = self.replica.join(self.config)
-            self._hooked = Hooked(own, None)
-            self._hooked.begin_with(self.replica.state.notes.get("restored"), self.step)
-        cast(PaddedWorker, self.worker).pads = bool(self._hooked)
+        self._lockstep = Lockstep(own, self.replica, self.worker, self._allow_stale)
+        cast(PaddedWorker, self.worker).pads = bool(own)
         self._devices = {each.device for each in model.parameters()}
         self.running = self.began = True
         self._tally, self._tally_step, self._looked_at = tally, -1, self.step
@@ -186,7 +195,6 @@ class Group:
                 passing.require_passed(self._subclassed, [[m.batch for m in share]], "committed")
         if not self.share:
             self.draw_alike()
-        self._hooked.catch_up(self.replica.hooked_in_epoch)
         return self.share
 
     def commit(self, loss: torch.Tensor | float | None, weight: float | None = None) -> None:
@@ -194,15 +202,10 @@ class Group:
         assert self.share is not None
         if weight is None:
             weight = sum(micro.samples for micro in self.share)
-        replica, hooked, before = self.replica, self._hooked, self.step
-        replica.telling_hooked = hooked.before_commit(self.worker.rank, replica.hooked)
-        attachments.attach(hooked, replica, self.worker)
-        self._commit(None if self._is_padding else loss, weight)
-        replica.telling_hooked, replica.attaching = None, ""
-        attachments.fetch(hooked, replica, self.worker)
-        self.draw_alike()
-        missed = replica.missed.take()
-        hooked.after_commit(self.step, replica.hooked_in_epoch, self.step > before + 1, missed)
+        if (unset := self._lockstep.is_unset) and not self._is_padding:
+            self.replica.put_back(self.worker.core, faulty=False)
+        with self._lockstep.committing():
+            self._commit(None if self._is_padding or unset else loss, weight)
 
     def draw_alike(self) -> None:
         """Gives the program its random generators back, until `next_share` is called."""
@@ -231,7 +234,9 @@ class Group:
 
     def save(self) -> Saved:
         """What a tool's checkpoint lacks: the used samples, the average and `extra` objects."""
-        return Saved.of(self.step, self.worker.core, self.replica, self._objects())
+        return Saved.of(
+            self.step, self.worker.core, self.replica, self._objects(), self._lockstep.stale
+        )
 
     def stop_early(self) -> None:
         """Ends the run on every worker, whatever their own evaluations have given."""
@@ -259,13 +264,12 @@ class Group:
     @property
     def loads(self) -> int:
         """How often the program's hooks have been given another worker's state."""
-        return self._hooked.loads
+        return self._lockstep.loads
 
     @property
     def steps_past_load(self) -> int:
         """How many steps the group has taken since the commit in which that state was told."""
-        told_at = self._hooked.told_at
-        return 0 if told_at is None else self.step - told_at
+        return self.step - self._lockstep.told_at
 
     @property
     def leads(self) -> bool:
@@ -298,7 +302,7 @@ class Group:
             self._own_draws.enter_context(seeded(seed, self._devices))
 
     def _found(
-        self, saved: Saved | None, new_stage: bool, tally: Tally | None, hooked: Sequence[Kept]
+        self, saved: Saved | None, new_stage: bool, tally: Tally | None, hooked: Hooked
     ) -> None:
         notes = self.replica.state.notes
         notes["founded_ns"] = time.time_ns()
@@ -307,9 +311,8 @@ class Group:
         if tally:
             notes["tally"] = 0, codec.encode(tally.read())
         step = self.replica.sampler.state["steps"]
-        self._hooked = Hooked(hooked, step)
         if saved:
-            notes["restored"] = self._hooked.founding()
+            notes["restored"] = step, codec.encode(hooked.read())
         self.worker = self.replica.found(self.config, size=self.size, step=step)
 
     def _objects(self) -> dict[str, Any]:

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import math
 import struct
-from collections.abc import Callable, Mapping, Sequence
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import Any, NamedTuple
 
@@ -15,10 +17,9 @@ from swarmfill.data import batch_notes
 from swarmfill.data.sampler import Sampler
 from swarmfill.data.shuffle import Order
 from swarmfill.errors import ConfigError
-from swarmfill.state import restoring
+from swarmfill.state import codec, restoring
 from swarmfill.torch.compat import stepping
-from swarmfill.torch.integrations.hooked import choose
-from swarmfill.torch.integrations.missed import Missed, Telling
+from swarmfill.torch.integrations import attachments
 from swarmfill.torch.integrations.padding import PaddedWorker
 from swarmfill.torch.member import NO_WEIGHT
 from swarmfill.torch.schemes.replica.scheme import Replica
@@ -26,12 +27,25 @@ from swarmfill.torch.state import tensors
 from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
 
-_IDLE, _STOP, _WANTS = b"\2i", b"\2s", b"\2w"
-"""How a note begins: its worker had no batch, ends the run, or asks for hooks' large states."""
-_TOLD, _HOOKED, _ATTACHED = b"\2t", b"\2h", b"\2a"
-"""What it may tell next: a tally, hooks' small states, and the address that has the large ones."""
+_IDLE, _STOP = b"\2i", b"\2s"
+"""How a note begins: its worker had no batch, or ends the run."""
+_TOLD, _HOOKED, _ASKS = b"\2t", b"\2h", b"\2a"
+"""What it may tell next: a tally, hooks' small states, and whom it asks for the large ones."""
 _TOLD_HEAD = struct.Struct("<2sQH")
 """Then a step, and the size of what is told."""
+_LONGEST_PAUSE_S = 1.0
+"""Before a step for which nobody has a batch. It is well within any trainer's deadline."""
+
+
+class Telling(NamedTuple):
+    """The small states of one worker's hooks, as they were before a commit."""
+
+    seen: int
+    """How many steps they had been through."""
+    address: str
+    states: bytes
+    step: int
+    epoch: int
 
 
 class Plan(NamedTuple):
@@ -85,12 +99,16 @@ class PlannedReplica(Replica):
         self.telling: tuple[int, bytes] | None = None
         """A new `tally` for the next commit, with the step of the one that it builds on."""
         self.telling_hooked: tuple[int, bytes] | None = None
-        self.attaching = ""
-        """This worker's address, if its next commit is to say that it has attached states."""
-        self.missed = Missed()
+        self.on_telling: Callable[[Telling], object] = id
+        self.asking = ""
+        """The address of the worker that each commit asks for its hooks' large states."""
+        self.answer: Callable[[], list[bytes]] | None = None
+        """Packs those states, during a commit that the loop makes."""
+        self._asked: set[str] = set()
+        self._pause_s = 0.0
         self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
-        self._epoch = self._epoch_before = 0
+        self.loop_epoch = self._epoch_before = 0
         self._sits_out = False
         self.progress_before, self.epoch_step_before = Fraction(0), 0
         """Before the last step."""
@@ -112,34 +130,19 @@ class PlannedReplica(Replica):
         return step, content
 
     @property
-    def hooked(self) -> tuple[int, bytes]:
-        """Of the states of the program's hooks that were told, the one that is kept for joiners."""
-        steps, content = self.state.notes.get("hooked", (0, b""))
-        return steps, content
-
-    @property
-    def hooked_in_epoch(self) -> tuple[int, bytes]:
-        return (0, b"") if self.has_left_epoch else self.hooked
-
-    @property
-    def has_left_epoch(self) -> bool:
-        """Whether the tellers have ended an epoch that this loop has yet to end."""
-        return self._epoch_before > self._epoch
+    def told(self) -> Telling | None:
+        """The telling that has been through the most steps."""
+        return Telling(*found) if (found := self.state.notes.get("told")) else None
 
     @property
     def teller(self) -> str:
-        """The worker that has told `hooked`."""
+        """The address of a worker whose hooks' states were complete in a recent commit."""
         return str(self.state.notes.get("teller", ""))
 
     @property
-    def attachment_is_wanted(self) -> bool:
-        return bool(self.state.notes.get("wanted"))
-
-    @property
-    def attachment(self) -> tuple[int, str, str]:
-        """The last step for which a worker has attached large states, and its name and address."""
-        step, name, address = self.state.notes.get("attachment", (0, "", ""))
-        return step, name, address
+    def has_left_epoch(self) -> bool:
+        """Whether the last step was in an epoch that this loop has yet to begin."""
+        return self._epoch_before > self.loop_epoch
 
     @property
     def progress(self) -> Fraction:
@@ -184,12 +187,11 @@ class PlannedReplica(Replica):
         return mean.value
 
     def begin_epoch(self) -> None:
-        self._epoch = self.sampler.epoch
-        self.missed.begin_epoch()
+        self.loop_epoch = self.sampler.epoch
 
     def finished(self) -> bool:
         """Ends `batches` at the end of each epoch too."""
-        return self.sampler.epoch != self._epoch or not self.steps_left()
+        return self.sampler.epoch != self.loop_epoch or not self.steps_left()
 
     def resume_paces(self, saved: Sequence[tuple[bool, str]] | None) -> None:
         """For schedules that were loaded from a run with another number of steps in an epoch.
@@ -248,12 +250,15 @@ class PlannedReplica(Replica):
         skipped = loss is None and weight == NO_WEIGHT
         return self.sit_out(core) if skipped else super().commit(core, loss, weight)
 
-    def ask_for_attachment(self, core: api.Worker) -> None:
-        """Hands this step's batch back, and sits the step out."""
-        self.note = _WANTS
-        self.discard(core)
+    @contextlib.contextmanager
+    def rewritten(self, core: api.Worker) -> Iterator[None]:
+        """Meanwhile, the model and its optimizers may be loaded with the values that they have."""
+        with core._engine.serving_paused():
+            yield
+            self._marks = self._mark()
 
     def sit_out(self, core: api.Worker) -> Commit:
+        time.sleep(0 if self.sampler.batch(core.rank, core.size) else self._pause_s)
         self._sits_out = True
         try:
             return super().sit_out(core)
@@ -261,15 +266,20 @@ class PlannedReplica(Replica):
             self._sits_out = False
 
     def send(self, core: api.Worker, gradient: Any, weight: float) -> Commit:
-        if gradient is not None and not batch_notes.decode_notes(self.note):
+        if gradient is not None:
             head = _IDLE if self._sits_out else b""
-            attached = (0, self.attaching.encode()) if self.attaching else None
-            tellings = {_TOLD: self.telling, _HOOKED: self.telling_hooked, _ATTACHED: attached}
-            for kind, told in tellings.items():
-                if told:
-                    head += _TOLD_HEAD.pack(kind, told[0], len(told[1])) + told[1]
-            self.note = (_STOP if self.asks_to_stop else head) + self.note
-        return super().send(core, gradient, weight)
+            self.note = (_STOP if self.asks_to_stop else head + self._tellings()) + self.note
+        result = super().send(core, gradient, weight)
+        if self.answer and core.address in self._asked:
+            self.state.attached = self.answer()
+        else:
+            self.state.attached = attachments.refusal(core.step, "it took no part in that step")
+        return result
+
+    def _tellings(self) -> bytes:
+        asking = (0, self.asking.encode()) if self.asking else None
+        kinds = {_TOLD: self.telling, _HOOKED: self.telling_hooked, _ASKS: asking}
+        return b"".join(_TOLD_HEAD.pack(k, t[0], len(t[1])) + t[1] for k, t in kinds.items() if t)
 
     def apply(self, update: Update) -> None:
         if self.stopped or any(note.startswith(_STOP) for note in update.notes.values()):
@@ -283,32 +293,33 @@ class PlannedReplica(Replica):
         notes["epoch_step"] = (self.epoch_step + 1) * (not self.ended_epochs)
         notes["leader"] = _leader_of(update)
         self._hear(update)
+        # The sampler keeps an absent worker's batch back, and steps with no batch take no time.
+        waits = update.absent and self.progress == self.progress_before
+        self._pause_s = min(2 * self._pause_s + 0.1, _LONGEST_PAUSE_S) if waits else 0.0
         self._since_log.add(self.loss)
         self._since_start.add(self.loss)
         self.on_update(update)
 
     def _hear(self, update: Update) -> None:
-        notes = self.state.notes
-        names = dict(zip(update.ranks, update.contributors, strict=False))
-        names.update(zip(update.nonfinite_ranks, update.nonfinite, strict=False))
-        tellings = [(*self.hooked, self.teller)] if "hooked" in notes else []
-        notes["wanted"] = any(note.startswith(_WANTS) for note in update.notes.values())
+        notes, tellings, self._asked = self.state.notes, [], set()
         for rank in sorted(update.notes):
             note = update.notes[rank].removeprefix(_IDLE)
-            while note.startswith((_TOLD, _HOOKED, _ATTACHED)):
+            while note.startswith((_TOLD, _HOOKED, _ASKS)):
                 kind, step, size = _TOLD_HEAD.unpack_from(note)
                 content, note = note[_TOLD_HEAD.size :][:size], note[_TOLD_HEAD.size + size :]
                 if kind == _TOLD and step == self.tally[0]:
                     notes["tally"] = update.step, content
                 elif kind == _HOOKED:
-                    tellings.append((step, content, name := names.get(rank, "")))
-                    self.missed.hear(name, Telling(update.step, step, content), self.has_left_epoch)
-                elif kind == _ATTACHED:
-                    notes["attachment"] = update.step, names.get(rank, ""), content.decode()
-        if tellings:
-            members = {*names.values(), *update.absent} - {*update.departed}
-            steps, content, notes["teller"] = choose(tellings, members)
-            notes["hooked"] = steps, content
+                    address, states = codec.decode(content)
+                    tellings.append(Telling(step, address, states, update.step, self._epoch_before))
+                elif kind == _ASKS:
+                    self._asked.add(content.decode())
+        for each in sorted(tellings):
+            if not self.told or each.seen >= self.told.seen:
+                notes["teller"] = each.address
+                if each.states:
+                    notes["told"] = tuple(each)
+                    self.on_telling(each)
 
     def _step_schedulers(self, update: Update) -> None:
         state, length = self.sampler.state, self.sampler.length

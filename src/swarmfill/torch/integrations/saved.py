@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 class _Counts(NamedTuple):
-    """028297a saved only the first three, and 3bb0b7c all but the last."""
+    """028297a saved only the first three, and 3bb0b7c the first six."""
 
     step: int
     epoch_step: int
@@ -32,6 +32,8 @@ class _Counts(NamedTuple):
     paces: list[tuple[bool, str]] | None = None
     revocations: bytes = b"[]"
     run: bytes = b""
+    stale: bool = False
+    """Whether the state of one of the program's callbacks lacks steps."""
 
 
 class Saved(NamedTuple):
@@ -44,14 +46,21 @@ class Saved(NamedTuple):
 
     @classmethod
     def of(
-        cls, step: int, core: api.Worker, replica: PlannedReplica, objects: Mapping[str, Any]
+        cls,
+        step: int,
+        core: api.Worker,
+        replica: PlannedReplica,
+        objects: Mapping[str, Any],
+        stale: bool,
     ) -> Saved:
         notes, sampler = replica.state.notes, replica.sampler.state_dict()
         revoked = core._engine.credentials.revocations
         with contextlib.suppress(OSError, CredentialsError):
             revoked.reread()
         later = notes["founded_ns"], notes["paces"], msgspec.json.encode(revoked.entries)
-        counts = _Counts(step, replica.epoch_step, sampler, *later, core._engine.life.run or b"")
+        counts = _Counts(
+            step, replica.epoch_step, sampler, *later, core._engine.life.run or b"", stale
+        )
         states = {name: each.state_dict() for name, each in objects.items()}
         if average := replica.save_average():
             states["ema"] = average
@@ -62,6 +71,15 @@ class Saved(NamedTuple):
     @property
     def seed(self) -> int:
         return int(self._counts().sampler["seed"])
+
+    def require_current(self) -> None:
+        if (counts := self._counts()).stale:
+            raise ConfigError(
+                f"The checkpoint of step {counts.step} is from a worker that had missed steps, and "
+                "the state of its callbacks or registered objects lacks them. Its weights are "
+                "right. Nothing was started. Resume from another checkpoint, or pass "
+                "allow_stale_callbacks=True to Group."
+            )
 
     def with_new_schedules(self) -> Saved:
         """For a second `fit`, which keeps Lightning's counts and makes the schedulers again."""

@@ -83,8 +83,8 @@ class TorchState:
         self._after_restore = after_restore
         self.notes: dict[str, Any] = {}
         """Plain values that whoever owns `apply` wants replicated."""
-        self.attached = b""
-        """Goes with this worker's description, for one that asks for it. No load takes it on."""
+        self.attached: Sequence[bytes] = ()
+        """Pieces that another worker may ask for. They are no part of the state."""
         self._incomplete = False
         self._unset = self._weights.unset
         self._modules = self._give_memory(objects, seeded or {})
@@ -138,8 +138,6 @@ class TorchState:
         if self._last and self._last.failure:
             raise self._last.failure
         seeded, read, origin = self._copy_seeded(), functools.cache(self._reader()), self._origin
-        if self.attached:
-            seeded["attached"] = self.attached
 
         def pack() -> bytes:
             return tensors.pack({**seeded, "placement": Placement(origin, read()[1]).encode()})
@@ -147,6 +145,7 @@ class TorchState:
         self._views.captured()
         self._last = TensorCapture(lambda: read()[0], pack, self._devices)
         self._last.views = self._views.views
+        self._last.attached = lambda: self.attached
         self._last.swapped = Sentinel(self.tensors.values()).swapped
         return self._last
 

@@ -26,7 +26,7 @@ from swarmfill.transfer.fetch.spare import SpareTarget
 from swarmfill.transfer.fetch.target import StateTarget
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.fetch.whole import Whole
-from swarmfill.transfer.fetch.witness import Describing, Witnessing
+from swarmfill.transfer.fetch.witness import Describing, Fetching, Witnessing
 from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.state_reader import StateReader
 from swarmfill.transfer.ticks import Coalesced
@@ -246,6 +246,11 @@ class Puller:
         asking = self._start(Describing, None, Calls(), min_step).join
         asking.describer = describer
         return asking
+
+    def attachment(self, min_step: int) -> Callable[[int], bytes]:
+        """Gives each piece, by its number, of what the first neighbor has attached to its state."""
+        drive = self._start(Fetching, None, Calls(), min_step)
+        return lambda number: drive.run(drive.join.piece(number))
 
     def _dial(self, address: str) -> Line:
         return self._dialer.dial(address, single=address == self._terms.authority)

@@ -8,7 +8,14 @@ from collections.abc import Callable
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import COMMON, WHOLE, whole_root
 from swarmfill.transfer.fetch.check import LAST_VOTE_S, VOTE_WAIT_S
-from swarmfill.transfer.fetch.join import FIRST_ANSWER_S, Calls, Join, Outline, Target, Task
+from swarmfill.transfer.fetch.join import (
+    FIRST_ANSWER_S,
+    Calls,
+    Join,
+    Outline,
+    Target,
+    Task,
+)
 from swarmfill.transfer.fetch.roster import NEIGHBOR_WAIT_S, Line, Member, Terms
 
 _KEPT_STEPS = 64
@@ -82,3 +89,21 @@ class Describing(Join):
 
     def _may_describe(self, member: Member) -> bool:
         return member.name in ((self.describer,) if self.describer else self.roster.jurors)
+
+
+class Fetching(Join):
+    """Asks the first neighbor for the pieces that its trainer has attached to its state."""
+
+    def piece(self, number: int) -> Task[bytes]:
+        self.roster.wanted_donors, self._describe, began = -1, None, self.now
+        terms = self.roster.terms
+        self._want_outline(wire.Describe(terms.min_step, True, later=True, piece=number))
+        while not self._outline:
+            yield from self._wait()
+            member = self.roster.members.get(terms.neighbors[0])
+            if (member and member.failure) or self.now - began > FIRST_ANSWER_S:
+                raise self._refusal(f"{terms.neighbors[0]} did not answer")
+        return bytes(self._outline.description)
+
+    def _may_describe(self, member: Member) -> bool:
+        return member is self.roster.members.get(self.roster.terms.neighbors[0])

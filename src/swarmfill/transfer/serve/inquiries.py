@@ -32,7 +32,8 @@ class Inquiries:
         asked = [read for asker, read in self._questions.values() if asker is session]
         read: ipc.Describe | ipc.Hash | ipc.Watch
         if isinstance(question, wire.Describe):
-            read = ipc.Describe(serial, join, question.step, question.exact, question.whole)
+            exact = question.exact and question.piece is None
+            read = ipc.Describe(serial, join, question.step, exact, question.whole, question.piece)
         elif question.step is not None:
             read = ipc.Hash(serial, join, question.step, True)
         else:

@@ -47,6 +47,7 @@ class Copy(Read, frozen=True):
 
 class Describe(Read, frozen=True):
     whole: bool
+    piece: int | None = None
 
 
 class Hash(Read, frozen=True):

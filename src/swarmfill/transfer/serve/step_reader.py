@@ -16,7 +16,7 @@ import msgspec
 
 from swarmfill.bulk import blocks
 from swarmfill.roots.table import root_of_parts
-from swarmfill.state.layout import Capture, Tensor, arrangement_of, is_swapped
+from swarmfill.state.layout import Capture, Tensor, arrangement_of, attached_to, is_swapped
 from swarmfill.state.parts import Parts
 from swarmfill.state.store import Range, Scan, Store, own_store
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
@@ -215,6 +215,10 @@ class StepReader:
             roots = self._unswapped(lambda: self._hashing(whole, (COMMON, WHOLE)).run())
             sealed = self._attest()
             self._send(ipc.Rooted(read.serial, self.step, whole.shape.layout, roots, b"", sealed))
+        elif read.piece is not None:
+            piece = attached_to(self.capture, read.piece)
+            described = ipc.Described(read.serial, self.step, whole.shape.layout, len(piece))
+            shared.share(self._layouts.channel, described, 0, piece)
         elif division := whole if read.whole else self.layout.parted:
             encoded = msgspec.msgpack.encode(self.capture.describe())
             # Names compress well. More than they fill is a large value, which may take minutes.
