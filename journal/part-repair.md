@@ -31,6 +31,7 @@ A repair no longer hashes the whole state, and no longer counts towards the thre
 - **"Fetch only once the right root is known."** If every update writes the damaged bundle, as when a small model's parts share one, its newest version is never logged yet. The worker would never have begun.
 - **"A worker in repair should give no root."** In a pair the other's root is then never final, so the log stops, and with it the repair. A ranked worker reports its damage as its last word, and a tie waits for it.
 - **The leader took an outvoted worker for one with no state.** It declared a tie while that worker was about to hold the only sound copy.
+- **An outvoted worker refused everybody,** even once it had repaired its part. A run under random flips lost its last sound copy of another part so.
 
 ## Limits
 

@@ -181,3 +181,13 @@ def test_one_that_can_dial_no_sound_copy_holds_nobody_up_and_is_repaired_once_it
     assert world.workers["w0"].corrupt and view(world).step > step + 60
     world.network.hosts["w1"] = Host("w1")
     assert_repaired(world, said)
+
+
+def test_one_that_was_outvoted_for_a_part_serves_again_once_it_has_repaired_that():
+    """It is still at the step at which it was outvoted."""
+    world, said = resting("aa")
+    other = world.workers["w1"].sidecar.donor
+    other.outvoted_at = lambda: world.workers["w1"].step
+    damage(world, "w0", 2)
+    world.timeline.run(2)
+    assert said("repairs part") == ["w0"]

@@ -236,7 +236,11 @@ class ShardServer:
             return wire.OTHER_RELEASE
         partly = request.any_holder and bool(self._published) and not self._membership.verified
         following = request.salvage or request.any_holder
-        return self._membership.objection(request.run, following, partly) or self._trouble
+        if objection := self._membership.objection(request.run, following, partly):
+            return objection
+        if self._membership.is_outvoted and not request.any_holder:  # Most parts are still right.
+            return "its state has been outvoted"
+        return self._trouble
 
     def _most(self, pool: Pool, session: Session) -> int:
         return pool.made.spare if session.request.salvage else pool.made.most
