@@ -234,13 +234,9 @@ class ShardServer:
         request = session.request
         if request.address and request.protocol != wire.GROUP_PROTOCOL:  # Only a worker has one.
             return wire.OTHER_RELEASE
-        partly = request.any_holder and bool(self._published) and not self._membership.verified
+        any_part = request.any_holder and bool(self._published)
         following = request.salvage or request.any_holder
-        if objection := self._membership.objection(request.run, following, partly):
-            return objection
-        if self._membership.is_outvoted and not request.any_holder:  # Most parts are still right.
-            return "its state has been outvoted"
-        return self._trouble
+        return self._membership.objection(request.run, following, any_part) or self._trouble
 
     def _most(self, pool: Pool, session: Session) -> int:
         return pool.made.spare if session.request.salvage else pool.made.most
