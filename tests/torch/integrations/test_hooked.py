@@ -712,3 +712,19 @@ def test_a_joiner_that_outlives_a_large_states_last_holder_saves_the_weights(tog
 
     together(work, size=1)
     assert "The run's last worker stops" in Path("1.log").read_text()
+
+
+def test_hooks_run_for_a_step_whose_batch_is_none(together):
+    def work(group, index):
+        def collate(samples):
+            values = [each[0].item() for each in samples]
+            dropped.extend(values * (index and own.step == 3 and not dropped))
+            return None if values == dropped else torch.stack(samples)
+
+        own, steps, dropped = group(), Steps(), []
+        loop = Loop(own, list(torch.arange(32.0).view(16, 2) / 32), loading={"collate_fn": collate})
+        loop.accelerator.register_for_checkpointing(steps)
+        loop.run(lambda loop, batch: (loop.usual(batch), steps.step(0)), epochs=1)
+        return own.step, steps.count, len(dropped)
+
+    assert together(work) == [(4, 4, 0), (4, 4, 2)]

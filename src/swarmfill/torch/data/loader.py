@@ -106,9 +106,9 @@ class Loader:
             self._seen.tried += len(batch)
         return loaded
 
-    def load_last_again(self) -> Any:
-        """The last batch that could be loaded, or None if there is none to be had."""
-        loaded = self._alone(last) if (last := self._seen.last_read) else None
+    def reload(self, batch: Batch) -> Any:
+        """A batch that was loaded before, or None if it fails now."""
+        loaded = self._alone(batch)
         return None if isinstance(loaded, _Failure) else loaded
 
     def _load_again(self, batch: Batch) -> Any:

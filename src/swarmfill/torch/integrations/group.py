@@ -187,8 +187,10 @@ class Group:
         self._tell_tally()
         self._draw_apart()
         while not self.share and (share := next(self._shares, None)) is not None:
+            if not share and self.worker.size > 1:  # `collate_fn` gave None, and others train on.
+                share = cast(PaddedWorker, self.worker).padding() or share
             self._is_padding = isinstance(share, Padding)
-            self.share = share = share.batch if self._is_padding else share
+            self.share = share = share.batch if isinstance(share, Padding) else share
             if not share:
                 self._commit(None, 0)
             elif self._subclassed is not None:

@@ -9,6 +9,7 @@ from __future__ import annotations
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
+from swarmfill.data.sampler import Batch
 from swarmfill.torch.data.loader import Loader
 from swarmfill.torch.member import Worker, require_sampler
 
@@ -19,12 +20,22 @@ class Padding(NamedTuple):
 
 class PaddedWorker(Worker):
     pads = False
+    _last: Batch | None = None
+    """The last batch that `collate_fn` did not drop."""
 
     def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
         sampler = require_sampler(self._training)
         self._loader = Loader(sampler, dataset, options, seen=self._seen)
-        return self._batches(sampler, self._loader.load)
+        return self._batches(sampler, self._load)
+
+    def _load(self, rank: int, size: int, inner_step: int) -> Any:
+        if isinstance(loaded := self._loader.load(rank, size, inner_step), list) and loaded:
+            self._last = self._seen.last_read
+        return loaded
+
+    def padding(self) -> Padding | None:
+        batch = self._loader.reload(self._last) if self.pads and self._last else None
+        return Padding(batch) if batch else None
 
     def _without_batch(self) -> Sequence[Any]:
-        batch = self._loader.load_last_again() if self.pads else None
-        return [Padding(batch)] if batch else super()._without_batch()
+        return [padding] if (padding := self.padding()) else super()._without_batch()
