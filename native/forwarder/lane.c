@@ -156,7 +156,6 @@ static int release_due(Lane *lane) {
         Bundle *bundle = &held->bundle;
         if (bundle->due_ns > now_ns + TICK_NS / 2) break;
         if (!bundle->past_nic && links_receive(links, bundle, now_ns) == PASS) {
-            bundle->past_nic = true;
             schedule_postponed(&lane->schedule);
             continue;
         }

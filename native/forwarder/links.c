@@ -40,11 +40,12 @@ static Fate drop(Path *path, int counter, const Bundle *bundle) {
 
 bool links_init(Links *links, uint32_t hosts, uint64_t seed) {
     size_t paths = (size_t)hosts * hosts;
-    *links = (Links){hosts, calloc(hosts, sizeof(Nic)), calloc(paths, sizeof(Path))};
+    *links = (Links){hosts, calloc(2 * hosts, sizeof(Nic)), NULL, calloc(paths, sizeof(Path))};
     if (!links->nics || !links->paths) return false;
-    for (uint32_t host = 0; host < hosts; host++) {
-        pthread_mutex_init(&links->nics[host].sending, NULL);
-        pthread_mutex_init(&links->nics[host].receiving, NULL);
+    links->uplinks = links->nics + hosts;
+    for (uint32_t i = 0; i < 2 * hosts; i++) {
+        pthread_mutex_init(&links->nics[i].sending, NULL);
+        pthread_mutex_init(&links->nics[i].receiving, NULL);
     }
     for (size_t i = 0; i < paths; i++) links->paths[i].random = seed * paths + i;
     return true;
@@ -66,14 +67,22 @@ void links_set_path(Links *links, uint32_t sender, uint32_t receiver, double gbp
     pthread_mutex_unlock(&links->nics[sender].sending);
 }
 
-void links_set_nic(Links *links, uint32_t host, double gbps) {
-    Nic *nic = &links->nics[host];
+static void set_both_ways(Nic *nic, double gbps, double queue_ms) {
     pthread_mutex_lock(&nic->sending);
-    set_wire(&nic->out, gbps, NIC_QUEUE_MS);
+    set_wire(&nic->out, gbps, queue_ms);
     pthread_mutex_unlock(&nic->sending);
     pthread_mutex_lock(&nic->receiving);
-    set_wire(&nic->in, gbps, NIC_QUEUE_MS);
+    set_wire(&nic->in, gbps, queue_ms);
     pthread_mutex_unlock(&nic->receiving);
+}
+
+void links_set_nic(Links *links, uint32_t host, double gbps) {
+    set_both_ways(&links->nics[host], gbps, NIC_QUEUE_MS);
+}
+
+void links_set_uplink(Links *links, uint32_t host, uint32_t uplink, double gbps, double queue_ms) {
+    set_both_ways(&links->uplinks[uplink], gbps, queue_ms);
+    links->nics[host].uplink = &links->uplinks[uplink];
 }
 
 static Fate send_locked(Nic *nic, Path *path, Bundle *bundle, int64_t now_ns) {
@@ -105,13 +114,24 @@ Fate links_send(Links *links, Bundle *bundle, int64_t now_ns) {
     return fate;
 }
 
+static bool cross_locked(pthread_mutex_t *lock, Wire *wire, Bundle *bundle, int64_t now_ns) {
+    pthread_mutex_lock(lock);
+    bool crossed = cross(wire, bundle, now_ns);
+    pthread_mutex_unlock(lock);
+    return crossed;
+}
+
 Fate links_receive(Links *links, Bundle *bundle, int64_t now_ns) {
     Nic *nic = &links->nics[bundle->receiver];
+    Nic *from = links->nics[bundle->sender].uplink, *to = nic->uplink;
     Path *path = links_path(links, bundle->sender, bundle->receiver);
-    pthread_mutex_lock(&nic->receiving);
-    bool crossed = cross(&nic->in, bundle, now_ns);
-    pthread_mutex_unlock(&nic->receiving);
-    return crossed ? PASS : drop(path, NIC_DROPS, bundle);
+    if (from != to && !bundle->past_uplinks) {
+        bundle->past_uplinks = (!from || cross_locked(&from->sending, &from->out, bundle, now_ns)) &&
+                               (!to || cross_locked(&to->receiving, &to->in, bundle, now_ns));
+        return bundle->past_uplinks ? PASS : drop(path, LINK_DROPS, bundle);
+    }
+    bundle->past_nic = cross_locked(&nic->receiving, &nic->in, bundle, now_ns);
+    return bundle->past_nic ? PASS : drop(path, NIC_DROPS, bundle);
 }
 
 Fate links_deliver(Links *links, const Bundle *bundle, int64_t now_ns) {

@@ -82,6 +82,15 @@ static PyObject *set_nic(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *set_uplink(PyObject *module, PyObject *args) {
+    unsigned host, uplink;
+    double gbps, queue_ms;
+    if (!PyArg_ParseTuple(args, "IIdd", &host, &uplink, &gbps, &queue_ms)) return NULL;
+    if (!are_hosts(host, uplink)) return NULL;
+    links_set_uplink(&links, host, uplink, gbps, queue_ms);
+    Py_RETURN_NONE;
+}
+
 static PyObject *sum_counters(const Path *paths, size_t count) {
     unsigned long long sums[COUNTERS] = {0};
     for (size_t i = 0; i < count; i++)
@@ -115,6 +124,7 @@ static PyMethodDef methods[] = {
     {"start_lane", start_lane, METH_VARARGS},
     {"set_path", set_path, METH_VARARGS},
     {"set_nic", set_nic, METH_VARARGS},
+    {"set_uplink", set_uplink, METH_VARARGS},
     {"counters", counters, METH_VARARGS},
     {"totals", totals, METH_NOARGS},
     {"overruns", overruns, METH_NOARGS},

@@ -2,10 +2,11 @@ import random
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from swarmfill.lab import scenario as model
-from swarmfill.lab.bound import bound_ms
-from swarmfill.lab.scenario import Host, Link, Scenario
+from swarmfill.lab.bound import bound_ms, crowd_bounds
+from swarmfill.lab.scenario import Host, Link, Scenario, Uplink
 
 FOLDER = Path(__file__).parents[2] / "scenarios"
 # Each of two donors carries a tenth of the state in 10 ms, from 10 ms after the call.
@@ -55,6 +56,33 @@ def test_the_straggler():
 )
 def test_events(fired, expected):
     assert bound_ms(PAIR, "j", ["a", "b", "k"], 1000, fired) == pytest.approx(expected)
+
+
+def apart(*uplinks):
+    hosts = [replace(host, region="r" if host.member else "s") for host in PAIR.hosts]
+    regions = [Link(a, b, 1, 10) for a, b in ("rr", "rs", "ss")]
+    return replace(PAIR, hosts=hosts, regions=regions, uplinks=uplinks)
+
+
+@pytest.mark.parametrize("region", ["r", "s"])
+def test_an_uplink_caps_the_donors_together(region):
+    assert bound_ms(apart(Uplink(region, 0.5)), "j", ["a", "b"], 0, []) == pytest.approx(210)
+
+
+def test_an_uplink_leaves_its_own_region_alone():
+    near = replace(PAIR, uplinks=(Uplink("r", 0.5),))
+    assert bound_ms(near, "j", ["a", "b"], 0, []) == pytest.approx(60)
+
+
+def test_a_swarm_needs_the_state_to_cross_an_uplink_once():
+    loaded = model.load(FOLDER / "lost-region.json")
+    assert crowd_bounds(loaded, loaded.events) == pytest.approx((25 * 2400, 2400))
+
+
+def test_a_crowd_is_bound_by_its_links_unless_it_swarms():
+    joins = [model.Join(name, ("a", "b")) for name in "jk"]
+    assert crowd_bounds(apart(), joins) == pytest.approx((100 / 2, 100 / 9))
+    assert crowd_bounds(apart(), [joins[0], model.Join("k", ("j",))]) is None
 
 
 def test_it_agrees_with_counting_each_millisecond():

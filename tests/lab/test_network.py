@@ -10,12 +10,13 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from swarmfill.errors import ConfigError
 from swarmfill.lab import _forwarder
 from swarmfill.lab.network import NetworkError, Stats, open_network
 from swarmfill.lab.network.load import LoadMeter, Sample
-from swarmfill.lab.scenario import dump
+from swarmfill.lab.scenario import Host, Link, Uplink, dump
 from tests.lab.scenarios import PIPES, rig, scenario
 
 PROBE = [sys.executable, "-S", str(Path(__file__).with_name("network_probe.py"))]
@@ -82,6 +83,26 @@ def test_rates_delays_and_nic_caps_hold(net):
         net.set_nic(host, 10)
     assert 3_100_000 < net.stats("h0", "h1").bytes < 6_000_000
     assert net.stats("h0", "h2") == Stats()
+
+
+@pytest.mark.parametrize("shaping", ["packet", "relay"])
+@pytest.mark.parametrize("capped", ["servers", "clients"])
+def test_hosts_of_a_region_share_its_uplink(shaping, capped):
+    rig(shaping).close()
+    regions = ["servers", "clients"]
+    apart = replace(
+        scenario(),
+        hosts=tuple(Host(f"h{n}", regions[n % 2], 10, member=True) for n in range(4)),
+        regions=tuple(Link(a, b, 1, 2) for a in regions for b in regions),
+        uplinks=(Uplink(capped, 0.04),),
+    )
+    with open_network(apart, shaping) as net:
+        clients = Client(net, "h1", "h0"), Client(net, "h3", "h2")
+        start = time.monotonic()
+        for client in clients:
+            client.ask(2_000_000)
+        assert [client.answer() for client in clients] == ["intact", "intact"]
+        assert time.monotonic() - start > 0.8
 
 
 def test_packets_are_lost_one_by_one_and_the_rest_arrive_intact():

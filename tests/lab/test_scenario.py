@@ -140,3 +140,17 @@ def test_the_manuals_example_is_a_scenario():
 def test_an_unknown_key_is_refused_by_name(where):
     with pytest.raises(ConfigError, match="unknown field `event`"):
         scenario.parse(changed((*where, "event"), []))
+
+
+@pytest.mark.parametrize(
+    ("uplinks", "cause"),
+    [
+        ([{"region": "mars", "gbps": 1}], "'mars', which has no host"),
+        ([{"region": "europe", "gbps": 1}] * 2, "two entries for 'europe'"),
+        ([{"region": "europe", "gbps": 0}], "uplinks"),
+    ],
+)
+def test_a_bad_uplink_is_named(uplinks, cause):
+    document = json.loads((FOLDER / "lost-region.json").read_text()) | {"uplinks": uplinks}
+    with pytest.raises(ConfigError, match=cause):
+        scenario.parse(json.dumps(document).encode())

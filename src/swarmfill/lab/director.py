@@ -4,8 +4,9 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import itertools
 import math
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -92,23 +93,35 @@ class _Director:
         try:
             await self._found()
             end_s = await self._play()
-            load = self._network.load()
+            load, uplink_bytes = self._network.load(), self._uplink_bytes()
             await self._finish()
         finally:
             for process in self._cast.processes:
                 process.kill()
             await asyncio.gather(*(process.reap() for process in self._cast.processes))
             self._keep()
-        return self._so_far(end_s, load)
+        return self._so_far(end_s, load, uplink_bytes)
 
-    def _so_far(self, end_s: float, load: Load) -> Run:
+    def _uplink_bytes(self) -> dict[str, int]:
+        return {
+            uplink.region: sum(
+                self._network.stats(sender.name, receiver.name).bytes
+                for sender, receiver in itertools.permutations(self._scenario.hosts, 2)
+                if sender.region != uplink.region == receiver.region
+            )
+            for uplink in self._scenario.uplinks
+        }
+
+    def _so_far(self, end_s: float, load: Load, uplink_bytes: Mapping[str, int] = {}) -> Run:
         entries: list[tuple[Join, History | None]] = []
         for index in dict.fromkeys([*self._entries, *range(len(self._scenario.events))]):
             if isinstance(event := self._scenario.events[index], Join):
                 joiner = self._entries.get(index)
                 entries.append((event, joiner.history if joiner else None))
         network = self._network
-        stage = Stage(self._scenario, self._fired, entries, network.shaping, load, network.tuned)
+        stage = Stage(
+            self._scenario, self._fired, entries, network.shaping, load, network.tuned, uplink_bytes
+        )
         histories = [each.history for each in self._cast.processes if each.history.first(Called)]
         return Run(histories, self._zero_s, end_s, stage)
 

@@ -5,7 +5,7 @@ from __future__ import annotations
 import itertools
 import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -15,14 +15,17 @@ from msgspec import Struct
 from swarmfill.errors import ConfigError
 from swarmfill.lab import history as records
 from swarmfill.lab import timing
+from swarmfill.lab.bound import crowd_bounds
 from swarmfill.lab.checker import Unjudged, Violation, check
 from swarmfill.lab.history import Account, History, Progressed
 from swarmfill.lab.network import Load
-from swarmfill.lab.run import Attempt, Run
-from swarmfill.lab.scenario import Event
+from swarmfill.lab.run import Attempt, Run, Stage
+from swarmfill.lab.scenario import Event, Join
 from swarmfill.lab.workload import digest_of
 
 TIMELINE_POINTS = 50
+CROWD_MS = 100
+"""Joins that are fired within this time of the first make a crowd."""
 MAX_FILE_BYTES = 256 << 20
 
 
@@ -60,6 +63,13 @@ class JoinEntry(Struct, kw_only=True):
     donors: dict[str, DonorEntry] = {}
 
 
+class CrowdEntry(Struct, kw_only=True):
+    hosts: list[str]
+    last_join_ms: float | None
+    donors_bound_ms: float
+    swarm_bound_ms: float
+
+
 class WorkerEntry(Struct, kw_only=True):
     host: str
     steps: int
@@ -91,6 +101,8 @@ class Report(Struct, kw_only=True):
     name: str = ""
     state_bytes: int = 0
     joins: list[JoinEntry]
+    crowds: list[CrowdEntry] = []
+    uplink_bytes: dict[str, int] = {}
     workers: list[WorkerEntry]
     steps: list[StepEntry]
     median_step_ms: float | None
@@ -125,6 +137,8 @@ def report_of(run: Run) -> Report:
         name=stage.scenario.name if stage else "gathered histories",
         state_bytes=run.histories[0].workload.state_bytes,
         joins=joins,
+        crowds=list(_crowds(stage, joins)) if stage else [],
+        uplink_bytes=dict(stage.uplink_bytes) if stage else {},
         workers=[_worker(run, host, final_step) for host in dict.fromkeys(hosts)],
         steps=steps,
         median_step_ms=round(statistics.median(gaps_ms), 1) if gaps_ms else None,
@@ -189,6 +203,29 @@ def join_entry(run: Run, attempt: Attempt, step_times_ms: dict[int, float]) -> J
         if (step := run.first_use(history)) in step_times_ms:
             entry.contribute_ms = round(step_times_ms[step] - run.ms(begin_s), 1)
     return entry
+
+
+def _crowds(stage: Stage, joins: Sequence[JoinEntry]) -> Iterator[CrowdEntry]:
+    fired_ms = {
+        event: at_ms if event.at_ms is None else event.at_ms for at_ms, event in stage.fired
+    }
+    crowds: list[dict[Join, JoinEntry]] = []
+    first_ms = -math.inf
+    for (event, _), join in zip(stage.entries, joins, strict=True):
+        if event not in fired_ms:
+            continue
+        if fired_ms[event] > first_ms + CROWD_MS:
+            first_ms = fired_ms[event]
+            crowds.append({})
+        crowds[-1][event] = join
+    for crowd in crowds:
+        if len(crowd) > 1 and (bounds := crowd_bounds(stage.scenario, list(crowd))):
+            yield CrowdEntry(
+                hosts=[event.host for event in crowd],
+                last_join_ms=max((x.join_ms for x in crowd.values() if x.join_ms), default=None),
+                donors_bound_ms=round(bounds.donors_ms, 1),
+                swarm_bound_ms=round(bounds.swarm_ms, 1),
+            )
 
 
 def _add_progress(entry: JoinEntry, progress: Sequence[Progressed], called_s: float) -> None:

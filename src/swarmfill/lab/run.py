@@ -5,8 +5,8 @@ from __future__ import annotations
 import functools
 import math
 from collections import defaultdict
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 
 from swarmfill.errors import ConfigError
 from swarmfill.lab.bound import bound_ms
@@ -38,6 +38,8 @@ class Stage:
     shaping: str
     load: Load
     tuned_hosts: Sequence[str] = ()
+    uplink_bytes: Mapping[str, int] = field(default_factory=dict)
+    """What has come into each region that has an uplink."""
 
     @property
     def machine_limited(self) -> bool:

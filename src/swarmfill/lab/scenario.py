@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import itertools
+import math
 import os
 from collections import Counter
 from collections.abc import Hashable, Iterable, Iterator, Sequence
@@ -50,6 +51,14 @@ class Link(_Strict, frozen=True):
     gbps: Gbps
     rtt_ms: RoundTripMs
     loss: Fraction = 0.0
+
+
+class Uplink(_Strict, frozen=True):
+    """A cap on all traffic into a region, and on all traffic out of it."""
+
+    region: Name
+    gbps: Annotated[float, Meta(gt=0, le=100_000)]
+    queue_ms: RoundTripMs = 50.0
 
 
 class When(_Strict, frozen=True):
@@ -146,6 +155,7 @@ class Scenario(_Strict, frozen=True, kw_only=True):
     hosts: Annotated[tuple[Host, ...], Meta(min_length=1, max_length=MAX_HOSTS)]
     regions: tuple[Link, ...] = ()
     links: tuple[Link, ...] = ()
+    uplinks: tuple[Uplink, ...] = ()
     events: tuple[Event, ...] = ()
 
     @property
@@ -163,6 +173,10 @@ class Scenario(_Strict, frozen=True, kw_only=True):
         """The sleep that stands for a host's forward and backward pass."""
         given = self.host(name).compute_ms
         return self.step_ms / 2 if given is None else given
+
+    def uplink_gbps(self, region: str) -> float:
+        """The rate that the region's hosts share, or infinity if it has no uplink."""
+        return next((each.gbps for each in self.uplinks if each.region == region), math.inf)
 
     def link_table(self) -> dict[frozenset[str], Link]:
         """The entry that governs each pair of hosts at the start, keyed by their two names."""
@@ -260,6 +274,12 @@ def _check(scenario: Scenario) -> None:
             raise ConfigError(f"`{section}` has two entries for {a!r} and {b!r}")
     for index, link in enumerate(scenario.links):
         _check_hosts(f"links[{index}]", [link.a, link.b], known)
+    for region in _repeated(each.region for each in scenario.uplinks):
+        raise ConfigError(f"`uplinks` has two entries for {region!r}")
+    regions = {host.region for host in scenario.hosts}
+    for uplink in scenario.uplinks:
+        if uplink.region not in regions:
+            raise ConfigError(f"`uplinks` names the region {uplink.region!r}, which has no host")
     joins = [event for event in scenario.events if isinstance(event, Join)]
     joiners = {join.host for join in joins}
     standbys = {join.host for join in joins if join.standby}

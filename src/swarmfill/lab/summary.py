@@ -20,6 +20,7 @@ def summary(report: Report) -> str:
     parts = (
         [title, *caveats(report)],
         _joins(report.joins) if report.joins else (),
+        _crowds(report),
         findings(report),
     )
     return "\n\n".join(filter(None, map("\n".join, parts)))
@@ -81,6 +82,17 @@ def findings(report: Report) -> Iterator[str]:
             if report.violations
             else "No promise was broken."
         )
+
+
+def _crowds(report: Report) -> Iterator[str]:
+    for crowd in report.crowds[:MOST_ROWS]:
+        yield (
+            f"The slowest of {len(crowd.hosts)} joins that began together took "
+            f"{figure(crowd.last_join_ms)} ms. The links allow {figure(crowd.swarm_bound_ms)} ms, "
+            f"or {figure(crowd.donors_bound_ms)} ms if only the donors send."
+        )
+    for region, count in report.uplink_bytes.items():
+        yield f"The uplink of {region} brought in {count / report.state_bytes:.2f} times the state."
 
 
 def _joins(joins: list[JoinEntry]) -> Iterator[str]:

@@ -169,8 +169,11 @@ class Conditions:
         return fits and link.loss == 0 and link.rtt_ms <= LONGEST_RTT_MS
 
     def _gbps(self, a: str, b: str) -> float:
-        nics_gbps = (self._scenario.host(name).nic_gbps for name in (a, b))
-        return min(self._links[pair(a, b)].gbps, *nics_gbps)
+        ends = self._scenario.host(a), self._scenario.host(b)
+        caps_gbps = [host.nic_gbps for host in ends]
+        if ends[0].region != ends[1].region:
+            caps_gbps += [self._scenario.uplink_gbps(host.region) for host in ends]
+        return min(self._links[pair(a, b)].gbps, *caps_gbps)
 
     def _replay_is_cheap(self) -> bool:
         scenario = self._scenario

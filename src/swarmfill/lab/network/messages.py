@@ -17,6 +17,14 @@ class Path(Struct, frozen=True, array_like=True):
     loss: float
 
 
+class Uplink(Struct, frozen=True):
+    """The link that these hosts share, in each direction, for their traffic with all others."""
+
+    hosts: list[int]
+    gbps: float
+    queue_ms: float
+
+
 class Start(Struct, tag=True):
     hosts: int
     seed: int
@@ -25,6 +33,7 @@ class Start(Struct, tag=True):
     congestion: str | None = None
     closed: list[int] = []
     """The hosts that accept no connections."""
+    uplinks: list[Uplink] = []
 
 
 class Shape(Struct, tag=True):

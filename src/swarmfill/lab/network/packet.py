@@ -39,6 +39,9 @@ class PacketShaper:
             hub_fd = _open_namespace()
             self.seats = [self._add_host(index, hub_fd, start) for index in range(start.hosts)]
         _forwarder.create(start.hosts, start.seed, int(_SUBNET[1]), _FIRST_DEVICE)
+        for number, uplink in enumerate(start.uplinks):
+            for host in uplink.hosts:
+                _forwarder.set_uplink(host, number, uplink.gbps, uplink.queue_ms)
         for lane in zip(headers, copies, frames_fds, strict=True):
             _forwarder.start_lane(*lane)
 

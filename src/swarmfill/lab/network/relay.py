@@ -40,6 +40,12 @@ class _Wire:
 
 
 @dataclass
+class _Uplink:
+    outward: _Wire
+    inward: _Wire
+
+
+@dataclass
 class _Path:
     wire: _Wire = field(default_factory=_Wire)
     delay_s: float = 0.0
@@ -56,6 +62,10 @@ class RelayShaper:
         self._paths: dict[tuple[int, int], _Path] = collections.defaultdict(_Path)
         self._out = [_Wire() for _ in range(start.hosts)]
         self._in = [_Wire() for _ in range(start.hosts)]
+        self._uplinks: dict[int, _Uplink] = {}
+        for each in start.uplinks:
+            rate = each.gbps * 1e9 / 8
+            self._uplinks |= dict.fromkeys(each.hosts, _Uplink(_Wire(rate), _Wire(rate)))
         self._total = _Path()
         self._behind = False
         self._last_caller: list[tuple[int, int]] = []
@@ -121,7 +131,12 @@ class RelayShaper:
     def _carry(self, group: asyncio.TaskGroup, sender: int, receiver: int, ends: _Ends) -> None:
         """One direction of a connection. Its end, or its reset, travels behind its bytes."""
         path, (reader, writer) = self._paths[sender, receiver], ends
-        wires = self._out[sender], path.wire, self._in[receiver]
+        wires = [self._out[sender], path.wire, self._in[receiver]]
+        near, far = self._uplinks.get(sender), self._uplinks.get(receiver)
+        if near and near is not far:
+            wires.append(near.outward)
+        if far and far is not near:
+            wires.append(far.inward)
         flight: asyncio.Queue[tuple[float, bytes | None]] = asyncio.Queue(_CHUNKS_IN_FLIGHT)
 
         async def send() -> None:

@@ -98,8 +98,21 @@ class Network:
         )
         try:
             closed = [index for index, host in enumerate(scenario.hosts) if not host.dialable]
+            uplinks = [
+                messages.Uplink(
+                    [
+                        self._index[host.name]
+                        for host in scenario.hosts
+                        if host.region == each.region
+                    ],
+                    each.gbps,
+                    each.queue_ms,
+                )
+                for each in scenario.uplinks
+            ]
+            seed = scenario.seed % 2**63
             start = messages.Start(
-                len(self._index), scenario.seed % 2**63, shaping, self._token, congestion, closed
+                len(self._index), seed, shaping, self._token, congestion, closed, uplinks
             )
             started = self._ask(start, messages.Started)
             if started.refusal is not None:
