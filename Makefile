@@ -46,7 +46,10 @@ lint: .venv/.torch
 sanitize: .venv/.torch
 	PYTHON=$(BIN)/python native/sanitize
 
-bench: .venv/.installed
+# The real job needs 25 GB of memory. REAL='--billions 6.7' is its full size, on loopback, in 95 GB.
+REAL ?= --billions 0.85 --links scenarios/dense.json --hosts tuned
+bench: .venv/.torch
+	$(BIN)/python -m benchmarks.real $(REAL)
 	$(BIN)/python -m benchmarks.comparison.compare --install $(BENCH)
 	$(MAKE) bench-torch
 
