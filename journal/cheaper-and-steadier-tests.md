@@ -25,6 +25,7 @@ The fast set keeps its tests, and runs on three quarters of the cores in place o
 | --- | ---: | --- |
 | Twice as many pytest processes as cores | 1,270 | One limit in `test_rates.py`. |
 | The same, with an eighth of the processes paused at any time, for 0.1 to 0.6 s | 4,650 | [A lost notice](bugs/relayed-notice-misses-the-main-thread.md), and a mock that SIGCHLD interrupted. |
+| The same, with pauses of up to 1.5 s | about 2,900 | Six failures. In two, the alarm that was to lift a limit went to another thread than the main one. One was a worker that the pause made late. Three were in new work on repairs. |
 | Reading for races, and then forcing each with a sleep | 5 | One fixed wait of 4 s. |
 
 The other four guesses were wrong, or at least a sleep of 2 s did not show them. Three of those tests wait for one exact step in a group

@@ -27,7 +27,7 @@ from tests.worker.users import unprivileged
 pytestmark = pytest.mark.timeout(180)
 
 PROGRAM = """
-import os, resource, signal, sys, time
+import os, resource, signal, sys, threading, time
 import numpy as np, psutil
 import swarmfill
 
@@ -42,7 +42,9 @@ config = swarmfill.Config(credentials=keys, listen="127.0.0.1:0", neighbors=neig
 def apply(update):
     state["w"] += update.mean[0]
 
-def lift(*_):
+def lift():  # An alarm could go to another thread than the main one, and wait for it to wake.
+    limited.wait()
+    time.sleep(3)
     for pid, former in formers.items():
         resource.prlimit(pid, limit, former)
     formers.clear()
@@ -54,15 +56,16 @@ print(peer.address, flush=True)
 while role != "standby" and not os.path.exists(keys + "/../go"):
     peer.poll()
     time.sleep(0.01)
+limited = threading.Event()
+threading.Thread(target=lift, daemon=True).start()
 processes = [psutil.Process(), *psutil.Process().children()]
 least = 3 if kind == "NOFILE" else 0  # The standard streams have those three numbers.
 sizes = {each.pid: each.memory_info().vms if kind == "AS" else least for each in processes}
 formers = {pid: resource.prlimit(pid, limit) for pid in sizes}
 signal.signal(signal.SIGUSR2, lambda *_: peer.promote())
-signal.signal(signal.SIGALRM, lift)
-signal.alarm(3)
 for pid, size in sizes.items():
     resource.prlimit(pid, limit, (size, formers[pid][1]))
+limited.set()
 if role == "standby":
     peer = peer.wait()
 said = False
