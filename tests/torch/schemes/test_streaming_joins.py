@@ -108,7 +108,7 @@ def test_a_repair_fetches_the_flipped_part_and_sets_no_copy_aside(configs, monke
         with damaged.replica._synced.lock:
             flip(damaged)
         damaged.until(worker, lambda commit: commit.reloaded)
-        pulled = damaged.replica._core._engine._account.pulled
+        pulled = damaged.replica._core._engine._account._total
         assert 0 < sum(pulled.bytes_by_source.values()) <= damaged.part(3).nbytes + 4
         run.start(damaged, worker)
     assert_equal_states(founder, damaged)
