@@ -46,13 +46,17 @@ bool unpack_block(Codec *codec, const uint8_t *packed, size_t size, uint8_t *blo
 void codec_free(Codec *codec);
 
 /* memory.c: the tensors' buffers, seen as one byte stream. */
+typedef struct { size_t start; Py_buffer view; } Mirror;
 typedef struct {
     PyObject_HEAD
     Py_buffer *views;
     size_t *starts; /* One more than there are views. */
     size_t count, bytes;
     int writable;
+    bool spanned;    /* Other threads may be using it. */
     struct Sum *sum; /* If set, blocks are added to it, and not written. */
+    Mirror *mirrors; /* Second destinations for some of its bytes, in order. */
+    size_t mirror_count;
 } Memory;
 
 /* Some of a memory's bytes. Its blocks count from its start, and the last may be short. */
@@ -62,6 +66,7 @@ typedef struct { Memory *memory; size_t start, bytes; } Span;
 bool span_parse(PyObject *tuple, Span *span);
 /* A block's bytes: in place if one buffer holds them, otherwise gathered into scratch. */
 const uint8_t *span_read(const Span *span, size_t block, uint8_t *scratch);
+/* Without `data`, the block is there already, and only its mirrors are written. */
 void span_write(const Span *span, size_t block, const uint8_t *data);
 void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 

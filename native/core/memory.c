@@ -60,7 +60,32 @@ const uint8_t *span_read(const Span *span, size_t block, uint8_t *scratch) {
     return scratch;
 }
 
-void span_write(const Span *span, size_t block, const uint8_t *data) { copy_block(span, block, NULL, data); }
+/* The first mirror that ends after this byte. */
+static const Mirror *find_mirror(const Memory *memory, size_t offset) {
+    size_t low = 0, high = memory->mirror_count;
+    while (low < high) {
+        size_t middle = (low + high) / 2;
+        if (memory->mirrors[middle].start + memory->mirrors[middle].view.len <= offset) low = middle + 1;
+        else high = middle;
+    }
+    return memory->mirrors + low;
+}
+
+static void write_mirrors(const Span *span, size_t block, const uint8_t *data) {
+    const Memory *memory = span->memory;
+    size_t start = span->start + block * BLOCK_BYTES, stop = start + block_size(span->bytes, block);
+    uint8_t scratch[BLOCK_BYTES];
+    for (const Mirror *each = find_mirror(memory, start); each < memory->mirrors + memory->mirror_count && each->start < stop; each++) {
+        size_t from = GREATER(start, each->start), to = LESSER(stop, each->start + each->view.len);
+        data = data ?: span_read(span, block, scratch);
+        if (from < to) copy_past_cache((uint8_t *)each->view.buf + (from - each->start), data + (from - start), to - from);
+    }
+}
+
+void span_write(const Span *span, size_t block, const uint8_t *data) {
+    if (data) copy_block(span, block, NULL, data);
+    if (span->memory->mirror_count) write_mirrors(span, block, data);
+}
 
 bool span_parse(PyObject *tuple, Span *span) {
     Memory *memory;
@@ -70,18 +95,41 @@ bool span_parse(PyObject *tuple, Span *span) {
         PyErr_Format(PyExc_ValueError, "%zd bytes from %zd do not lie within %zu", bytes, start, memory->bytes);
         return false;
     }
+    memory->spanned = true;
     *span = (Span){(Memory *)Py_NewRef(memory), start, bytes};
     return true;
 }
 
 /* Fresh memory in small pages costs more to fault in than to receive. NumPy gives the same advice
    for arrays of the same size, and PyTorch gives none. */
-static void prefer_huge_pages(const Memory *memory) {
-    uintptr_t page_bytes = sysconf(_SC_PAGESIZE);
-    for (const Py_buffer *view = memory->views; view < memory->views + memory->count; view++) {
-        uintptr_t before = (uintptr_t)view->buf % page_bytes;
-        if (view->len >= 4 << 20) madvise((uint8_t *)view->buf - before, before + view->len, MADV_HUGEPAGE);
+static void prefer_huge_pages(const Py_buffer *view) {
+    uintptr_t before = (uintptr_t)view->buf % sysconf(_SC_PAGESIZE);
+    if (view->len >= 4 << 20) madvise((uint8_t *)view->buf - before, before + view->len, MADV_HUGEPAGE);
+}
+
+static void drop_mirrors(Memory *self) {
+    while (self->mirror_count) PyBuffer_Release(&self->mirrors[--self->mirror_count].view);
+    free(self->mirrors);
+    self->mirrors = NULL;
+}
+
+static PyObject *memory_mirror(Memory *self, PyObject *args) {
+    PyObject *pairs;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &pairs)) return NULL;
+    if (self->mirrors || self->spanned) return PyErr_Format(PyExc_ValueError, "mirrors are set once, before the memory is used");
+    size_t count = PyList_GET_SIZE(pairs), stop = 0;
+    if (!(self->mirrors = zeroed(count + 1, sizeof *self->mirrors))) return PyErr_NoMemory();
+    while (!PyErr_Occurred() && self->mirror_count < count) {
+        Mirror *each = &self->mirrors[self->mirror_count];
+        if (!PyArg_Parse(PyList_GET_ITEM(pairs, self->mirror_count), "(nw*)", &each->start, &each->view)) break;
+        self->mirror_count++;
+        if (each->start < stop || each->start > self->bytes || (stop = each->start + each->view.len) > self->bytes)
+            PyErr_SetString(PyExc_ValueError, "mirrors lie within the memory, in order and apart");
+        prefer_huge_pages(&each->view);
     }
+    if (!PyErr_Occurred()) Py_RETURN_NONE;
+    drop_mirrors(self);
+    return NULL;
 }
 
 static PyObject *memory_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
@@ -106,12 +154,13 @@ static PyObject *memory_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     }
     Py_DECREF(buffers);
     if (PyErr_Occurred()) Py_CLEAR(self);
-    else if (writable) prefer_huge_pages(self);
+    for (size_t at = 0; self && writable && at < count; at++) prefer_huge_pages(&self->views[at]);
     return (PyObject *)self;
 }
 
 static void memory_dealloc(Memory *self) {
     for (size_t at = 0; at < self->count; at++) PyBuffer_Release(&self->views[at]);
+    drop_mirrors(self);
     sum_free(self->sum);
     free(self->views);
     free(self->starts);
@@ -119,5 +168,5 @@ static void memory_dealloc(Memory *self) {
 }
 
 static PyMemberDef members[] = {{"nbytes", T_PYSSIZET, offsetof(Memory, bytes), READONLY}, {NULL}};
-static PyMethodDef methods[] = {METHOD(memory, add_to, METH_VARARGS), {NULL}};
+static PyMethodDef methods[] = {METHOD(memory, add_to, METH_VARARGS), METHOD(memory, mirror, METH_VARARGS), {NULL}};
 TYPE(Memory, memory, .tp_members = members, .tp_methods = methods);

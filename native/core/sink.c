@@ -15,6 +15,7 @@ typedef struct {
     uint64_t step;
     size_t unclaimed, unwritten; /* Blocks. */
     uint16_t *sources;           /* Who sent each. */
+    uint8_t *hashes;             /* Of each, as it was verified. */
 } Shard;
 
 struct Sink {
@@ -42,6 +43,7 @@ static bool claim(Shard *shard, const BlockHeader *header, uint16_t source) {
         return false;
     shard->step = le64toh(header->step);
     shard->sources[block] = source;
+    memcpy(shard->hashes + block * HASH_BYTES, header->hash, HASH_BYTES);
     shard->unclaimed--;
     shard->writers++;
     return true;
@@ -65,7 +67,7 @@ bool sink_store(Sink *self, const BlockHeader *header, const uint8_t *data, uint
     pthread_mutex_unlock(&shard->lock);
     if (line) stage_write(self->stage, line, block, claimed ? data : NULL);
     else if (claimed && data && shard->span.memory->sum) span_add(&shard->span, block, data, weight_of(header));
-    else if (claimed && data) span_write(&shard->span, block, data);
+    else if (claimed && !shard->staged) span_write(&shard->span, block, data);
     if (!claimed) return false;
     pthread_mutex_lock(&shard->lock);
     *left_of(self, shard) -= le32toh(header->bytes);
@@ -146,6 +148,25 @@ static PyObject *sink_arrived(Sink *self, PyObject *args) {
     return flags;
 }
 
+static PyObject *sink_hashes(Sink *self, PyObject *args) {
+    Py_ssize_t start, stop;
+    if (!require_own(self->generation) || !PyArg_ParseTuple(args, "nn", &start, &stop)) return NULL;
+    if (start < 0 || stop < start || (size_t)stop > self->count) return PyErr_Format(PyExc_ValueError, "no such shards");
+    size_t blocks = 0;
+    for (Shard *shard = self->shards + start; shard < self->shards + stop; shard++) {
+        pthread_mutex_lock(&shard->lock);
+        bool whole = !shard->unwritten; /* Only `expect` undoes that, which needs the GIL. */
+        pthread_mutex_unlock(&shard->lock);
+        if (!whole) Py_RETURN_NONE;
+        blocks += block_count(shard->span.bytes);
+    }
+    PyObject *hashes = PyBytes_FromStringAndSize(NULL, blocks * HASH_BYTES);
+    char *to = hashes ? PyBytes_AS_STRING(hashes) : NULL;
+    for (Shard *shard = self->shards + start; to && shard < self->shards + stop; shard++)
+        to = mempcpy(to, shard->hashes, block_count(shard->span.bytes) * HASH_BYTES);
+    return hashes;
+}
+
 static PyObject *sink_ring(Sink *self, PyObject *socket) {
     if ((self->bell = PyObject_AsFileDescriptor(socket)) < 0) return NULL;
     self->rings = true;
@@ -181,9 +202,10 @@ static void add_shard(Sink *self, PyObject *span) {
     else if (!span_parse(span, &shard->span)) return;
     pthread_mutex_init(&shard->lock, NULL);
     self->count++;
+    size_t blocks = shard->unwritten = block_count(shard->span.bytes);
     if (!(shard->staged || shard->span.memory->writable) || shard->span.bytes > UINT32_MAX)
         PyErr_SetString(PyExc_ValueError, "a shard is writable, and under 4 GiB");
-    else if (!(shard->sources = zeroed(block_count(shard->span.bytes) + 1, sizeof *shard->sources)))
+    else if (!(shard->sources = zeroed(blocks + 1, sizeof *shard->sources)) || !(shard->hashes = zeroed(blocks + 1, HASH_BYTES)))
         PyErr_NoMemory();
 }
 
@@ -209,6 +231,7 @@ static void sink_dealloc(Sink *self) {
     for (size_t at = 0; at < self->count; at++) {
         Py_XDECREF(self->shards[at].span.memory);
         free(self->shards[at].sources);
+        free(self->shards[at].hashes);
     }
     if (self->stage) stage_end(self->stage);
     Py_XDECREF(self->stage);
@@ -220,5 +243,6 @@ static void sink_dealloc(Sink *self) {
 
 static PyMethodDef methods[] = {METHOD(sink, expect, METH_VARARGS), METHOD(sink, landed, METH_NOARGS),
                                 METHOD(sink, arrived, METH_VARARGS), METHOD(sink, seal, METH_NOARGS),
-                                METHOD(sink, ring, METH_O), METHOD(sink, release, METH_VARARGS), {NULL}};
+                                METHOD(sink, ring, METH_O), METHOD(sink, release, METH_VARARGS),
+                                METHOD(sink, hashes, METH_VARARGS), {NULL}};
 TYPE(Sink, sink, .tp_methods = methods);

@@ -105,6 +105,10 @@ class Memory:
         most a block.
         """
 
+    def mirror(self, mirrors: list[tuple[int, memoryview]], /) -> None:
+        """Before a sink has it. Each is a start in its bytes, and a buffer that gets a second copy
+        of what lands there, in the same pass. They are in order, and do not overlap."""
+
 _Span: TypeAlias = tuple[Memory, int, int]
 """A start and a size in bytes. Its blocks count from that start, and the last may be short."""
 
@@ -154,6 +158,9 @@ class Sink:
 
     def arrived(self, shard: int, /) -> bytes:
         """For each of its blocks, whether that has come."""
+
+    def hashes(self, start: int, stop: int, /) -> bytes | None:
+        """Of these shards' blocks as they were verified, end to end. None until all have landed."""
 
     def landed(self) -> list[tuple[int, int, list[tuple[int, int]]]]:
         """The shards that have become whole: each with its step, and the bytes of each source.

@@ -260,3 +260,38 @@ def test_no_block_goes_to_a_stream_that_was_closed_while_it_was_idle(sender_dial
         inlet.trim()
         wait_until(lambda: counters(inlet).threads == 1)
         assert carry(outlet, inlet, CONTENT) == CONTENT
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_mirrors_get_the_blocks_that_are_sent_and_those_that_were_there(ends, seed):
+    (outlet, inlet), dice = ends, random.Random(seed)
+    edges = [0, *sorted(dice.choices(range(len(CONTENT)), k=60)), len(CONTENT)]
+    mirrors = [(a, bytearray(b - a)) for a, b in zip(edges[::2], edges[1::2], strict=True)]
+    target = Target(len(CONTENT), cuts=[BLOCK_BYTES + 9, 5 * BLOCK_BYTES], mirrors=mirrors)
+    target.buffers[0][:] = CONTENT[: BLOCK_BYTES + 9]
+    target.buffers[1][:] = CONTENT[BLOCK_BYTES + 9 : 5 * BLOCK_BYTES]
+    inlet.expect(target.sink, 1)
+    ship(outlet, CONTENT, theirs=hashes_of(target.content))
+    wait_until(lambda: target.is_full() and counters(inlet).kept_bytes == 5 * BLOCK_BYTES)
+    assert target.content == CONTENT
+    assert all(mirror == CONTENT[start : start + len(mirror)] for start, mirror in mirrors)
+
+
+@pytest.mark.parametrize("starts", [(-1,), (7,), (0, 3), (5, 0)])
+def test_mirrors_that_overlap_or_lie_outside_are_refused(starts):
+    with pytest.raises(ValueError, match="within the memory"):
+        _native.Memory([bytearray(10)], True).mirror([(at, bytearray(4)) for at in starts])
+
+
+def test_a_sink_has_the_hashes_of_just_the_shards_that_have_landed(ends):
+    outlet, inlet = ends
+    target = expect(inlet, len(CONTENT), len(OTHER))
+    ship(outlet, CONTENT)
+    wait_until(lambda: not target.left[0])
+    assert (target.sink.hashes(0, 1), target.sink.hashes(0, 2)) == (hashes_of(CONTENT), None)
+    ship(outlet, OTHER, 1, shard=1)
+    wait_until(target.is_full)
+    assert target.sink.hashes(0, 2) == hashes_of(CONTENT) + hashes_of(OTHER)
+    target.sink.expect(0, 1, VERSION + 1)
+    target.sink.seal()
+    assert (target.sink.hashes(0, 1), target.sink.hashes(1, 2)) == (None, hashes_of(OTHER))
