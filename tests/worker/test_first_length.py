@@ -59,7 +59,7 @@ def idle(founder, until=bool):
 
 
 def test_a_declared_length_keeps_its_gradients_out(tmp_path):
-    with beside_a_misbuilt_newcomer(tmp_path, slicing, length=8) as (founder, state, errors):
+    with beside_a_misbuilt_newcomer(tmp_path, slicing, length=32) as (founder, state, errors):
         idle(founder, lambda: len(errors) > 5)
         assert "have 8 values" in errors[0] and not state["w"].any()
         assert founder.commit(np.ones(8)).contributors == ("a",)
@@ -79,7 +79,9 @@ def test_with_any_other_apply_the_founders_first_gradient_names_the_cause(tmp_pa
             founder.commit(np.ones(8))
 
 
-@pytest.mark.parametrize(("length", "reduction"), [(0, "mean"), (1.5, "mean"), (8, "gather")])
+@pytest.mark.parametrize(
+    ("length", "reduction"), [(0, "mean"), (1.5, "mean"), (6, "mean"), (8, "gather")]
+)
 def test_an_impossible_length_is_refused(tmp_path, length, reduction):
     config = swarmfill.Config(credentials=tmp_path, listen="127.0.0.1:0")
     with pytest.raises(swarmfill.ConfigError, match="length"):

@@ -204,6 +204,13 @@ class Remark(msgspec.Struct, frozen=True, array_like=True):
     """Only from a member that is skipped: what its trainer sealed before it hung."""
 
 
+class Timing(msgspec.Struct, frozen=True, array_like=True):
+    """As `Contribute` has them."""
+
+    next_length: Count | None = None
+    period_s: Seconds = 0.0
+
+
 class Part(Message, frozen=True):
     """A subtree's contributions. The payload is the lots end to end."""
 
@@ -219,6 +226,8 @@ class Part(Message, frozen=True):
     remarks: dict[Count, Remark] = {}
     """By rank. Unless the step is audited, only the one with the highest peak."""
     setup_s: Seconds = 0.0
+    timings: dict[Count, Timing] = {}
+    """By rank, for the trainers that have given one."""
 
 
 class Offer(Message, frozen=True):

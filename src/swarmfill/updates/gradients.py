@@ -39,13 +39,28 @@ def require_room(update_bytes: int) -> None:
         )
 
 
-def declared_bytes(length: int, reduction: events.Reduction) -> int:
-    """The size of a gradient of `length` values. Raises `ConfigError`."""
+def require_length(name: str, size_bytes: int, reduction: events.Reduction) -> int:
+    """Raises `ConfigError` unless the run's gradients can have this size."""
     if reduction == "gather":
-        raise ConfigError("A gather has no `length`, since each member may give any size.")
-    values = require_whole("length", length, 1, 1 << 56)
-    units = values if reduction == "mean" else -(-values // events.ROW_VALUES)
-    return units * events.UNIT_BYTES[reduction]
+        raise ConfigError(f"A gather has no `{name}`, since each member may give any size.")
+    unit_bytes = events.UNIT_BYTES[reduction]
+    if require_whole(name, size_bytes, 1, 1 << 56) % unit_bytes:
+        raise ConfigError(f"`{name}` is in bytes, and {size_bytes} is no multiple of {unit_bytes}.")
+    return int(size_bytes)
+
+
+def timed(
+    given: events.Contribute, reduction: events.Reduction, next_length: int | None, period_s: float
+) -> events.Contribute:
+    """Adds what a program that trains during the sums says of them. Raises `ValueError`."""
+    if not 0 <= period_s < 1e9:
+        raise ValueError(f"`period_s` must be a number of seconds, 0 or more, not {period_s}.")
+    try:
+        if next_length is not None:
+            next_length = require_length("next_length", next_length, reduction)
+    except ConfigError as error:
+        raise ValueError(str(error)) from None
+    return msgspec.structs.replace(given, next_length=next_length, period_s=float(period_s))
 
 
 def contribution(

@@ -101,6 +101,8 @@ class Update:
     """For the `Sampler`: what those of `departed` that were not killed said as they went."""
     arrived: tuple[str, ...] = field(default=(), repr=False)
     """For the `Sampler`: the members that get their ranks with this step."""
+    length: int = 0
+    """The bytes in each of this step's gradients, even if none was used. 0 for a gather."""
 
     _lifted: tuple[bytes, float] | None = field(default=None, repr=False, compare=False)
     """The sum and the weight times a power of two, if the weights are too small for `payload`."""
@@ -134,6 +136,7 @@ class Update:
             means,
             stepped.farewells,
             stepped.arrived,
+            stepped.length,
             lifted,
         )
 

@@ -122,8 +122,21 @@ class Worker(_Peer):
         standing = self._engine.life.standing
         return max(standing.size if standing else 0, 1)
 
+    @property
+    def next_length(self) -> int | None:
+        """The bytes that the run expects of the next gradient. None until it has a length."""
+        standing = self._engine.life.standing
+        return standing.length if standing else None
+
     def commit(
-        self, gradient: Any, weight: float = 1.0, *, note: bytes = b"", peak: float = 0.0
+        self,
+        gradient: Any,
+        weight: float = 1.0,
+        *,
+        note: bytes = b"",
+        peak: float = 0.0,
+        next_length: int | None = None,
+        period_s: float = 0.0,
     ) -> Commit:
         """Contributes a gradient computed on `step`, waits for the group, and applies its update.
 
@@ -148,6 +161,7 @@ class Worker(_Peer):
         contribution = gradients.contribution(
             gradient, weight, life.step, reduction, note, peak, take
         )
+        contribution = gradients.timed(contribution, reduction, next_length, period_s)
         self._polled, began_s = (), time.time()
         with self._engine.means.after(contribution if reduction == "mean" else None):
             try:
@@ -286,7 +300,7 @@ def found(
     """Starts a new run from `state`, and returns once it has `size` members, this one included.
 
     Call it on one worker, once. Every other worker, and this one after a restart, calls `join`.
-    `length` is the number of values in a gradient. Without it, the first gradient sets that.
+    `length` is the size of a gradient in bytes. Without it, the first gradient sets that.
     """
     if reduction not in tuple(events.UNIT_BYTES):
         raise ConfigError(
@@ -298,7 +312,7 @@ def found(
             f"Cannot found a run of {size!r} members at step {step!r}. Both are whole numbers, and "
             f"a group has 1 to {MAX_MEMBERS:,} members."
         )
-    length_bytes = None if length is None else gradients.declared_bytes(length, reduction)
+    length_bytes = None if length is None else gradients.require_length("length", length, reduction)
     source = _as_state(state, seeded, parts, touches)
     if begin := getattr(source, "prepare", None):  # A tree notes what the run began with.
         begin()

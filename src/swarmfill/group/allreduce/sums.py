@@ -13,7 +13,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.events import STRIPED_BYTES, UNIT_BYTES, Contribute, Flaw, Reduction
 from swarmfill.group.log.records import Payload
-from swarmfill.group.messages import Kind, Lot, Part
+from swarmfill.group.messages import Kind, Lot, Part, Timing
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES, allocate
 
 if TYPE_CHECKING:
@@ -64,6 +64,7 @@ class Sum:
         self.setup_s = 0.0
         """The most that any of them needs for a spot, however narrow."""
         self.notes: dict[int, bytes] = {}
+        self.timings: dict[int, Timing] = {}
 
     @classmethod
     def of(
@@ -77,6 +78,8 @@ class Sum:
         total.proven, total.hash_s = contribution.proven << rank, contribution.hash_s
         total.applied, total.setup_s = contribution.applied << rank, contribution.setup_s
         total.notes = {rank: contribution.note} if contribution.note else {}
+        timing = Timing(contribution.next_length, contribution.period_s)
+        total.timings = {} if timing == Timing() else {rank: timing}
         striped = total._mean and len(payload) >= striped_bytes
         piece: Payload = b"" if striped else payload
         if total._mean and piece and contribution.weight != 1:
@@ -99,7 +102,7 @@ class Sum:
         total, offset = cls(reduction, bits.unpack(part.skipped, size)), 0
         total.proven, total.hash_s = bits.unpack(part.proven, size), part.hash_s
         total.applied, total.setup_s = bits.unpack(part.applied, size), part.setup_s
-        total.notes = dict(part.notes)
+        total.notes, total.timings = dict(part.notes), dict(part.timings)
         if sum(sum(lot.sizes) for lot in part.lots) != len(payload):
             raise ProtocolError("a part's sizes do not add up to its payload")
         for lot in part.lots:
@@ -129,6 +132,7 @@ class Sum:
             self.proven |= other.proven
             self.applied |= other.applied
             self.notes |= other.notes
+            self.timings |= other.timings
             self.hash_s = max(self.hash_s, other.hash_s)
             self.setup_s = max(self.setup_s, other.setup_s)
             for kind, lot in other._lots.items():
@@ -148,7 +152,9 @@ class Sum:
             data += (piece.data for piece in pieces)
         skipped, proven, applied = map(bits.pack, (self.skipped, self.proven, self.applied))
         part = Part(round, False, skipped, tuple(lots), proven, self.hash_s, applied)
-        part = msgspec.structs.replace(part, notes=dict(self.notes), setup_s=self.setup_s)
+        part = msgspec.structs.replace(
+            part, notes=dict(self.notes), setup_s=self.setup_s, timings=dict(self.timings)
+        )
         return part, _joined(data)
 
     def kinds(self) -> dict[Kind, int]:

@@ -124,6 +124,7 @@ class Delivery:
             shortfall_rank=turn,
             audited=view.audited,
             logged=view.logged_root,
+            length=view.length,
             senior_missed=view.senior_missed,
             sole_juror=_sole_juror(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

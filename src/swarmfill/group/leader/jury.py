@@ -7,6 +7,7 @@ A newcomer has no say in which root is right or how long a gradient is, so that 
 from __future__ import annotations
 
 import math
+import statistics
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -115,7 +116,9 @@ def rule(
     sound = {kind: ranks for kind, ranks in kinds.items() if kind.root == choice.root}
     differing = total.contributors & ~sum(sound.values())
     length: int | None = 0
-    if view.reduction != "gather" and view.acting:
+    if view.length_is_fixed:
+        length = view.length
+    elif view.reduction != "gather" and view.acting:
         length = _length_without_jury(view, sound)
     elif view.reduction != "gather":
         matched = total.contributors if view.audited else total.proven
@@ -150,6 +153,18 @@ def rule(
         peak=max(filter(math.isfinite, peaks), default=None),
         damaged=damaged,
     )
+
+
+def next_length(view: View, jury: int, total: Sum) -> int | None:
+    """The median of the jurors' wishes, so that no single worker or newcomer can set it."""
+    wishes = [
+        timing.next_length
+        for rank, timing in total.timings.items()
+        if jury >> rank & 1 and timing.next_length and timing.next_length % view.unit_bytes == 0
+    ]
+    if wishes and view.reduction != "gather":
+        return statistics.median_low(wishes)
+    return view.length if view.length_is_fixed else None
 
 
 def _has_two_seniors(view: View, ranks: int) -> bool:

@@ -374,6 +374,7 @@ class Leader:
             spot_root=plan.spot_root,
             spot_width=plan.spot_width,
             root=ruling.kind.root if ruling.kind and unlogged else b"",
+            next_length=jury.next_length(self._context.view, self._context.jury, total),
         )
         return update, payload
 

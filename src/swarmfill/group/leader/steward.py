@@ -60,7 +60,8 @@ class Steward:
         self._missed = 0
         """Those that have fallen silent in this round."""
         self._took_s = self._usual_s = math.inf
-        """How long the members with a rank took over this sum, and the last of this length."""
+        """How long the members with a rank took over this sum, and the last."""
+        self._usual_length = 1
         self._seen: dict[str, float] = {}
         self._rates: dict[str, float] = {}
         self._sums = 0
@@ -97,8 +98,6 @@ class Steward:
         self._count, self._counted = self._count + (self._counted != round.number), round.number
         if plan and plan.round != round.number:
             self._stalls = self._cut = self._missed = 0
-        if plan and plan.length != length:
-            self._usual_s = math.inf
         present, fresh = self._present(given_up), False
         covered = round.collection.covered | self._mask([context.me.name])
         if plan and self._foreseen:
@@ -123,7 +122,7 @@ class Steward:
                     return None
                 if self._usual_s < math.inf:  # A first sum shows only how fast fresh pages are.
                     self._learn_rates(round)
-                self._usual_s = self._took_s
+                self._usual_s, self._usual_length = self._took_s, length
                 return contributors
             elif held and not contributors & ~present and self._may_hurry(plan, round):
                 self._sums += 1
@@ -253,7 +252,8 @@ class Steward:
     def _cut_laggard(self, round: Round) -> int:
         """One member that has suddenly become far slower than all others holds up nobody."""
         context = self._context
-        limit_s = _OVERDUE * self._usual_s + _OVERDUE_S + context.clock.allowance_s
+        growth = max(1.0, self._plan.length / self._usual_length) if self._plan else 1.0
+        limit_s = _OVERDUE * self._usual_s * growth + _OVERDUE_S + context.clock.allowance_s
         limit_s = max(limit_s, SILENCE_S + context.peers.answer_s())  # Its streams may be new.
         edges = self._clogged(round) if context.clock.now - self._began > limit_s else set()
         culprit = _culprit(edges)
