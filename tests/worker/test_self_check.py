@@ -167,11 +167,14 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
         workers[name] = enter(states[name], functools.partial(apply, name), config)
         thread.start()
     while len(paths := re.findall(r"taken without this .* saved in (\S+)\. ", caplog.text)) < 2:
+        if not all(thread.is_alive() for thread in threads[:2]) and not paths:
+            break
         time.sleep(0.05)
     for worker in workers.values():
         worker.interrupt()
     for thread in threads:
         thread.join()
+    assert len(paths) >= 2
     for path in paths[:2]:
         assert swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, path) == parting[0]
         assert (state["w"] == 0.5).all()

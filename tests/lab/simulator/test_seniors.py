@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmfill.group import events
 from swarmfill.group.leader import jury
 from swarmfill.group.leader.hearing import Hearing
 from swarmfill.lab.simulator.model import Host
@@ -88,12 +89,15 @@ def test_silent_seniors_get_the_run_back_whether_or_not_they_were_dropped(pause_
     silent_seniors_get_the_run_back(pause_s)
 
 
-def test_seniors_that_hang_until_they_are_dropped_get_the_run_back():
+@pytest.mark.parametrize("patience_s", [0.0, 3.0])
+def test_seniors_that_hang_until_they_are_dropped_get_the_run_back(patience_s):
+    """With patience, the second is dropped by a later record than the first."""
     world = parted()
+    world.workers["w1"].tell(events.Patience(patience_s))
     seniors, juniors = ([world.workers[n] for n in names] for names in (SENIORS, JUNIORS))
     for name in SENIORS:
-        world.pause(name, 6.0, trainer_only=True)
-    world.timeline.run(10)
+        world.pause(name, 6.0 + patience_s, trainer_only=True)
+    world.timeline.run(10 + patience_s)
     assert all(each.lane.dead for each in juniors) and all(each.training for each in seniors)
 
 
