@@ -181,6 +181,13 @@ class Peers:
         peer = self.table.get(member.address)
         return peer is not None and (peer.refused or self._replaced(peer, member))
 
+    def reincarnated(self, member: Member) -> bool:
+        """Its process has learned that it lost its place, and may still be there."""
+        peer = self.table.get(member.address)
+        if not peer or peer.refused or peer.foreign or peer.name != member.name:
+            return False
+        return 0 < peer.incarnation - member.incarnation < _REINCARNATIONS
+
     def restarted(self, members: Iterable[Member]) -> list[str]:
         """Those whose place another process has taken, under their name or at their address."""
         heard = {peer.name: peer for peer in self.table.values() if self.hears(peer)}

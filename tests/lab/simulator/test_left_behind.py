@@ -41,3 +41,17 @@ def test_a_worker_that_fell_behind_tries_the_hidden_members_once_the_open_one_ha
     world.leave("w0")
     world.timeline.run(5)
     world.settle()  # The operator opens the ports.
+
+
+def test_a_founder_that_was_dropped_for_hanging_is_called_back_by_members_it_never_knew():
+    world = group("aaa")
+    world.pause("w0", 12.0, trainer_only=True)
+    run_briskly_until(world, lambda: not world.workers["w0"].sidecar.node.member)
+    world.cut(["w0"], ["w1", "w2", "new"])
+    newcomer = world.join(Host("new"))
+    world.run_until(lambda: newcomer.training, "the join did not finish")
+    take_steps(world, 3)
+    for name in ("w1", "w2"):
+        world.leave(name)
+    world.timeline.run(10)
+    world.settle()

@@ -102,7 +102,7 @@ class Inquiry:
         if not due:
             return None
         member = due[int(now / _CALL_TURN_S) % len(due)]
-        if context.peers.gone(member):
+        if context.peers.gone(member) and not context.peers.reincarnated(member):
             until = self._calling[member][1] if context.peers.at(member.address).refused else now
             self._calling[member] = now + _CALL_AGAIN_S, until
         return member.address

@@ -133,7 +133,7 @@ class Leader:
             return None
 
         roles = self._roles(round, ruling, self._removals(evicted, stepping, round))
-        leaving = bool(self._wishing(Wish.LEAVE))
+        leaving = self._wishing(Wish.LEAVE)
         if not (stepping or urgent or roles.gone or roles.ranked or review or leaving):
             return None
         self._reviewed_at = now
@@ -169,7 +169,7 @@ class Leader:
             update=update,
             admitted=admitted,
             removed=removed,
-            evicted=tuple(name for name in evicted if name in removed),
+            evicted=tuple(name for name in removed if name not in leaving),
             ranked=ranked,
             slow=slow,
             survey=survey and len(next_voters) > 1,

@@ -14,7 +14,7 @@ def tell(record: Record, after: View, was_hidden: Collection[str], me: str) -> N
     size = f"The group now has {len(after.members)}."
     for name in record.removed:
         if name in record.evicted:
-            log.info("%s died or was cut off, after step %d. %s", name, after.step, size)
+            log.info("%s died or was cut off, or hangs, after step %d. %s", name, after.step, size)
         else:
             log.info("%s left after step %d. %s", name, after.step, size)
     for each in record.admitted:
