@@ -4,6 +4,7 @@ from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     flip,
     group,
+    listen,
     next_step,
     run_briskly_until,
     view,
@@ -47,3 +48,33 @@ def test_the_judge_does_not_take_falling_behind_after_a_repair_for_being_outvote
     world.timeline.run(1.9)
     world.settle()
     assert worker.life.pulls == 3 and not outvoted
+
+
+def test_a_state_that_is_put_back_keeps_its_seals():
+    """New ones would vouch for a bit that flipped before the failed pull."""
+    world = group("aaa", log_steps=1, part_bytes=(1 << 18,) * 4, claim="exact")
+    last = world.workers["w2"]
+    world.pause("w2", 4.0)
+    world.pause("w2", 6.0, trainer_only=True)
+    run_briskly_until(world, lambda: last.sidecar.node.view is None)
+    last.flip_bit(1)
+    for name in ("w0", "w1"):
+        world.kill(name)
+    said = listen(world)
+    run_briskly_until(world, lambda: said("puts back"))
+    assert not last.sidecar.donor.examine()
+
+
+def test_the_judge_lets_a_copy_stop_if_only_one_worker_has_computed_the_other_state():
+    """The copy has the founder's flipped bit. The heir and its own copy could as well have one."""
+    world = group("a")
+    world.pause("w0", 5.0, trainer_only=True)
+    heir = world.join(Host("heir"))
+    run_briskly_until(world, lambda: heir.life.member)
+    flip(world, "w0")
+    copy = world.join(Host("copy"), ("w0",))
+    run_briskly_until(world, lambda: copy.sidecar.donor.held)
+    world.pause("copy", 12.0)
+    said = listen(world)
+    world.settle()
+    assert said("nobody can say which is right") == ["copy"]

@@ -7,7 +7,7 @@ the right one for as long as a copy of it lives.
 
 from __future__ import annotations
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -150,7 +150,7 @@ class Truth:
                 what = f"{flipped[0].name} is stopped, and not repaired"
                 wrong = flipped[0].step, flipped[0].state
                 # The juror gave the right root, so it is no rival even if a bit has flipped since.
-                self._doubt(what, run, view, wrong, self.can_speak, verdict.sole)
+                self._doubt(what, run, view, wrong, self.can_speak, verdict.sole, flipped[:1])
         elif any(each in copies for each in named):
             self.excuse(what, run, view, (step, state), self.can_speak)
         elif not run.is_right(step, state):
@@ -307,7 +307,9 @@ class Truth:
         wrong: tuple[int, model.Blocks] | None,
         heard: Callable[[View, Process], bool],
         no_rival: str = "",
+        last_rival: Sequence[Process] = (),
     ) -> Doubt:
+        """The `last_rival` speaks for the wrong state if no worker that caused it still does."""
         right = self.copies(run)
         others = [w for w in self._world.workers.values() if w.state and w not in right]
         # A mere copy of a wrong state is no second voice, unless that state is the run's by now.
@@ -317,7 +319,7 @@ class Truth:
             if not (each.rolling or each.name == no_rival)
             and (each.flips or self._wronged)
             and (run.meet((each.step, each.state), wrong) if wrong else each.corrupt)
-        ]
+        ] or [*last_rival]
         speakers = [each for each in right if heard(view, each)]
         states = [wrong] if wrong else [(each.step, each.state) for each in rivals]
         if states and not self._wronged and all(self._is_checkable(run, s) for s in states):

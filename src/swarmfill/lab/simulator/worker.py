@@ -291,6 +291,7 @@ class Worker:
                 return self.sealing.replace(part_group, root)
             case effects.Keep():
                 self._kept = (self.state, self.step)
+                self._put_back_seals = self.seals.set_aside()
             case effects.Revert():
                 return self._revert()
             case effects.Discard():
@@ -359,6 +360,8 @@ class Worker:
             self.state, self.step = kept
             self.state_reader.tracker.unloaded()
             self.sealing.clear()
+            self._put_back_seals()
+            self.seals.verify([COMMON])  # The model guards it too, and each seal renews it.
             self._world.checker.parts.ended(self)
             self._world.checker.reverted(self)
         return kept is not None
