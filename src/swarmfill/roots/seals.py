@@ -105,6 +105,10 @@ class Seals:
 
     # For the worker.
 
+    def owns(self, tensor: str) -> bool:
+        """Whether it was named as the library's `own`, which is checked whenever it is used."""
+        return tensor in (self._own or ())
+
     @property
     def broken(self) -> frozenset[int]:
         """They stay so until they are replaced or loaded, whatever is applied to them."""

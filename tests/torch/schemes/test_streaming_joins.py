@@ -58,9 +58,10 @@ def test_a_join_makes_no_member_hash_anything(configs, hashed):
         assert founded, "a founder seals its state"
         with second.replica.join(configs[1]):
             joined = len(hashed(second))
-            with third.replica.join(configs[2]) as worker:
+            with third.replica.join(configs[2]):
                 assert hashed(first)[founded:] == hashed(second)[joined:] == []
-                assert sum(hashed(third)) == worker.report.state_bytes
+                frozen_bytes = sum(each.nbytes for each in third.model[0].parameters())
+                assert sum(hashed(third)) == frozen_bytes, "the rest is hashed as it arrives"
                 assert_equal_states(*trainers)
 
 

@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
 from swarmfill import _native
 from swarmfill.bulk import blocks
 from swarmfill.errors import LayoutMismatch, ProtocolError
-from swarmfill.state.layout import Description, Load, State, arrangement_of
+from swarmfill.roots import Seals
+from swarmfill.state.arrivals import Mirror, arrivals_of
+from swarmfill.state.layout import Description, Load, State, Tensor, arrangement_of
 from swarmfill.state.parts import PartLoad, finish, parts_of
 from swarmfill.state.store import Store, own_store
 from swarmfill.transfer import wire
@@ -33,8 +35,15 @@ class Loading:
             store = HostStore(buffers)
         self._store = store
         self.settled: set[int] = set()
+        self.stepped: set[int] = set()
+        """The part groups that `apply` may have written since they landed."""
         self.sink: _native.Sink | None = None
         self._released: set[int] = set()
+
+    def verified(self, part_group: int) -> bytes | None:
+        """The hashes with which its blocks arrived, if all of them came through this load."""
+        shards = self.division.shape.shards[part_group]
+        return self.sink.hashes(shards.start, shards.stop) if self.sink and shards else None
 
     def release(self, part_groups: Iterable[int]) -> None:
         """Nothing more is written to these, and `apply` may replace their arrays by new ones."""
@@ -66,6 +75,12 @@ class StateTarget:
         self._state = state
         self._uploader: Uploader | None = None
         self._parts = parts_of(state)
+        self._arrivals = arrivals_of(state)
+        self._rolls = False
+        self._direct: set[int] = set()
+        """The part groups that the streams of a pull in parts write where they lie."""
+        self._due: frozenset[int] | None = frozenset()
+        """Those that the coming update writes. None for all."""
         self.hashes: dict[int, bytes] = {}
 
     def guess(self, whole: bool) -> Shape | None:
@@ -87,6 +102,7 @@ class StateTarget:
         if outline and len(outline.common) != division.part_groups[COMMON].nbytes:
             raise Restart("the common state was cut short", frozenset([outline.describer]))
         self.loading = Loading(description, division, load)
+        self._rolls, self._direct = not whole, set()
         if not outline:  # Its arrays are in use, and must not be overwritten from older buffers.
             self.loading.settled.update(range(len(division.part_groups)))
         return division.shape
@@ -95,9 +111,12 @@ class StateTarget:
         division, store = self.loading.division, self.loading.store()
         shards = list(map(division.shard, range(len(left))))
         spans: list[blocks.Span | int] = []
-        for part_group, own in zip(division.part_groups, division.shape.shards, strict=True):
-            buffers = store.memory(part_group.tensors) if own else None
+        for part_group, own in enumerate(division.shape.shards):
+            buffers = store.memory(division.part_groups[part_group].tensors) if own else None
             memory = _native.Memory(buffers, True) if buffers else None
+            if memory and self._rolls and part_group not in self.loading.settled:
+                memory.mirror(list(self._mirrors(part_group)))
+                self._direct.add(part_group)
             ranges = shards[own.start : own.stop]
             spans += ((memory, start, size) if memory else size for _, start, size in ranges)
         if not any(isinstance(each, int) for each in spans):
@@ -105,7 +124,8 @@ class StateTarget:
             return self.loading.sink
         self._flush()
         self._uploader = Uploader(store, shards)
-        return _native.Sink(number, spans, left, self._uploader.stage)
+        self.loading.sink = _native.Sink(number, spans, left, self._uploader.stage)
+        return self.loading.sink
 
     def own_hashes(self, shards: Iterable[int]) -> dict[int, bytes]:
         """They are about to be fetched, and so will have to be settled again."""
@@ -124,16 +144,25 @@ class StateTarget:
             loading.load.begin(loading.description)
 
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
-        return self.loading.division.touched(parts)
+        """The next `settle` is of the part groups that this update goes to."""
+        self._due = self.loading.division.touched(parts)
+        return self._due
 
     def settle(self, part_groups: Sequence[int]) -> tuple[str, ...]:
         loading, division = self.loading, self.loading.division
-        new = [division.part_groups[each] for each in part_groups if each not in loading.settled]
+        due, self._due = self._due, frozenset()
+        loading.stepped.update(part_groups if due is None else due.intersection(part_groups))
+        new = [each for each in part_groups if each not in loading.settled]
         loading.settled.update(part_groups)
         if new:
             self._flush()
         if new and isinstance(loading.load, PartLoad):
-            loading.load.settle([at for part_group in new for at in part_group.tensors])
+            loading.load.settle([at for each in new for at in division.part_groups[each].tensors])
+        if self._arrivals:
+            for each in new:
+                mirrored = each in self._direct and loading.verified(each) is not None
+                for tensor in self._tensors(each):
+                    self._arrivals.landed(tensor.name, mirrored)
         loading.release(part_groups)
         names = {
             name for part_group in part_groups for name in division.part_groups[part_group].parts
@@ -147,8 +176,10 @@ class StateTarget:
         description = self._described(outline) if outline else capture.describe()
         if description.tensors != division.tensors:
             raise Restart("the layout has changed")
-        hashing = Hashing(division, store_of(capture), description.values, of)
-        self.hashes |= (hashes := hashing.hashes())
+        known = {each: found for each in of if (found := self._hashes_on_arrival(each))}
+        rest = [each for each in of if each not in known]
+        hashing = Hashing(division, store_of(capture), description.values, rest)
+        self.hashes |= (hashes := known | hashing.hashes())
         return {part_group: hashing.root(part_group, each) for part_group, each in hashes.items()}
 
     def arrangement(self) -> bytes:
@@ -163,6 +194,29 @@ class StateTarget:
         if stored := getattr(self.loading.load, "stored", None):  # The forerunner of `store`.
             stored(0, self.loading.description.nbytes)
         finish(self.loading.load, self._described(outline))
+
+    def _tensors(self, part_group: int) -> Iterator[Tensor]:
+        division = self.loading.division
+        return map(division.tensors.__getitem__, division.part_groups[part_group].tensors)
+
+    def _mirrors(self, part_group: int) -> Iterator[Mirror]:
+        if self._arrivals:
+            start = 0
+            for tensor in self._tensors(part_group):
+                for each in self._arrivals.mirrors(tensor.name):
+                    yield each._replace(start=start + each.start)
+                start += tensor.nbytes
+
+    def _hashes_on_arrival(self, part_group: int) -> bytes | None:
+        """They stand for the library's own buffers, which nothing else can reach or replace.
+
+        A program's arrays are hashed again where they lie, and so is all that was uploaded.
+        """
+        seals: Seals | None = getattr(self._state, "seals", None)
+        if not seals or part_group not in self._direct or part_group in self.loading.stepped:
+            return None
+        own = all(seals.owns(each.name) for each in self._tensors(part_group))
+        return self.loading.verified(part_group) if own else None
 
     def _flush(self) -> None:
         if self._uploader:

@@ -10,7 +10,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 import torch
 
 from swarmfill.outer.passes import Passes
-from swarmfill.torch.memory import array_of
+from swarmfill.state.arrivals import Mirror
+from swarmfill.torch.memory import HostViews, array_of, is_dense
 from swarmfill.torch.state.sharding import first_value, local, speaks_for
 
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
@@ -83,6 +84,22 @@ class Live:
                     copy[own].sub_(before).add_(after)
             with _flat(rows) as weights:
                 weights[own].copy_(values[flat])
+
+    def mirrors(self, part: int, dtype: torch.dtype) -> list[Mirror]:
+        """The part's memory, for a caller that will write its values as bytes of that type.
+
+        There are none unless all of it can be written so.
+        """
+        pieces = [(rows, own, flat) for _, rows, own, flat in self._pieces(part)]
+        if not all(rows.is_cpu and is_dense(rows) and rows.dtype is dtype for rows, *_ in pieces):
+            return []
+        targets = [rows.view(-1)[own] for rows, own, _ in pieces]
+        torch.autograd.graph.increment_version(targets)
+        starts = (flat.start * dtype.itemsize for *_, flat in pieces)
+        return list(map(Mirror, starts, HostViews(targets).buffers))
+
+    def addresses(self) -> list[int]:
+        return [local(param).data_ptr() for param in self._params]
 
     def add(self, part: int, values: torch.Tensor) -> None:
         for param, rows, own, flat in self._pieces(part):

@@ -9,6 +9,7 @@ from typing import Any, cast
 
 import torch
 
+from swarmfill.state.arrivals import Mirror
 from swarmfill.torch.ranks.node import name_of
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.schemes.local.inner import Inner
@@ -61,6 +62,10 @@ class SpreadLive(Live):
 
     def write(self, part: int, values: torch.Tensor) -> None:
         self._pass("write", part, values)
+
+    def mirrors(self, part: int, dtype: torch.dtype) -> list[Mirror]:
+        """The other ranks' rows are out of this process's reach."""
+        return []
 
     def add(self, part: int, values: torch.Tensor) -> None:
         self._pass("add", part, values)

@@ -19,6 +19,7 @@ from swarmfill.data.lending import Borrower, Lender
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
 from swarmfill.outer.progress import Progress, Timing
+from swarmfill.state.arrivals import Arrivals
 from swarmfill.state.layout import Description, Load
 from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.device.devices import Device
@@ -44,6 +45,7 @@ class LocalState(TorchState):
     unit = "group step"
     """For operators. Some of the group's steps only compare timings, and change no weight."""
     before_load: Callable[[], None] | None = None
+    arrivals: Arrivals | None = None
     schedules = b""
     """Seeded: where the inner schedulers were lately."""
     in_step = False
@@ -56,6 +58,8 @@ class LocalState(TorchState):
     def load(self, description: Description) -> Load:
         if self.before_load:
             self.before_load()
+        if self.arrivals:
+            self.arrivals.forget()
         self.in_step = False
         return super().load(description)
 

@@ -10,6 +10,7 @@ import math
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import Any, TypeVar
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -35,6 +36,7 @@ from swarmfill.torch.schemes.local.known_optimizers import Meaning
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
+from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.torch.schemes.streaming.offers import Staged, Work
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.sync_thread import News, StreamingSyncThread
@@ -46,6 +48,8 @@ from swarmfill.updates.results import Commit, Update
 from swarmfill.worker import api
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _PRECISIONS = (torch.bfloat16, torch.float32)
 _SPARE_COPIES = 2
@@ -150,6 +154,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.division = Division(self.state, {}, probe=False)
         self.division.declare(self._synced.touches, self._synced.names)
         self.state.seals = self._synced.seals
+        self.state.arrivals = self._landing = Landing(self._live, self._synced)
         self.seeded = SeededGuard(weights)
         self._group_is_idle = self._fell_short = False
         self._life: forks.Owner | None = None
@@ -184,6 +189,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._synced.seals.bind(None)
             self._take_live()
         return super()._join(config, on_progress)
+
+    def _enter(self, how: Callable[..., T], config: Config, **options: Any) -> T:
+        with self._landing.entering():
+            return super()._enter(how, config, **options)
 
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         """An earlier release's checkpoint has its outer settings only among `settings`."""
@@ -289,6 +298,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if not update.partial:
             self.state.complete()
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
+        self._landing.stepped(self._schedule.part(sync.number) for sync in outcome.syncs)
         trained = bool(outcome.contributors)
         self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
         if self._sync_thread:
@@ -449,9 +459,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _restart(self) -> None:
         self._averaged.restart()
-        spare = None
+        spare, written = None, self._landing.take()
         for part in range(self._schedule.parts):
-            spare = self._reset(part, spare)
+            if part in written:
+                self._work[part] = Work()
+            else:
+                spare = self._reset(part, spare)
 
     def _reset(self, part: int, spare: torch.Tensor | None = None) -> torch.Tensor | None:
         """Overwrites one part of the model with the group's weights, and returns a spare copy.

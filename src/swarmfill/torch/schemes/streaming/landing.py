@@ -1,0 +1,78 @@
+"""Writes a joiner's model part by part during the pull. See journal/a-join-in-one-pass.md."""
+
+from __future__ import annotations
+
+import contextlib
+from collections.abc import Iterable, Iterator, Sequence
+
+from swarmfill.state.arrivals import Mirror
+from swarmfill.torch.schemes.local.live import Live
+from swarmfill.torch.schemes.streaming.synced import Synced
+
+
+class Landing:
+    """It knows which parts of the model equal the synced weights. The scheme writes the others.
+
+    The streams write a part that lies in this process's host memory. Any other is copied as soon
+    as it is complete.
+    """
+
+    def __init__(self, live: Live, synced: Synced) -> None:
+        self._live, self._synced = live, synced
+        self._parts = {name: part for part, name in enumerate(synced.names)}
+        self._may_write = self._has_entered = False
+        self._mirrored: set[int] = set()
+        self._equal: set[int] = set()
+
+    @contextlib.contextmanager
+    def entering(self) -> Iterator[None]:
+        """Spans the way into a group, during which the program does not use the model.
+
+        A model that has been in a run may be its last copy, so that is left alone until the new
+        state has been verified.
+        """
+        self._may_write, addresses = not self._has_entered, self._live.addresses()
+        try:
+            yield
+        except BaseException:
+            self.forget()
+            raise
+        finally:
+            self._may_write = False
+        self._has_entered = True
+        if addresses != self._live.addresses():  # As after `share_memory()` in a callback.
+            self.forget()
+
+    def forget(self) -> None:
+        """A load begins, which may write any part."""
+        self._mirrored, self._equal = set(), set()
+
+    def mirrors(self, tensor: str) -> Sequence[Mirror]:
+        if not self._may_write or (part := self._parts.get(tensor)) is None:
+            return ()
+        if mirrors := self._live.mirrors(part, self._synced.weights(part).dtype):
+            self._mirrored.add(part)
+        return mirrors
+
+    def landed(self, tensor: str, mirrored: bool) -> None:
+        if self._may_write and (part := self._parts.get(tensor)) is not None:
+            if not (mirrored and part in self._mirrored):
+                self._write(part)
+            self._equal.add(part)
+
+    def stepped(self, parts: Iterable[int]) -> None:
+        """Comes in `apply`, before the trainer can hear of these syncs."""
+        for part in parts:
+            if not self._may_write:
+                self._equal.discard(part)
+            elif part in self._equal:
+                self._write(part)
+
+    def take(self) -> set[int]:
+        """The parts that need no writing. It says so only once, since training changes them."""
+        equal = self._equal.copy()
+        self.forget()
+        return equal
+
+    def _write(self, part: int) -> None:
+        self._live.write(part, self._synced.weights(part))
