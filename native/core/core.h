@@ -46,7 +46,8 @@ bool unpack_block(Codec *codec, const uint8_t *packed, size_t size, uint8_t *blo
 void codec_free(Codec *codec);
 
 /* memory.c: the tensors' buffers, seen as one byte stream. */
-typedef struct { size_t start; Py_buffer view; } Mirror;
+/* It follows the bytes from `start` to `stop`. If it is twice as long, it gets their bfloat16 values as float32. */
+typedef struct { size_t start, stop; Py_buffer view; } Mirror;
 typedef struct {
     PyObject_HEAD
     Py_buffer *views;
@@ -57,6 +58,7 @@ typedef struct {
     struct Sum *sum; /* If set, blocks are added to it, and not written. */
     Mirror *mirrors; /* Second destinations for some of its bytes, in order. */
     size_t mirror_count;
+    bool widens; /* Some mirror does. */
 } Memory;
 
 /* Some of a memory's bytes. Its blocks count from its start, and the last may be short. */
@@ -69,6 +71,9 @@ const uint8_t *span_read(const Span *span, size_t block, uint8_t *scratch);
 /* Without `data`, the block is there already, and only its mirrors are written. */
 void span_write(const Span *span, size_t block, const uint8_t *data);
 void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size);
+/* From `size` bytes of bfloat16 to twice as many of float32. */
+void widen_past_cache(uint8_t *to, const uint8_t *from, size_t size);
+void prefer_huge_pages(const Py_buffer *view);
 
 /* forks.c: what a forked child must not get. */
 typedef struct Hand {
@@ -230,6 +235,10 @@ PyObject *sync_variants(PyObject *module, PyObject *unused);
 PyObject *sync_offer(PyObject *module, PyObject *args);
 PyObject *sync_step(PyObject *module, PyObject *args);
 PyObject *sync_add(PyObject *module, PyObject *args);
+
+/* pages.c: mapping and filling large buffers. */
+PyObject *copy_values(PyObject *module, PyObject *args);
+PyObject *map_pages(PyObject *module, PyObject *args);
 
 PyObject *add_up(PyObject *module, PyObject *args);
 PyObject *copy_floats(PyObject *module, PyObject *args);

@@ -11,6 +11,14 @@ __attribute__((target("avx"))) static void stream_lines(uint8_t *to, const uint8
         _mm256_stream_si256((__m256i *)(to + at), _mm256_loadu_si256((const __m256i *)(from + at)));
     _mm_sfence();
 }
+
+__attribute__((target("avx2"))) static void stream_widened(uint8_t *to, const uint8_t *from, size_t size) {
+    for (size_t at = 0; at < size; at += 16) {
+        __m256i values = _mm256_cvtepu16_epi32(_mm_loadu_si128((const __m128i *)(from + at)));
+        _mm256_stream_si256((__m256i *)(to + 2 * at), _mm256_slli_epi32(values, 16));
+    }
+    _mm_sfence();
+}
 #endif
 
 /* The destination is not read soon, so fetching it into the cache first would be wasted. */
@@ -24,6 +32,22 @@ void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size) {
     }
 #endif
     memcpy(to, from, size);
+}
+
+static void widen(uint8_t *to, const uint8_t *from, size_t size) {
+    for (size_t at = 0; at < size; at += 2) memcpy(to + 2 * at, ((uint8_t[]){0, 0, from[at], from[at + 1]}), 4);
+}
+
+void widen_past_cache(uint8_t *to, const uint8_t *from, size_t size) {
+#ifdef __x86_64__
+    if (size >= 4096 && !((uintptr_t)to % 4) && __builtin_cpu_supports("avx2")) {
+        size_t start = -(uintptr_t)to % 64 / 2, stop = start + (size - start) / 32 * 32;
+        widen(to, from, start);
+        stream_widened(to + 2 * start, from + start, stop - start);
+        to += 2 * stop, from += stop, size -= stop;
+    }
+#endif
+    widen(to, from, size);
 }
 
 /* The buffer that holds this byte. */
@@ -65,7 +89,7 @@ static const Mirror *find_mirror(const Memory *memory, size_t offset) {
     size_t low = 0, high = memory->mirror_count;
     while (low < high) {
         size_t middle = (low + high) / 2;
-        if (memory->mirrors[middle].start + memory->mirrors[middle].view.len <= offset) low = middle + 1;
+        if (memory->mirrors[middle].stop <= offset) low = middle + 1;
         else high = middle;
     }
     return memory->mirrors + low;
@@ -76,9 +100,12 @@ static void write_mirrors(const Span *span, size_t block, const uint8_t *data) {
     size_t start = span->start + block * BLOCK_BYTES, stop = start + block_size(span->bytes, block);
     uint8_t scratch[BLOCK_BYTES];
     for (const Mirror *each = find_mirror(memory, start); each < memory->mirrors + memory->mirror_count && each->start < stop; each++) {
-        size_t from = GREATER(start, each->start), to = LESSER(stop, each->start + each->view.len);
+        size_t from = GREATER(start, each->start), to = LESSER(stop, each->stop);
         data = data ?: span_read(span, block, scratch);
-        if (from < to) copy_past_cache((uint8_t *)each->view.buf + (from - each->start), data + (from - start), to - from);
+        if (from >= to) continue;
+        bool widens = (size_t)each->view.len > each->stop - each->start;
+        uint8_t *place = (uint8_t *)each->view.buf + ((from - each->start) << widens);
+        (widens ? widen_past_cache : copy_past_cache)(place, data + (from - start), to - from);
     }
 }
 
@@ -95,6 +122,10 @@ bool span_parse(PyObject *tuple, Span *span) {
         PyErr_Format(PyExc_ValueError, "%zd bytes from %zd do not lie within %zu", bytes, start, memory->bytes);
         return false;
     }
+    if (memory->widens && (start % 2 || (bytes % 2 && (size_t)(start + bytes) < memory->bytes))) {
+        PyErr_SetString(PyExc_ValueError, "a span cannot cut a value that a mirror widens");
+        return false;
+    }
     memory->spanned = true;
     *span = (Span){(Memory *)Py_NewRef(memory), start, bytes};
     return true;
@@ -102,7 +133,7 @@ bool span_parse(PyObject *tuple, Span *span) {
 
 /* Fresh memory in small pages costs more to fault in than to receive. NumPy gives the same advice
    for arrays of the same size, and PyTorch gives none. */
-static void prefer_huge_pages(const Py_buffer *view) {
+void prefer_huge_pages(const Py_buffer *view) {
     uintptr_t before = (uintptr_t)view->buf % sysconf(_SC_PAGESIZE);
     if (view->len >= 4 << 20) madvise((uint8_t *)view->buf - before, before + view->len, MADV_HUGEPAGE);
 }
@@ -114,17 +145,22 @@ static void drop_mirrors(Memory *self) {
 }
 
 static PyObject *memory_mirror(Memory *self, PyObject *args) {
-    PyObject *pairs;
-    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &pairs)) return NULL;
+    PyObject *mirrors;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &mirrors)) return NULL;
     if (self->mirrors || self->spanned) return PyErr_Format(PyExc_ValueError, "mirrors are set once, before the memory is used");
-    size_t count = PyList_GET_SIZE(pairs), stop = 0;
+    size_t count = PyList_GET_SIZE(mirrors), stop = 0;
     if (!(self->mirrors = zeroed(count + 1, sizeof *self->mirrors))) return PyErr_NoMemory();
     while (!PyErr_Occurred() && self->mirror_count < count) {
         Mirror *each = &self->mirrors[self->mirror_count];
-        if (!PyArg_Parse(PyList_GET_ITEM(pairs, self->mirror_count), "(nw*)", &each->start, &each->view)) break;
+        int widens;
+        if (!PyArg_Parse(PyList_GET_ITEM(mirrors, self->mirror_count), "(nw*p)", &each->start, &each->view, &widens)) break;
         self->mirror_count++;
-        if (each->start < stop || each->start > self->bytes || (stop = each->start + each->view.len) > self->bytes)
+        if (each->start < stop || each->start > self->bytes || (stop = each->start + (each->view.len >> widens)) > self->bytes)
             PyErr_SetString(PyExc_ValueError, "mirrors lie within the memory, in order and apart");
+        else if (widens && (each->start % 2 || each->view.len % 4))
+            PyErr_SetString(PyExc_ValueError, "a mirror that widens has whole values, from an even byte");
+        each->stop = stop;
+        self->widens |= widens;
         prefer_huge_pages(&each->view);
     }
     if (!PyErr_Occurred()) Py_RETURN_NONE;

@@ -90,6 +90,12 @@ def memory_file() -> int:
 def remap(mapping: mmap, fd: int, /) -> None:
     """Puts this file behind all of a mapping, or with -1 nothing. Keeps no descriptor."""
 
+def copy_values(to: memoryview, source: ReadableBuffer, threads: int, /) -> None:
+    """If `to` is twice as long, bfloat16 values are widened to float32. They must not overlap."""
+
+def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
+    """Maps them for writing, and changes no byte. It ends early once `stop[0]` is set."""
+
 def prefault(mapping: ReadableBuffer, /) -> None: ...
 
 @final
@@ -105,9 +111,10 @@ class Memory:
         most a block.
         """
 
-    def mirror(self, mirrors: list[tuple[int, memoryview]], /) -> None:
+    def mirror(self, mirrors: list[tuple[int, memoryview, bool]], /) -> None:
         """Before a sink has it. Each is a start in its bytes, and a buffer that gets a second copy
-        of what lands there, in the same pass. They are in order, and do not overlap."""
+        of what lands there, in the same pass. They are in order, and do not overlap. With the flag,
+        bfloat16 values are widened to float32."""
 
 _Span: TypeAlias = tuple[Memory, int, int]
 """A start and a size in bytes. Its blocks count from that start, and the last may be short."""

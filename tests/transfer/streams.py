@@ -80,11 +80,11 @@ class Port:
 class Target:
     """A sink of shards of these sizes, which lie end to end in zeroed buffers."""
 
-    def __init__(self, *sizes, number=SINK, cuts=(), mirrors=()):
+    def __init__(self, *sizes, number=SINK, cuts=(), mirrors=(), widens=False):
         edges = [0, *sorted(cuts), sum(sizes)]
         self.buffers = [bytearray(stop - start) for start, stop in itertools.pairwise(edges)]
         memory, self.left = _native.Memory(self.buffers, writable=True), array("I", sizes)
-        memory.mirror(list(mirrors))
+        memory.mirror([(start, buffer, widens) for start, buffer in mirrors])
         starts = itertools.accumulate(sizes, initial=0)
         spans = [(memory, start, size) for start, size in zip(starts, sizes, strict=False)]
         self.sink = _native.Sink(number, spans, self.left)

@@ -277,10 +277,31 @@ def test_mirrors_get_the_blocks_that_are_sent_and_those_that_were_there(ends, se
     assert all(mirror == CONTENT[start : start + len(mirror)] for start, mirror in mirrors)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_a_mirror_can_widen_bfloat16_to_float32(ends, seed):
+    (outlet, inlet), dice = ends, random.Random(seed)
+    edges = sorted(dice.choices(range(0, len(CONTENT), 2), k=40))
+    mirrors = [(a, bytearray(2 * (b - a))) for a, b in zip(edges[::2], edges[1::2], strict=True)]
+    target = Target(len(CONTENT), mirrors=mirrors, widens=True)
+    inlet.expect(target.sink, 1)
+    ship(outlet, CONTENT)
+    wait_until(target.is_full)
+    for start, mirror in mirrors:
+        halves = memoryview(mirror).cast("H")
+        assert not any(halves[::2])
+        assert halves[1::2].tobytes() == CONTENT[start : start + len(mirror) // 2]
+
+
+@pytest.mark.parametrize(("start", "size", "shards"), [(1, 4, [8]), (0, 6, [8]), (0, 4, [3, 5])])
+def test_no_value_that_is_widened_can_be_cut(start, size, shards):
+    with pytest.raises(ValueError, match="widens"):
+        Target(*shards, mirrors=[(start, bytearray(size))], widens=True)
+
+
 @pytest.mark.parametrize("starts", [(-1,), (7,), (0, 3), (5, 0)])
 def test_mirrors_that_overlap_or_lie_outside_are_refused(starts):
     with pytest.raises(ValueError, match="within the memory"):
-        _native.Memory([bytearray(10)], True).mirror([(at, bytearray(4)) for at in starts])
+        _native.Memory([bytearray(10)], True).mirror([(at, bytearray(4), False) for at in starts])
 
 
 def test_a_sink_has_the_hashes_of_just_the_shards_that_have_landed(ends):

@@ -11,6 +11,8 @@ class Mirror(NamedTuple):
 
     start: int
     buffer: memoryview
+    widens: bool
+    """It gets the tensor's bfloat16 values as float32."""
 
 
 class Arrivals(Protocol):

@@ -20,6 +20,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from swarmfill import _native
+from swarmfill.bulk import blocks
 from swarmfill.errors import UnsupportedValue
 from swarmfill.state import pages
 from swarmfill.state.placement import c_strides
@@ -171,6 +173,28 @@ def assign(target: torch.Tensor, values: torch.Tensor) -> None:
         if size > 1 and not stride:
             target, values = target.narrow(dim, 0, 1), values.narrow(dim, 0, 1)
     target.copy_(values)
+
+
+def takes_natively(target: torch.Tensor, dtype: torch.dtype) -> bool:
+    """Whether the native code can fill it from values of that type."""
+    widens = (dtype, target.dtype) == (torch.bfloat16, torch.float32)
+    if not (target.is_cpu and is_dense(target)):
+        return False
+    return target.dtype is dtype or (widens and not target.data_ptr() % target.itemsize)
+
+
+def copy_values(target: torch.Tensor, values: torch.Tensor) -> None:
+    """Like `copy_` between two of one shape that do not overlap, but at the memory's speed.
+
+    PyTorch would use the one thread that `torchrun` leaves it, and map new memory in small pages.
+    """
+    large = target.nbytes >= _LAZY_BYTES and values.is_cpu and is_dense(values)
+    if large and takes_natively(target, values.dtype):
+        to, source = HostViews([target, values]).buffers
+        _native.copy_values(to, source, blocks.thread_count(target.nbytes))
+        torch.autograd.graph.increment_version(target)
+    else:
+        target.copy_(values)
 
 
 def extent_bytes(tensor: torch.Tensor) -> int:

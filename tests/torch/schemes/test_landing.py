@@ -61,6 +61,8 @@ def copied(monkeypatch):
         ({}, []),
         ({"width": 13}, []),  # All parts share a part group.
         ({"dtype": torch.float32, "precision": torch.float32}, []),
+        ({"dtype": torch.float32}, []),
+        ({"dtype": torch.float32, "width": 13}, []),
         ({"dtype": torch.float16}, [*range(PARTS)]),
         ({"precision": torch.float32}, [*range(PARTS)]),
         ({"turned": True}, [1, 2]),

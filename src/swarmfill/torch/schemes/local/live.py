@@ -11,7 +11,7 @@ import torch
 
 from swarmfill.outer.passes import Passes
 from swarmfill.state.arrivals import Mirror
-from swarmfill.torch.memory import HostViews, array_of, is_dense
+from swarmfill.torch.memory import HostViews, array_of, copy_values, takes_natively
 from swarmfill.torch.state.sharding import first_value, local, speaks_for
 
 Copies = Callable[[torch.Tensor], Sequence[torch.Tensor]]
@@ -64,7 +64,7 @@ class Live:
 
     def read(self, part: int, out: torch.Tensor) -> None:
         for _, param, own, flat in self._pieces(part) if self._reads else ():
-            out[flat] = param.reshape(-1)[own]
+            copy_values(out[flat], param.reshape(-1)[own])
 
     def read_changed(self, part: int, out: torch.Tensor) -> bool:
         """Leaves what the parameters were written from, which may have more precision."""
@@ -83,20 +83,21 @@ class Live:
                     )
                     copy[own].sub_(before).add_(after)
             with _flat(rows) as weights:
-                weights[own].copy_(values[flat])
+                copy_values(weights[own], values[flat])
 
     def mirrors(self, part: int, dtype: torch.dtype) -> list[Mirror]:
-        """The part's memory, for a caller that will write its values as bytes of that type.
+        """The part's memory, for a caller that will write it from values of that type.
 
         There are none unless all of it can be written so.
         """
         pieces = [(rows, own, flat) for _, rows, own, flat in self._pieces(part)]
-        if not all(rows.is_cpu and is_dense(rows) and rows.dtype is dtype for rows, *_ in pieces):
+        if not all(takes_natively(rows, dtype) for rows, *_ in pieces):
             return []
         targets = [rows.view(-1)[own] for rows, own, _ in pieces]
         torch.autograd.graph.increment_version(targets)
         starts = (flat.start * dtype.itemsize for *_, flat in pieces)
-        return list(map(Mirror, starts, HostViews(targets).buffers))
+        widens = (each.dtype is not dtype for each in targets)
+        return list(map(Mirror, starts, HostViews(targets).buffers, widens))
 
     def addresses(self) -> list[int]:
         return [local(param).data_ptr() for param in self._params]

@@ -10,6 +10,7 @@ from typing import Any, cast
 import torch
 
 from swarmfill.state.arrivals import Mirror
+from swarmfill.torch.memory import copy_values
 from swarmfill.torch.ranks.node import name_of
 from swarmfill.torch.ranks.team import Team
 from swarmfill.torch.schemes.local.inner import Inner
@@ -53,7 +54,7 @@ class SpreadLive(Live):
 
     def read(self, part: int, out: torch.Tensor) -> None:
         self._move("read", part, name_of(out.dtype))
-        out.copy_(self._team.window(out.shape, out.dtype))
+        copy_values(out, self._team.window(out.shape, out.dtype))
 
     def read_changed(self, part: int, out: torch.Tensor) -> bool:
         changed = self._pass("read_changed", part, out)
@@ -71,7 +72,7 @@ class SpreadLive(Live):
         self._pass("add", part, values)
 
     def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
-        self._team.window(values.shape, values.dtype).copy_(values)
+        copy_values(self._team.window(values.shape, values.dtype), values)
         return self._move(method, part, name_of(values.dtype))
 
     def _move_own(self, method: str, part: int, dtype: str) -> Any:

@@ -1,0 +1,73 @@
+/* Maps and fills large buffers on several threads. One thread is far from the memory's speed. */
+#include "core.h"
+
+enum { MAX_THREADS = 64, PAGE_BYTES = 4096, RUN_BYTES = 2 << 20 };
+
+typedef struct Sweep {
+    void (*each)(const struct Sweep *sweep, size_t start, size_t stop);
+    const Py_buffer *to, *other;
+    atomic_size_t next;
+} Sweep;
+
+/* Runs end where huge pages do, so that no two threads clear the same one. */
+static void *work(void *argument) {
+    Sweep *self = argument;
+    size_t skew = (uintptr_t)self->to->buf % RUN_BYTES, end = skew + self->to->len;
+    for (size_t at; (at = atomic_fetch_add(&self->next, RUN_BYTES)) < end;)
+        self->each(self, GREATER(at, skew) - skew, LESSER(at + RUN_BYTES, end) - skew);
+    return NULL;
+}
+
+static void run(Sweep *sweep, int threads) {
+    pthread_t helpers[MAX_THREADS];
+    int started = 0;
+    Py_BEGIN_ALLOW_THREADS
+    prefer_huge_pages(sweep->to);
+    while (started + 1 < LESSER(threads, MAX_THREADS) && start_thread(work, sweep, &helpers[started])) started++;
+    work(sweep);
+    while (started) pthread_join(helpers[--started], NULL);
+    Py_END_ALLOW_THREADS
+}
+
+static PyObject *release(Py_buffer *one, Py_buffer *other) {
+    PyBuffer_Release(one);
+    PyBuffer_Release(other);
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static void copy_run(const Sweep *self, size_t start, size_t stop) {
+    copy_past_cache((uint8_t *)self->to->buf + start, (uint8_t *)self->other->buf + start, stop - start);
+}
+
+static void widen_run(const Sweep *self, size_t start, size_t stop) {
+    widen_past_cache((uint8_t *)self->to->buf + start, (uint8_t *)self->other->buf + start / 2, (stop - start) / 2);
+}
+
+PyObject *copy_values(PyObject *module, PyObject *args) {
+    Py_buffer to, from;
+    int threads;
+    if (!PyArg_ParseTuple(args, "w*y*i", &to, &from, &threads)) return NULL;
+    if (to.len == from.len) run(&(Sweep){copy_run, &to, &from}, threads);
+    else if (to.len == 2 * from.len && !(((uintptr_t)to.buf | to.len) % 4)) run(&(Sweep){widen_run, &to, &from}, threads);
+    else PyErr_SetString(PyExc_ValueError, "a copy has the same size, or an aligned float32 for each bfloat16");
+    return release(&to, &from);
+}
+
+/* The write is atomic, so it undoes nothing that another thread stores there meanwhile. Unlike
+   MADV_POPULATE_WRITE, it takes no lock that every new thread of this process would wait for. */
+static void map_run(const Sweep *self, size_t start, size_t stop) {
+    volatile uint8_t *bytes = self->to->buf, *is_stopped = self->other->buf;
+    for (size_t at = start; at < stop && !*is_stopped; at += PAGE_BYTES) {
+        __builtin_prefetch((uint8_t *)bytes + LESSER(at + 16 * PAGE_BYTES, stop - 1), 1);
+        __atomic_fetch_or(bytes + at, 0, __ATOMIC_RELAXED);
+    }
+}
+
+PyObject *map_pages(PyObject *module, PyObject *args) {
+    Py_buffer pages, stop;
+    int threads;
+    if (!PyArg_ParseTuple(args, "w*y*i", &pages, &stop, &threads)) return NULL;
+    if (stop.len) run(&(Sweep){map_run, &pages, &stop}, threads);
+    else PyErr_SetString(PyExc_ValueError, "the flag is one byte");
+    return release(&pages, &stop);
+}
