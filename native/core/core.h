@@ -30,20 +30,15 @@ static inline size_t block_size(size_t bytes, size_t block) {
 /* libraries.c: code bound at run time. */
 void hash_block(const void *data, size_t size, uint8_t *hash);
 PyObject *bind_hash(PyObject *module, PyObject *path);
-PyObject *bind_zstd(PyObject *module, PyObject *path);
-extern struct Zstd {
-    void *(*create_packer)(void), *(*create_unpacker)(void);
-    size_t (*free_packer)(void *), (*free_unpacker)(void *), (*set)(void *, int, int);
-    size_t (*pack)(void *, void *, size_t, const void *, size_t);
-    size_t (*unpack)(void *, void *, size_t, const void *, size_t);
-} zstd;
 
-/* pack.c: compression, of whole blocks only. A codec starts zeroed, and belongs to one thread. */
-typedef struct { void *packer, *unpacker; } Codec;
-/* The packed size, which is less than a block's; or 0. */
-size_t pack_block(Codec *codec, const uint8_t *block, uint8_t *packed);
-bool unpack_block(Codec *codec, const uint8_t *packed, size_t size, uint8_t *block);
-void codec_free(Codec *codec);
+/* pack.c: lossless packing of floats. */
+enum { PACKING_ROOM = BLOCK_BYTES + 4096 };
+/* `packed` has that room. Returns the packed size, which is less than `size`, or else 0. */
+size_t pack_block(const uint8_t *block, size_t size, uint8_t *packed);
+bool unpack_block(const uint8_t *packed, size_t packed_size, uint8_t *block, size_t size);
+PyObject *pack_variants(PyObject *module, PyObject *unused);
+PyObject *pack_bytes(PyObject *module, PyObject *args);
+PyObject *unpack_bytes(PyObject *module, PyObject *args);
 
 /* memory.c: the tensors' buffers, seen as one byte stream. */
 /* It follows the bytes from `start` to `stop`. If it is twice as long, it gets their bfloat16 values as float32. */
@@ -156,7 +151,6 @@ typedef struct Stream {
     bool sends;
     atomic_bool flushing;             /* Its socket is locked, and `path` is from just before. */
     Path path;
-    Codec codec;
     const Key *key;                   /* The client's, or the one that the server found. */
     const Key *(*find_key)(struct Stream *, const uint8_t *identity); /* Set on a server. */
 } Stream;

@@ -1,4 +1,4 @@
-/* XXH3 and Zstandard come from shared objects that Python names, so building needs no headers. */
+/* XXH3 comes from a shared object that Python names, so building needs no headers. */
 #include "core.h"
 
 #include <dlfcn.h>
@@ -23,34 +23,12 @@ static void *open_library(PyObject *path) {
     return library;
 }
 
-struct Zstd zstd;
-
-static void *require(void *library, const char *name) {
-    void *found = dlsym(library, name);
-    if (!found) PyErr_Format(PyExc_OSError, "the library does not export %s", name);
-    return found;
-}
-
-PyObject *bind_zstd(PyObject *module, PyObject *path) {
-    void *library = open_library(path);
-    if (!library) return NULL;
-    struct Zstd found = {
-        require(library, "ZSTD_createCCtx"),        require(library, "ZSTD_createDCtx"),
-        require(library, "ZSTD_freeCCtx"),          require(library, "ZSTD_freeDCtx"),
-        require(library, "ZSTD_CCtx_setParameter"), require(library, "ZSTD_compress2"),
-        require(library, "ZSTD_decompressDCtx"),
-    };
-    if (PyErr_Occurred()) return NULL;
-    zstd = found;
-    Py_RETURN_NONE;
-}
-
 PyObject *bind_hash(PyObject *module, PyObject *path) {
     void *library = open_library(path);
     if (!library) return NULL;
     /* On x86 the first of these picks the widest vector instructions that the CPU has. */
-    void *found = dlsym(library, "XXH3_128bits_dispatch");
-    if (!found && !(found = require(library, "XXH3_128bits"))) return NULL;
+    void *found = dlsym(library, "XXH3_128bits_dispatch") ?: dlsym(library, "XXH3_128bits");
+    if (!found) return PyErr_Format(PyExc_OSError, "the library does not export XXH3_128bits");
     xxh3_128 = found;
     uint8_t warm[HASH_BYTES]; /* The dispatcher's first call is not thread-safe. */
     hash_block((uint8_t[1024]){0}, 1024, warm);

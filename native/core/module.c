@@ -9,7 +9,9 @@
 #endif
 
 static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
-                                  {"bind_zstd", bind_zstd, METH_O},
+                                  {"pack_variants", pack_variants, METH_NOARGS},
+                                  {"pack", pack_bytes, METH_VARARGS},
+                                  {"unpack", unpack_bytes, METH_VARARGS},
                                   {"add_up", add_up, METH_VARARGS},
                                   {"copy_floats", copy_floats, METH_VARARGS},
                                   {"copy_values", copy_values, METH_VARARGS},

@@ -49,14 +49,13 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
 static PyObject *outlet_steer(Outlet *self, PyObject *args) {
     Crew *crew = &self->end.crew;
     unsigned long long allowed_bytes;
-    int width, packing;
+    int width;
     double rate;
-    if (!require_own(crew->generation) || !PyArg_ParseTuple(args, "Kidp", &allowed_bytes, &width, &rate, &packing)) return NULL;
+    if (!require_own(crew->generation) || !PyArg_ParseTuple(args, "Kid", &allowed_bytes, &width, &rate)) return NULL;
     pthread_mutex_lock(&crew->lock);
     bool wider = width > self->width, more = allowed_bytes > self->allowed_bytes && self->taken_bytes >= self->allowed_bytes;
     self->allowed_bytes = allowed_bytes;
     self->width = width;
-    self->packing = packing;
     self->rate = rate > 0 && isfinite(rate) ? rate : 0;
     pthread_mutex_unlock(&crew->lock);
     if (wider) pthread_cond_broadcast(&crew->changed);

@@ -35,7 +35,6 @@ typedef struct Outlet {
     size_t queued;               /* Blocks. */
     atomic_int width;            /* How many streams are to send. */
     int active;                  /* How many do. */
-    atomic_bool packing;
     _Atomic double rate, free_at; /* A rate of 0 is no limit. */
     _Atomic double padded_until;
     _Atomic uint64_t sent_bytes;

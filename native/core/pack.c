@@ -1,77 +1,118 @@
-/* Lossless compression of a block of numbers. The low bytes of floats are noise, and would hide
-   the pattern in their exponents, so each byte of the 4-byte words goes to a plane of its own.
-   A packed block is the four planes' lengths, as 16 bits each, and then the planes: as they are
-   if of full length, and otherwise as Zstandard frames. */
+/* Lossless packing of a block of floats, as fast as memory is read. Blocks carry no types, so a
+   sample says how wide the floats are and where they start. A wrong guess costs only bytes. */
 #include "core.h"
+#include "pack.h"
 
-#include <endian.h>
+/* A packed block starts with its kind: how many bytes precede its first float, and these flags. */
+enum { LEAD_MASK = 3, WIDE = 4, NOISE = -1 };
+enum { SAMPLES = 32, MAX_PACKERS = 3, AHEAD_BYTES = 4 * STRETCH_BYTES };
+_Static_assert(PACKING_ROOM >= BLOCK_BYTES + STRETCH_ROOM, "Packing stops only between stretches.");
 
-enum { PLANES = 4, PLANE_BYTES = BLOCK_BYTES / PLANES, SAMPLES = 256 };
-/* From zstd.h's stable interface. */
-enum { HASH_LOG = 102, MIN_MATCH = 105, STRATEGY = 107, FAST = 1 };
-
-/* Whether two samples are equal over three times as often as in noise. */
-static bool looks_packable(const uint8_t *plane) {
-    unsigned seen[256] = {0}, pairs = 0;
-    for (size_t at = 0; at < SAMPLES; at++) pairs += seen[plane[at * (PLANE_BYTES / SAMPLES - 1)]]++;
-    return pairs > 3 * SAMPLES * SAMPLES / 2 / 256;
+static size_t usable_packers(const Packer **packers) {
+    size_t count = 0;
+#ifdef __x86_64__
+    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("bmi")) packers[count++] = &pack_avx512;
+    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi")) packers[count++] = &pack_avx2;
+#endif
+    packers[count++] = &pack_portable;
+    return count;
 }
 
-static void *new_packer(void) {
-    void *packer = zstd.create_packer();
-    if (packer) { /* The gain is in entropy coding. Short matches here are chance, and only cost. */
-        zstd.set(packer, STRATEGY, FAST);
-        zstd.set(packer, MIN_MATCH, 7);
-        zstd.set(packer, HASH_LOG, 6);
-    }
-    return packer;
+static const Packer *fastest_packer(void) {
+    const Packer *packers[MAX_PACKERS];
+    usable_packers(packers);
+    return packers[0];
 }
 
-size_t pack_block(Codec *codec, const uint8_t *restrict block, uint8_t *restrict packed) {
-    if (!zstd.pack || !(codec->packer = codec->packer ?: new_packer())) return 0;
-    uint8_t planes[PLANES][PLANE_BYTES];
-    uint16_t lengths[PLANES];
-    for (size_t at = 0; at < PLANE_BYTES; at++)
-        for (size_t plane = 0; plane < PLANES; plane++) planes[plane][at] = block[at * PLANES + plane];
-    size_t size = sizeof lengths;
-    for (size_t plane = 0; plane < PLANES; plane++) {
-        size_t length = PLANE_BYTES, room = LESSER(PLANE_BYTES, BLOCK_BYTES - size) - 1;
-        if (looks_packable(planes[plane])) /* An error is a huge length. */
-            length = zstd.pack(codec->packer, packed + size, room, planes[plane], PLANE_BYTES);
-        if (length >= PLANE_BYTES) {
-            if (size + (length = PLANE_BYTES) >= BLOCK_BYTES) return 0;
-            memcpy(packed + size, planes[plane], length);
+/* The byte that holds a float's exponent is close to the same byte of the next 32-bit word. */
+static int guess_kind(const uint8_t *block, size_t size) {
+    int close[4] = {0}, varied = 0, top = 3;
+    for (size_t at = 0; at < SAMPLES; at++) {
+        const uint8_t *sample = block + at * ((size / SAMPLES - 1) & ~3);
+        if (!memcmp(sample, sample + 4, 4)) continue;
+        varied++;
+        for (int byte = 0; byte < 4; byte++) {
+            int first = sample[byte] & 0x7f, second = sample[byte + 4] & 0x7f;
+            close[byte] += (first != 0) & (abs(first - second) <= 12);
         }
-        lengths[plane] = htole16(length);
-        size += length;
     }
-    memcpy(packed, lengths, sizeof lengths);
-    return size;
+    for (int byte = 0; byte < 3; byte++) top = close[byte] > close[top] ? byte : top;
+    if (2 * close[top] <= varied) return varied < SAMPLES ? WIDE : NOISE; /* It may have constant runs. */
+    return 5 * close[top ^ 2] > 3 * close[top] ? (top + 1) % 2 : WIDE | (top + 1) % 4;
 }
 
-bool unpack_block(Codec *codec, const uint8_t *restrict packed, size_t size, uint8_t *restrict block) {
-    uint8_t inflated[PLANES][PLANE_BYTES];
-    const uint8_t *planes[PLANES];
-    uint16_t lengths[PLANES];
-    size_t done = sizeof lengths;
-    if (size < done || !zstd.unpack) return false;
-    if (!(codec->unpacker = codec->unpacker ?: zstd.create_unpacker())) return false;
-    memcpy(lengths, packed, sizeof lengths);
-    for (size_t plane = 0; plane < PLANES; plane++) {
-        size_t length = le16toh(lengths[plane]);
-        if (length > size - done) return false;
-        planes[plane] = length == PLANE_BYTES ? packed + done : inflated[plane];
-        if (length != PLANE_BYTES &&
-            zstd.unpack(codec->unpacker, inflated[plane], PLANE_BYTES, packed + done, length) != PLANE_BYTES)
-            return false;
-        done += length;
+static size_t pack_with(const Packer *packer, const uint8_t *block, size_t size, uint8_t *packed) {
+    int kind = size < STRETCH_BYTES ? NOISE : guess_kind(block, size);
+    if (kind == NOISE) return 0;
+    *packed = kind;
+    uint8_t *to = mempcpy(packed + 1, block, kind & LEAD_MASK), last[STRETCH_BYTES];
+    for (size_t at = kind & LEAD_MASK; at < size; at += STRETCH_BYTES) {
+        const uint8_t *stretch = block + at;
+        for (size_t line = 0; line < STRETCH_BYTES; line += 64) __builtin_prefetch((void *)((uintptr_t)stretch + AHEAD_BYTES + line));
+        if (size - at < STRETCH_BYTES) stretch = memcpy(memset(last, 0, sizeof last), stretch, size - at);
+        if ((to = packer->pack(stretch, kind & WIDE, to)) >= packed + size) return 0;
     }
-    for (size_t at = 0; at < PLANE_BYTES; at++)
-        for (size_t plane = 0; plane < PLANES; plane++) block[at * PLANES + plane] = planes[plane][at];
-    return done == size;
+    return to - packed;
 }
 
-void codec_free(Codec *codec) {
-    if (codec->packer) zstd.free_packer(codec->packer);
-    if (codec->unpacker) zstd.free_unpacker(codec->unpacker);
+static bool unpack_with(const Packer *packer, const uint8_t *packed, size_t packed_size, uint8_t *block, size_t size) {
+    if (!packed_size || *packed > (WIDE | LEAD_MASK)) return false;
+    size_t at = *packed & LEAD_MASK;
+    if (at >= packed_size || at > size) return false;
+    memcpy(block, packed + 1, at);
+    const uint8_t *from = packed + 1 + at, *end = packed + packed_size;
+    for (uint8_t last[STRETCH_BYTES]; at < size; at += STRETCH_BYTES) {
+        bool whole = size - at >= STRETCH_BYTES;
+        if (!(from = packer->unpack(from, end, *packed & WIDE, whole ? block + at : last))) return false;
+        if (!whole) memcpy(block + at, last, size - at);
+    }
+    return from == end;
+}
+
+size_t pack_block(const uint8_t *block, size_t size, uint8_t *packed) { return pack_with(fastest_packer(), block, size, packed); }
+
+bool unpack_block(const uint8_t *packed, size_t packed_size, uint8_t *block, size_t size) {
+    return unpack_with(fastest_packer(), packed, packed_size, block, size);
+}
+
+PyObject *pack_variants(PyObject *module, PyObject *unused) {
+    const Packer *packers[MAX_PACKERS];
+    size_t count = usable_packers(packers);
+    PyObject *names = PyTuple_New(count);
+    for (size_t at = 0; names && at < count; at++) {
+        PyObject *name = PyUnicode_FromString(packers[at]->name);
+        if (name) PyTuple_SET_ITEM(names, at, name);
+        else Py_CLEAR(names);
+    }
+    return names;
+}
+
+static int packer_converter(PyObject *name, void *packer) {
+    const Packer *packers[MAX_PACKERS];
+    for (size_t count = usable_packers(packers); PyUnicode_Check(name) && count--;)
+        if (!PyUnicode_CompareWithASCIIString(name, packers[count]->name)) return *(const Packer **)packer = packers[count], 1;
+    PyErr_Format(PyExc_ValueError, "this processor has no variant %R", name);
+    return 0;
+}
+
+PyObject *pack_bytes(PyObject *module, PyObject *args) {
+    const Packer *packer;
+    const uint8_t *block;
+    Py_ssize_t size;
+    uint8_t packed[PACKING_ROOM];
+    if (!PyArg_ParseTuple(args, "O&y#", packer_converter, &packer, &block, &size)) return NULL;
+    if (size > BLOCK_BYTES) return PyErr_Format(PyExc_ValueError, "a block has at most %d bytes", BLOCK_BYTES);
+    size = pack_with(packer, block, size, packed);
+    return Py_BuildValue("y#", size ? packed : NULL, size);
+}
+
+PyObject *unpack_bytes(PyObject *module, PyObject *args) {
+    const Packer *packer;
+    const uint8_t *packed;
+    Py_ssize_t packed_size, size;
+    if (!PyArg_ParseTuple(args, "O&y#n", packer_converter, &packer, &packed, &packed_size, &size)) return NULL;
+    if ((size_t)size > BLOCK_BYTES) return PyErr_Format(PyExc_ValueError, "a block has at most %d bytes", BLOCK_BYTES);
+    PyObject *block = PyBytes_FromStringAndSize(NULL, size);
+    if (block && !unpack_with(packer, packed, packed_size, (uint8_t *)PyBytes_AS_STRING(block), size)) Py_SETREF(block, Py_NewRef(Py_None));
+    return block;
 }

@@ -5,7 +5,7 @@
 #include <poll.h>
 
 enum { RETUNE_TURNS = 8 };
-static const double IDLE_S = 200e-6, FAR_S = 0.015, SLOW_RATE = 25e6;
+static const double FAR_S = 0.015, SLOW_RATE = 25e6;
 static const double RECOVERY_S = 0.005;
 static const double PAUSE_S = 0.2; /* What follows so long a wait is a new burst. */
 static const double PAD_S = 0.025; /* Beyond a round trip. The least timeout is 40 ms beyond. */
@@ -74,26 +74,27 @@ static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *
 }
 
 /* Adds its size on the wire to `total_bytes`. */
-static bool write_block(Outlet *self, Stream *stream, const Shipment *shipment, size_t block, bool pack, size_t *total_bytes) {
+static bool write_block(Outlet *self, Stream *stream, const Shipment *shipment, size_t block, size_t *total_bytes) {
     const uint8_t *content = (uint8_t *)shipment->data.buf + block * BLOCK_BYTES;
     size_t size = block_size(shipment->data.len, block), at = block * HASH_BYTES;
-    struct { BlockHeader header; uint8_t packed[BLOCK_BYTES]; } frame;
+    struct { BlockHeader header; uint8_t packed[PACKING_ROOM]; } frame;
     frame.header = shipment->header;
     if (!self->end.hasty) memcpy(frame.header.hash, (uint8_t *)shipment->hashes.buf + at, HASH_BYTES);
     bool same = at + HASH_BYTES <= (size_t)shipment->theirs.len &&
                 !memcmp(frame.header.hash, (uint8_t *)shipment->theirs.buf + at, HASH_BYTES);
-    size_t packed = pack && !same && size == BLOCK_BYTES ? pack_block(&stream->codec, content, frame.packed) : 0;
+    bool packs = !same && !self->end.hasty && frame.header.sink != FILLER_SINK;
+    size_t packed = packs ? pack_block(content, size, frame.packed) : 0;
     size_t wire_bytes = same ? 0 : packed ?: size;
     frame.header.block = htole32(block), frame.header.bytes = htole32(size), frame.header.wire_bytes = htole32(wire_bytes);
     *total_bytes += wire_bytes;
     return stream_write(stream, &frame, sizeof frame.header + packed) && (same || packed || stream_write(stream, content, size));
 }
 
-static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, bool pack, double rate) {
+static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, double rate) {
     bool open = true;
     size_t wire_bytes = 0;
     for (size_t block = turn->first; open && block < turn->first + turn->count; block++)
-        open = has_landed(turn->shipment, block) || write_block(self, stream, turn->shipment, block, pack, &wire_bytes);
+        open = has_landed(turn->shipment, block) || write_block(self, stream, turn->shipment, block, &wire_bytes);
     turn->shipment->senders--; /* Before the flush, which a dead link holds up. */
     if (wire_bytes && !self->end.hasty) keep_pace(self, wire_bytes, rate);
     self->sent_bytes += wire_bytes;
@@ -141,13 +142,11 @@ void outlet_serve(End *end, Stream *stream) {
         } else if (end->hasty && end->crew.threads > 1 && is_recovering(events.fd)) {
             sleep_s(RECOVERY_S); /* Every member would wait for the blocks that it took. */
         } else if (next_turn(self, events.fd, most, early || pads ? &until : NULL, &active, &turn)) {
-            /* A stream that cannot keep its socket supplied has no time to pack. */
-            bool pack = self->packing && (now_s() - asked_at > IDLE_S || read_tcp(events.fd).tcpi_notsent_bytes);
             if (end->hasty && now_s() - asked_at > PAUSE_S) restart_bbr(events.fd);
             double rate = follow_pace(self, events.fd, rtt_s < FAR_S, &paced);
             /* No other stream can take these blocks any more, so the kernel gets them at one go. */
             if (turn.count > 1) limit_unsent(events.fd, tuning.unsent_bytes + turn.count * BLOCK_BYTES);
-            open = take_turn(self, stream, &turn, pack, rate);
+            open = take_turn(self, stream, &turn, rate);
             if (turn.count > 1) limit_unsent(events.fd, tuning.unsent_bytes);
             tuning.sent_bytes += turn.count * BLOCK_BYTES;
         } else if (pads) {

@@ -105,7 +105,7 @@ static bool begin(Stream *stream) {
 }
 
 bool stream_begin(Stream *stream) {
-    static const char preamble[] = "SF\002B"; /* Service.BULK. Sending it waits for TCP. */
+    static const char preamble[] = "SF\003B"; /* Service.BULK. Sending it waits for TCP. */
     return GATED(begin(stream)) && transport_buffer(stream) &&
            (stream->find_key || send(stream->hand.fd, preamble, 4, MSG_MORE) == 4);
 }
@@ -118,7 +118,6 @@ bool stream_confirm(Stream *stream) {
 }
 
 void stream_end(Stream *stream, Crew *crew) {
-    codec_free(&stream->codec);
     gate_enter();
     SSL_free(stream->ssl);
     transport_free(&stream->transport);

@@ -17,8 +17,14 @@ OPENSSL_IS_STATIC: bool
 def bind_hash(library: str, /) -> None:
     """Takes XXH3 from this shared object. Must come before any hashing."""
 
-def bind_zstd(library: str, /) -> None:
-    """Takes Zstandard from this shared object. Until then no block is packed or unpacked."""
+def pack_variants() -> tuple[str, ...]:
+    """The builds of the next two that this processor can run. The streams use the first."""
+
+def pack(variant: str, block: bytes, /) -> bytes | None:
+    """A block as the streams send it, or None if packing would not make it shorter."""
+
+def unpack(variant: str, packed: bytes, size_bytes: int, /) -> bytes | None:
+    """None if that is no packed block of this size."""
 
 def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, /) -> None:
     """The sum of the terms, each times its weight. Rows of 4 or 2 bits are quantized again."""
@@ -220,7 +226,7 @@ class Outlet(_End):
         Of a block whose hash is the same in `theirs`, only the header is sent.
         """
 
-    def steer(self, allowed_bytes: int, width: int, rate: float, pack: bool, /) -> None:
+    def steer(self, allowed_bytes: int, width: int, rate: float, /) -> None:
         """The fields of `bulk.flow.Steering`. Nothing is sent before the first call."""
 
     def pad(self, for_s: float, /) -> None:

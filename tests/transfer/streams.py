@@ -55,7 +55,7 @@ class Port:
         dialer, host = (outlet, inlet) if sender_dials else (inlet, outlet)
         host.accept(streams)
         dial(dialer, self._listener, streams)
-        outlet.steer(1 << 40, 4, 0.0, False)
+        outlet.steer(1 << 40, 4, 0.0)
         return outlet, inlet
 
     def __enter__(self):

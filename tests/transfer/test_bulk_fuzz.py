@@ -14,17 +14,15 @@ import struct
 
 import pytest
 import xxhash
-import zstandard
 
 from swarmfill import _native
 from swarmfill.bulk.blocks import BLOCK_BYTES, block_count
+from tests.bulk.packing import STRETCH_BYTES, make_packed, unpack
 from tests.transfer.streams import STEP, VERSION, Target, accept, counters, dial, wait_until
 
 STREAMS = int(os.environ.get("FUZZ_STREAMS", 800))
 SEEDS = 8
 HEADER = struct.Struct("<Q6I16s")
-LENGTHS = struct.Struct("<4H")
-PLANE_BYTES = BLOCK_BYTES // 4
 SINKS = 1, 3, (1 << 32) - 1
 """No number is beyond the last, so no block waits for its sink."""
 IDENTITY, SECRET = b"sixteen letters.", bytes(range(32))
@@ -73,33 +71,18 @@ def deliver():
     OPENSSL.SSL_CTX_free(context)
 
 
-def pack(dice, block):
-    planes = [block[at::4] for at in range(4)]
-    packed = [zstandard.compress(each, 1) for each in planes]
-    parts = [dice.choice(pair) for pair in zip(planes, packed, strict=True)]
-    return LENGTHS.pack(*map(len, parts)) + b"".join(parts)
-
-
-def unpack(body):
-    block, at = bytearray(BLOCK_BYTES), LENGTHS.size
-    with contextlib.suppress(struct.error, zstandard.ZstdError, ValueError):
-        for plane, length in enumerate(LENGTHS.unpack_from(body)):
-            part, at = body[at : at + length], at + length
-            if length != PLANE_BYTES:
-                inflater = zstandard.ZstdDecompressor().decompressobj()
-                part = inflater.decompress(part)
-                if not inflater.eof or inflater.unused_data:
-                    return None
-            if len(part) != PLANE_BYTES:
-                return None
-            block[plane::4] = part
-        return bytes(block) if at == len(body) else None
-    return None
-
-
 def near(dice, value, bits):
     """A number that is likely to be on an edge."""
-    edges = [0, 1, value, PLANE_BYTES, BLOCK_BYTES, 1 << 16, 1 << bits - 1, dice.getrandbits(bits)]
+    edges = [
+        0,
+        1,
+        value,
+        STRETCH_BYTES,
+        BLOCK_BYTES,
+        1 << 16,
+        1 << bits - 1,
+        dice.getrandbits(bits),
+    ]
     choices = [dice.choice(edges) + dice.randint(-1, 1), value ^ 1 << dice.randrange(bits)]
     return dice.choice(choices) % (1 << bits)
 
@@ -109,14 +92,15 @@ def make_frame(dice, sizes):
     (sink, shard), shard_bytes = dice.choice(list(sizes.items()))
     block = dice.randrange(block_count(shard_bytes) + 1)
     size = min(BLOCK_BYTES, shard_bytes - block * BLOCK_BYTES)
-    faults = ["number", "number", "size", "length", "hash", "planes", "body", "kept"]
+    faults = ["number", "number", "size", "length", "hash", "run", "body", "kept"]
     fault = dice.choice([*faults, *[""] * 8])
     if size <= 0 or fault == "size":
         size = dice.choice([0, 1, BLOCK_BYTES, max(size, 1) - 1, max(size, 0) + 1])
     motif = dice.randbytes(dice.randint(1, 300))
     content = (motif * (size // len(motif) + 1))[:size]
-    packs = size == BLOCK_BYTES and dice.random() < 0.6
-    body = bytearray(pack(dice, content) if packs else content)
+    packs = STRETCH_BYTES < size <= BLOCK_BYTES and dice.random() < 0.6
+    body = bytearray(make_packed(dice, size) if packs else content)
+    content = unpack(body, size) if packs else content
     length, digest = len(body), xxhash.xxh3_128_digest(content)
     step, numbers = STEP + (dice.random() < 0.1), [sink, shard, VERSION, block, size]
     match fault:
@@ -129,10 +113,9 @@ def make_frame(dice, sizes):
             length = near(dice, length, 32)
         case "hash":
             digest = near(dice, int.from_bytes(digest), 128).to_bytes(16)
-        case "planes" if packs:
-            lengths, plane = list(LENGTHS.unpack_from(body)), dice.randrange(4)
-            lengths[plane] = near(dice, lengths[plane], 16)
-            LENGTHS.pack_into(body, 0, *lengths)
+        case "run" if packs:  # The first one's width, or its count of patches.
+            at = 1 + body[0] % 4 + dice.randrange(2)
+            body[at] = near(dice, body[at], 8)
         case "body" if body:
             body[dice.randrange(min(len(body), dice.choice([40, BLOCK_BYTES])))] ^= (
                 1 << dice.randrange(8)
@@ -153,7 +136,7 @@ def judge(data, sizes):
         if not length:  # The receiver is said to have it already.
             content = bytes(size)
         else:
-            content = body if length == size else unpack(body) if size == BLOCK_BYTES else None
+            content = body if length == size else unpack(body, size)
             if not content or xxhash.xxh3_128_digest(content) != digest:
                 return stored, True
         fits = 0 < size == min(BLOCK_BYTES, sizes.get((sink, shard), 0) - block * BLOCK_BYTES)

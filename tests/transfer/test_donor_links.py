@@ -11,9 +11,7 @@ import numpy as np
 import pytest
 
 from swarmfill import _native
-from swarmfill.bulk import blocks
 from swarmfill.bulk.blocks import BLOCK_BYTES
-from swarmfill.bulk.flow import Flow
 from swarmfill.errors import ProtocolError
 from swarmfill.net import address as addresses
 from swarmfill.net import frames
@@ -183,10 +181,7 @@ def test_a_donor_whose_copy_rots_has_its_bad_blocks_fetched_from_others(rig, mon
 
 
 @pytest.mark.parametrize("kind", ["fp32", "bf16", "zeros", "noise"])
-def test_packing_is_lossless_and_never_grows_a_block(rig, monkeypatch, kind):
-    steering = Flow.steering
-    monkeypatch.setattr(Flow, "steering", lambda *a: steering(*a)._replace(pack=True))
-    monkeypatch.setattr(blocks, "packing_pays", lambda _: True)  # Else it goes by the rate.
+def test_packing_is_lossless_and_never_grows_a_block(rig, kind):
     random_ = np.random.default_rng(1)
     words = random_.standard_normal(1 << 18, np.float32).view(np.uint32)
     arrays = {
@@ -196,9 +191,7 @@ def test_packing_is_lossless_and_never_grows_a_block(rig, monkeypatch, kind):
         "noise": random_.integers(0, 1 << 32, 1 << 18, np.uint32),
     }
     state = {"step": 1, "arrays": [np.ones(3, np.uint8), *[arrays[kind].copy() for _ in range(4)]]}
-    # A stream packs only while it is ahead of its link.
-    with contextlib.closing(Proxy(rig.start(state)[0].address, rate=10e6)) as slow:
-        pulled = rig.pull(ours := blank(state), [slow.address])
-    sent_bytes = pulled.state_bytes + pulled.wasted_bytes
+    pulled = rig.pull(ours := blank(state), [rig.start(state)[0].address])
+    share = pulled.wire_bytes / (pulled.state_bytes + pulled.wasted_bytes)
     assert same(ours, state)
-    assert pulled.wire_bytes == sent_bytes if kind == "noise" else pulled.wire_bytes < sent_bytes
+    assert share == 1 if kind == "noise" else share < {"fp32": 0.86, "bf16": 0.71}.get(kind, 0.005)

@@ -72,20 +72,20 @@ def test_reusing_what_has_shipped_spoils_no_block(ends, seed):
 def test_recalling_what_was_held_back_frees_its_memory_and_its_streams(ends):
     outlet, inlet = ends
     target = expect(inlet, len(CONTENT))
-    outlet.steer(0, 4, 0.0, False)
+    outlet.steer(0, 4, 0.0)
     ship(outlet, OTHER, 1)
     ship(outlet, CONTENT, 2)
     assert outlet.shipped() == []
     outlet.recall(1)
     assert outlet.shipped() == [1]
-    outlet.steer(len(CONTENT), 4, 0.0, False)
+    outlet.steer(len(CONTENT), 4, 0.0)
     wait_until(lambda: target.is_full() and outlet.shipped() == [2])
     assert (target.content, counters(inlet).breaks) == (CONTENT, 0)
 
 
 def test_a_stopped_outlet_gives_back_what_it_never_sent(ends):
     outlet, slot = ends[0], bytearray(CONTENT)
-    outlet.steer(0, 4, 0.0, False)
+    outlet.steer(0, 4, 0.0)
     ship(outlet, slot, 1)
     with pytest.raises(BufferError):
         slot.clear()
@@ -164,12 +164,12 @@ def test_a_block_that_the_receiver_has_is_not_sent(ends):
 def test_no_more_is_sent_than_the_joiner_allows(ends):
     outlet, inlet = ends
     target = expect(inlet, len(CONTENT))
-    outlet.steer(3 * BLOCK_BYTES, 4, 0.0, False)
+    outlet.steer(3 * BLOCK_BYTES, 4, 0.0)
     ship(outlet, CONTENT)
     wait_until(lambda: counters(inlet).stored_bytes >= 3 * BLOCK_BYTES)
     time.sleep(0.05)
     assert outlet.counters()[1] == 3 * BLOCK_BYTES
-    outlet.steer(len(CONTENT), 4, 0.0, False)
+    outlet.steer(len(CONTENT), 4, 0.0)
     wait_until(target.is_full)
     assert target.content == CONTENT
 
@@ -227,14 +227,14 @@ def test_traffic_on_a_far_faster_link_holds_no_blocks_up():
 def test_a_remainder_goes_first_and_without_the_blocks_that_have_come(ends):
     outlet, inlet = ends
     target, allowed = expect(inlet, len(CONTENT), len(OTHER)), 30 * BLOCK_BYTES
-    outlet.steer(allowed, 4, 0.0, False)
+    outlet.steer(allowed, 4, 0.0)
     ship(outlet, CONTENT)
     wait_until(lambda: target.left[0] == len(CONTENT) - allowed)
     outlet.recall(0)
     ship(outlet, OTHER, 1, shard=1)
     have = b"".join(LANDED if come else bytes(16) for come in target.sink.arrived(0))
     ship(outlet, CONTENT, 2, theirs=have)
-    outlet.steer(len(CONTENT), 4, 0.0, False)
+    outlet.steer(len(CONTENT), 4, 0.0)
     wait_until(lambda: counters(inlet).stored_bytes == len(CONTENT))
     assert list(target.left) == [0, len(OTHER)] and target.content.startswith(CONTENT)
     assert (counters(inlet).wasted_bytes, counters(inlet).kept_bytes) == (0, 0)
@@ -243,10 +243,10 @@ def test_a_remainder_goes_first_and_without_the_blocks_that_have_come(ends):
 def test_an_older_step_goes_first(ends):
     outlet, inlet = ends
     target = expect(inlet, len(CONTENT), len(OTHER))
-    outlet.steer(0, 4, 0.0, False)
+    outlet.steer(0, 4, 0.0)
     ship(outlet, OTHER, shard=1, step=STEP + 1)
     ship(outlet, CONTENT, 1)
-    outlet.steer(len(CONTENT), 4, 0.0, False)
+    outlet.steer(len(CONTENT), 4, 0.0)
     wait_until(lambda: counters(inlet).stored_bytes >= len(CONTENT))
     assert list(target.left) == [0, len(OTHER)]
 

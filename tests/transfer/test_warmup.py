@@ -48,7 +48,7 @@ class Path:
     def ship(self, serial, label, data, hashes, theirs):
         self.shipped += len(data)
 
-    def steer(self, allowed_bytes, width, rate, pack):
+    def steer(self, allowed_bytes, width, rate):
         self.allowed = allowed_bytes
 
     def recall(self, serial):

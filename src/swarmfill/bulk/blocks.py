@@ -1,4 +1,4 @@
-"""Bytes are hashed, compressed and sent in blocks of one size."""
+"""Bytes are hashed, packed and sent in blocks of one size."""
 
 from __future__ import annotations
 
@@ -30,7 +30,6 @@ def _library_path(package: str, module: str) -> str:
 
 
 _native.bind_hash(_library_path("xxhash", "_xxhash"))
-_native.bind_zstd(_library_path("zstandard", "_cffi"))
 
 
 def cores() -> int:

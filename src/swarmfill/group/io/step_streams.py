@@ -92,7 +92,7 @@ class Outbound:
         elif not self.is_open:
             self._dialed_at = time.monotonic()
             _dial(self._outlet, self._address, dials)
-            self._outlet.steer(1 << 62, dials, 0.0, False)
+            self._outlet.steer(1 << 62, dials, 0.0)
         self.sink += 1
         self._due_bytes, self.used_at = self._outlet.counters()[1], time.monotonic()
         self._samples.clear()
@@ -109,7 +109,7 @@ class Outbound:
     def look(self) -> None:
         """Lets go of the memory that has been sent. Call it several times a second."""
         now, (count, sent_bytes) = time.monotonic(), self._outlet.counters()
-        self._outlet.steer(1 << 62, max(count, self._expected, 1), 0.0, False)
+        self._outlet.steer(1 << 62, max(count, self._expected, 1), 0.0)
         for serial in self._outlet.shipped():
             self._unsent.pop(serial, None)
         arrived_bytes = sent_bytes - (self._outlet.unacknowledged() if self._due_bytes else 0)

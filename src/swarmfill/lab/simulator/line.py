@@ -126,7 +126,7 @@ class Line:
         if self._sink:
             self._sink[0].notice(label)
 
-    def steer(self, allowed_bytes: int, width: int, rate: float, pack: bool) -> None:
+    def steer(self, allowed_bytes: int, width: int, rate: float) -> None:
         self._allowed_bytes = allowed_bytes
 
     def recall(self, serial: int) -> None:

@@ -53,7 +53,9 @@ class Session:
         self.steering = steering
         if self.outlet:
             rate = min(steering.rate or math.inf, self.throttle.rate)
-            self.outlet.steer(*steering._replace(rate=rate if rate < math.inf else 0.0))
+            self.outlet.steer(
+                steering.allowed_bytes, steering.width, rate if rate < math.inf else 0.0
+            )
 
     def observe(self, now: float, path: Path | None) -> None:
         """Without a path it is not throttled."""

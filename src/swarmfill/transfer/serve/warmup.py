@@ -49,7 +49,7 @@ class Warmup:
             count = max(1, int(most_bytes / blocks.BLOCK_BYTES))
             self._size_bytes = count * blocks.BLOCK_BYTES
             outlet.ship(_SERIAL, _LABEL, *blocks.zeros(count), b"")
-        outlet.steer(self._size_bytes * going, _ALL_STREAMS, self._pace, False)
+        outlet.steer(self._size_bytes * going, _ALL_STREAMS, self._pace)
         come_bytes = min(path.delivered_bytes, outlet.counters()[1])
         meter.observe(now, come_bytes, path.rtt_s, going, paced=True)
         full = path.queue_s > max(path.rtt_s / 4, _LEAST_QUEUE_S)
