@@ -1,7 +1,5 @@
 """Known faults of audits, witnesses and sums. Each test asks for what would be right."""
 
-import dataclasses
-
 import pytest
 
 from swarmfill.lab.simulator.model import Host, Job
@@ -11,7 +9,7 @@ from tests.lab.simulator.staging import (
     take_steps,
     tight_group,
 )
-from tests.lab.simulator.stripes import GAP_S, slow_down, striped
+from tests.lab.simulator.stripes import GAP_S, striped
 
 
 def known(reason):
@@ -28,15 +26,6 @@ def test_an_owners_death_late_in_a_long_sum_costs_one_short_gap():
     world.kill("w1", silent=True)
     take_steps(world, 1)
     assert max(gaps_s(world, since)) < max(GAP_S, usual_s + 1.5)
-
-
-@known("A member that is known to be slow is waited for.")
-def test_one_slow_uplink_does_not_set_the_pace():
-    world = striped()
-    world.job = dataclasses.replace(world.job, step_s=1.0)
-    slow_down(world, "w1", 0.4)
-    take_steps(world, 6)
-    assert gaps_s(world, -2)[0] < 1.0 / 0.7
 
 
 @known("The donors stay at a step, since nothing else can hold it.")

@@ -120,6 +120,8 @@ def render(seen: Status | Unreachable) -> RenderableType:
     facts.add_column(overflow="fold")
     regions = Counter(member.region for member in group.members)
     lagging = [member.name for member in group.members if member.lagging]
+    names = {member.name for member in group.members}
+    slow = [name + " (stands aside)" * (name not in names) for name in group.slow_links]
     ages = {each.name: f" (for {each.unready_s or 0:.0f} s)" for each in group.learners}
     joining = [name + ages.get(name, "") for name in seen.joining]
     for label, text, style in [
@@ -131,6 +133,7 @@ def render(seen: Status | Unreachable) -> RenderableType:
         ("members", str(len(group.members)), ""),
         ("regions", ", ".join(f"{name} ({count})" for name, count in regions.most_common()), ""),
         ("lagging", ", ".join(lagging) or "nobody", "yellow" if lagging else ""),
+        ("slow link", ", ".join(slow), "yellow"),
         ("joining", ", ".join(joining) or "nobody", ""),
         (
             "standing by",

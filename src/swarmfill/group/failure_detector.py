@@ -16,6 +16,8 @@ SILENCE_S = 0.7
 _SETTLED_S = 1.5
 _DEAF_S = 0.4
 _SENDING_S = 1.0
+_BULK_BREAK_S = 0.24
+"""Over two ticks, and less than the clock counts for a pause of this process."""
 _REDIAL_S = 3.0
 _FORGET_S = 8.0
 _REINCARNATIONS = 1 << 16
@@ -34,6 +36,8 @@ class Peer:
         self.used_at = self.dialled_at = now
         self.redial_s = _REDIAL_S
         self.heard_at = self.bulk_at = -math.inf
+        self._bulk_since = math.inf
+        """Since when the payload that is on its way has been arriving without a break."""
         self.meet("", 0, now)
 
     def meet(self, name: str, incarnation: int, now: float) -> None:
@@ -68,6 +72,16 @@ class Peer:
             self.meet(name, incarnation, now)
         self.name, self.incarnation = name, incarnation
         return True
+
+    def note_bulk(self, now: float) -> None:
+        """Some of a payload's bytes have arrived."""
+        is_unbroken = now - self.bulk_at < _BULK_BREAK_S
+        self._bulk_since, self.bulk_at = min(self._bulk_since, now) if is_unbroken else now, now
+
+    def end_bulk(self, now: float) -> float:
+        """A payload is whole. Returns for how long it had been arriving."""
+        since, self._bulk_since = self._bulk_since, math.inf
+        return max(0.0, now - since) if now - self.bulk_at < _BULK_BREAK_S else 0.0
 
     def chill(self) -> None:
         """Its link is a new one."""

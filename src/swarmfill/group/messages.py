@@ -8,6 +8,7 @@ from typing import Annotated
 import msgspec
 
 from swarmfill.group.events import Cause, Flaw, Parting, Testimony
+from swarmfill.group.link_times import MAX_REPORTED
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
 from swarmfill.roots import Lineage
 from swarmfill.roots.table import PartRoots
@@ -158,6 +159,10 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """The leader waits for an overdue answer to its roll call, so a voter should not go yet."""
     lab: Text = ""
     """From a hidden member: the first by name of itself and the hidden ones that it has dialled."""
+    link_times: Annotated[
+        dict[Text, tuple[Seconds, Seconds]], msgspec.Meta(max_length=MAX_REPORTED)
+    ] = {}
+    """Sent upward: the slowest links at or below the sender."""
 
 
 class Beat(Message, frozen=True):
@@ -205,10 +210,12 @@ class Remark(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Timing(msgspec.Struct, frozen=True, array_like=True):
-    """As `Contribute` has them."""
+    """What a trainer asks of the sums. The first two are as `Contribute` has them."""
 
     next_length: Count | None = None
     period_s: Seconds = 0.0
+    must_count: bool = False
+    """Its trainer has asked for `Patience`, so a slow link is no reason to leave it out."""
 
 
 class Part(Message, frozen=True):

@@ -51,6 +51,8 @@ class Headway(NamedTuple):
     """The most bytes a second that it has sent."""
     peak: float = 0.0
     """The largest magnitude in the total, which only the leader measures."""
+    link_s: tuple[float, float] = (0.0, 0.0)
+    """How long its link takes to send and to receive one update, or 0 while that is unknown."""
 
 
 class Attempts:
@@ -149,6 +151,9 @@ class Attempts:
             if headway.moved_bytes != self.headway.moved_bytes:
                 self._moved_at = self._context.clock.now
             context, self.headway = self._context, headway
+            for way, seconds in enumerate(headway.link_s):
+                if seconds:
+                    context.link_times.note(context.me.name, way, seconds, exchange.plan.length)
             if headway.summed:
                 context.summed = headway.summed
                 self.holders |= context.topology.mask(context.me.name) if context.ranked else 0

@@ -32,6 +32,8 @@ def relay(context: Context, offer: Offer, payload: Payload, direct: Iterable[str
     for name in dict.fromkeys((*direct, *context.children(), *adopted)):
         if name in (context.me.name, offer.ballot[1]):
             continue
+        if view.slow_links.get(name) and name not in view.voters:
+            continue  # It fetches the decided update, as a learner does.
         peer = context.peer(name)
         # Whoever is further behind asks for records at its own pace, so nothing queues up here.
         if peer.stance.index >= 0 and peer.stance.step < view.step - 1:

@@ -18,7 +18,7 @@ from swarmfill.group.events import Contribute, Reduction
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Kind, Part, Receipt, Remark
+from swarmfill.group.messages import Kind, Part, Receipt, Remark, Timing
 
 _MINORITY_WAIT_S = 30.0
 """With fewer than half of the trainers finished, the rest get this long before their deadline."""
@@ -113,7 +113,7 @@ class Round:
     def poll(self, leader: str, excused: bool) -> None:
         """With `excused`, this worker's trainer is not waited for."""
         context = self._context
-        if context.ranked and not self.entered:
+        if context.ranked and not (self.entered or context.resting):
             self._enter()
         self.attempts.poll(self.contribution)
         if not context.ranked:
@@ -121,7 +121,7 @@ class Round:
         if not self._sealed:
             if not self.entered and self.pace_s:
                 self._trainer.judge(self.pace_s, context.view.state_bytes, self._opening)
-            excused = excused or self._trainer.absent or self._trainer.repairing
+            excused = excused or context.resting or self._trainer.absent or self._trainer.repairing
             if not (self.entered or excused) or any(map(self._awaits, context.children())):
                 return
             if not self.entered:
@@ -205,6 +205,8 @@ class Round:
             contribution = msgspec.structs.replace(contribution, weight=weight)
         self.entered, rank = True, context.topology.rank[context.me.name]
         own = Sum.of(context.view.reduction, rank, contribution, context.view.least_striped_bytes)
+        if self._trainer.patience_s:
+            own.timings[rank] = Timing(contribution.next_length, contribution.period_s, True)
         if context.view.is_striped(len(contribution.payload)):
             self.contribution = contribution
         remarks = {rank: Remark(contribution.peak, contribution.lineage, contribution.parts)}

@@ -10,7 +10,7 @@ import msgspec
 
 from swarmfill.group import bits
 from swarmfill.group.context import Context
-from swarmfill.group.events import ROW_VALUES, Rejected, Roots, Standing, Stepped
+from swarmfill.group.events import LATEST, ROW_VALUES, Rejected, Roots, Standing, Stepped
 from swarmfill.group.log.records import Update, View
 from swarmfill.group.log.store import Entry
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES
@@ -27,6 +27,7 @@ class Delivery:
     def __init__(self, context: Context, step: int, backlog_bytes: int) -> None:
         self._context = context
         self.step = self.applied = step
+        self.tests_links = step == LATEST
         self._cap_bytes = backlog_bytes
         self._backlog: deque[tuple[int, int]] = deque()
         self._backlog_bytes = 0
@@ -38,6 +39,12 @@ class Delivery:
     @property
     def current(self) -> bool:
         return self._view is not None and self._view.index == self._context.view.index
+
+    def start_at(self, step: int) -> bool:
+        """Whether a first view of this step is the one that the trainer has asked for."""
+        if self.step == LATEST:
+            self.step = self.applied = step
+        return self.step == step
 
     def acknowledge(self, step: int) -> None:
         self.applied = step

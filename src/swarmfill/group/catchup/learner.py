@@ -23,6 +23,7 @@ _MOST_MISSES = 2
 LARGE_BYTES = 512 << 10
 """A smaller update is pushed by one source, which saves a round trip, unless that is too slow."""
 _LATE_S = 0.5
+_LINK_TEST_S = 8.0
 _FETCHING_S = 30.0
 """It goes back to one source when no update has been large or late for this long."""
 _SUPPLIERS = 8
@@ -69,6 +70,14 @@ class Follower:
             return []
         willing = (each for each in self.sources[:NEAR_SOURCES] if each not in self._refusals)
         return list(dict.fromkeys((self.source, *willing)))
+
+    @property
+    def has_kept_pace(self) -> bool:
+        """It has followed for a while, and a beat that was not queued shows it to be level."""
+        now, heard = self._context.clock.now, self.ahead_of(-1)
+        fresh = any(now - peer.echo < _LATE_S + 2 * peer.least_rtt_s for peer in heard)
+        level = all(peer.stance.step <= self._context.view.step + 1 for peer in heard)
+        return now - self._began > _LINK_TEST_S and fresh and level
 
     def rename(self, dialled: str, advertised: str) -> None:
         renamed = (advertised if each == dialled else each for each in self.sources)

@@ -5,6 +5,7 @@ from __future__ import annotations
 from collections.abc import Sequence
 
 from swarmfill.group.context import Context, Proposal
+from swarmfill.group.events import LATEST
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.store import Entry
 from swarmfill.group.messages import MAX_LISTED, Decided, Listed, Offer, Start, TooOld
@@ -58,7 +59,7 @@ def _feed(context: Context, peer: Peer, queued: list[int], waits: bool) -> None:
             context.send(peer, TooOld(stance.index, stance.step, log.view if votes else None))
         return
     if not pending and stance.index < 0:
-        view = log.view_at(stance.step)
+        view = log.view if stance.step == LATEST else log.view_at(stance.step)
         if view is None:
             return  # A pin may be of a step that has yet to be decided here.
         context.send(peer, Start(view))

@@ -37,6 +37,9 @@ _RELEASE_S = 0.01
 """By then the threads have let go of a failed plan's memory, which spares the next fresh pages."""
 _FAR_S = 0.08
 _TELL_S, _RATE_S = 0.5, 0.05
+_LONGEST_SAMPLE_S = 0.15
+"""A longer one means that this process was held up, and not its link."""
+_LEAST_TIMED_BYTES = 512 << 10
 _Take = Callable[[int], memoryview]
 
 
@@ -46,6 +49,21 @@ class Host(Protocol):
     def on_headway(self, exchange: Exchange, headway: Headway) -> None: ...
 
     def on_failure(self, error: Exception) -> None: ...
+
+
+class _PeakRate:
+    """One direction of a link in one sum. It errs on the quick side, since a slow one is blamed."""
+
+    def __init__(self) -> None:
+        self.moved_bytes, self._rate = 0, 0.0
+
+    def add(self, size_bytes: int, took_s: float) -> None:
+        self.moved_bytes += size_bytes
+        self._rate = max(self._rate, size_bytes / min(took_s, _LONGEST_SAMPLE_S))
+
+    def seconds_for(self, size_bytes: int) -> float:
+        is_known = size_bytes >= _LEAST_TIMED_BYTES and 2 * self.moved_bytes >= size_bytes
+        return size_bytes / self._rate if is_known else 0.0
 
 
 class _Job:
@@ -81,6 +99,7 @@ class _Job:
         self.summed: Summed | None = None
         self.told_at = 0.0
         self.rate = 0
+        self._up, self._down = _PeakRate(), _PeakRate()
         self._measured_at = time.monotonic()
         self._delivered_bytes: int | None = None
 
@@ -125,7 +144,14 @@ class _Job:
         if self._delivered_bytes is not None:
             took_s = max(now - self._measured_at, _RATE_S)
             self.rate = max(self.rate, int((total_bytes - self._delivered_bytes) / took_s))
+            received_bytes = sum(each.sink_bytes for each in self.inbound.values())
+            self._up.add(total_bytes - self._delivered_bytes, took_s)
+            self._down.add(received_bytes - self._down.moved_bytes, took_s)
         self._delivered_bytes, self._measured_at = total_bytes, now
+
+    @property
+    def link_s(self) -> tuple[float, float]:
+        return self._up.seconds_for(len(self.update)), self._down.seconds_for(len(self.update))
 
     def ship(self) -> int:
         """Returns how many bytes."""
@@ -322,7 +348,7 @@ class Exchanger:
     def _report(self, job: _Job) -> None:
         moved_bytes = job.worked_bytes + sum(each.received_bytes for each in job.inbound.values())
         clogged = tuple(name for name, each in job.outbound.items() if each.clogged)
-        headway = Headway(moved_bytes, clogged, job.summed, job.rate, job.peak)
+        headway = Headway(moved_bytes, clogged, job.summed, job.rate, job.peak, job.link_s)
         self._host.on_headway(job.exchange, headway)
 
     async def _work(self, job: _Job) -> None:

@@ -151,6 +151,7 @@ class Inbound:
         self.number = -1
         """Of the last sink."""
         self._sink: _native.Sink | None = None
+        self._earlier_bytes = 0
         self._wanted, self._resting = 0, True
         self.used_at = time.monotonic()
         self._dialed_at = -math.inf
@@ -160,7 +161,13 @@ class Inbound:
         """Without the padding, which goes on while a block is lost."""
         return Counters(*self._inlet.counters()).received_bytes
 
+    @property
+    def sink_bytes(self) -> int:
+        """Those that have come since the last sink was set."""
+        return self.received_bytes - self._earlier_bytes
+
     def expect(self, number: int, sink: _native.Sink) -> None:
+        self._earlier_bytes = self.received_bytes
         self.number, self._sink = number, sink
         self._inlet.expect(sink, 1)
 

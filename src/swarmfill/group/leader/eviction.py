@@ -84,7 +84,9 @@ class Inquiry:
         self.given_up = self._not_awaited(silent) if self._opened else []
         self._deposed = self._deposed if self._deposed in self._opened else None
         self.given_up += [
-            name for name in (*scope, *direct) if name in view.ranked and context.lagging(name)
+            name
+            for name in (*scope, *direct, *view.resting)
+            if name in view.ranked and name != context.me.name and context.lagging(name)
         ]
         for name in (*self.given_up, *self._opened):
             if name in self.given_up or not context.trusts(name):

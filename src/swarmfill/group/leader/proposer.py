@@ -17,6 +17,7 @@ from swarmfill.group.leader.hearing import Hearing
 from swarmfill.group.leader.heir import Bench, Seating
 from swarmfill.group.leader.patrol import Patrol, Plan
 from swarmfill.group.leader.roll_call import RollCall
+from swarmfill.group.leader.slow_links import SlowLinks
 from swarmfill.group.leader.steward import Steward
 from swarmfill.group.log.records import SEASONING_STEPS, Member, Payload, Record, Update, digest
 from swarmfill.group.members.link_quality import Schedule, Survey
@@ -76,7 +77,8 @@ class Leader:
         """Some have been seated since the last step."""
         self._hearing = Hearing(context)
         self._seating = Seating(context, self._hearing)
-        self._steward = Steward(context)
+        self._slow_links = SlowLinks(context)
+        self._steward = Steward(context, self._slow_links)
         self._requests: dict[str, _Request] = {}
         self._patrol = Patrol(context)
         self._quorate_since: float | None = -math.inf
@@ -121,6 +123,8 @@ class Leader:
         hidden = self.reports.hidden()
         verdict = ruling.verdict if ruling else self._early_verdict(round)
         urgent |= hidden != view.hidden or lift is not None or (bool(verdict) and not stepping)
+        links = self._next_slow_links(round, ruling)
+        urgent |= links != view.slow_links
         # Such a record could pass only once the missing are back, and it would then be wrong.
         self._quorate_since = self._quorate_since or now if context.quorate() else None
         settled = now - (self._quorate_since or now) > _REGAINED_S
@@ -138,7 +142,7 @@ class Leader:
             return None
         self._reviewed_at = now
         slow = self._survey.slow() if stepping else view.slow
-        next_voters, proposer = self._seats(roles, slow, hidden, stepping)
+        next_voters, proposer = self._seats(roles, slow, hidden, stepping, links)
         if not self._may_seat(next_voters, roles):
             # The voters stay as they are meanwhile, and nothing else waits for the roll call.
             roles = self._roles(round, ruling, roles.removed, keeping=view.voters)
@@ -156,6 +160,9 @@ class Leader:
             update, payload = self._reduce(round, ruling, plan)
         slow = tuple(name for name in slow if name in staying)
         hidden = tuple(name for name in hidden if name not in gone)
+        if links:  # One that stands aside is still named, for as long as it is an outcast.
+            away = {*evicted, *(each.name for each in view.outcasts)} - members.keys()
+            links = {n: links[n] and n in staying for n in links if n in staying or n in away}
         if {*next_voters} != {*view.voters}:
             self.roll.end()
         self._new_voters |= not set(next_voters) <= set(view.voters)
@@ -182,8 +189,18 @@ class Leader:
             lift=lift,
             hidden=hidden,
             farewells=self._farewells(removed),
+            slow_links=None if links == view.slow_links else links,
         )
         return record, payload
+
+    def _next_slow_links(self, round: Round, ruling: jury.Ruling | None) -> dict[str, bool]:
+        late = self._steward.late(round)
+        if ruling is None:
+            return self._slow_links.between_steps(round, late, bool(self.undecided))
+        size_bytes = 0
+        if ruling.used:
+            size_bytes = ruling.length or sum(round.collection.total().total(ruling.kind).sizes)
+        return self._slow_links.after_step(round, size_bytes, late, self.inquiry.direct)
 
     def admission_after(self, proposal: Proposal) -> Record | None:
         """One that admits newcomers and changes nothing else. None follows another of its kind,
@@ -279,7 +296,8 @@ class Leader:
             return jury.Ruling(view.length) if self._keeps_newcomers_waiting(round) else None
         total = collection.total()
         # Nobody is waited for in a second step.
-        skipped = collection.covered & ~self._mask({*self._wishing(Wish.LEAVE), *context.absentees})
+        excused = {*self._wishing(Wish.LEAVE), *context.absentees, *view.resting}
+        skipped = collection.covered & ~self._mask(excused)
         ruling = jury.rule(view, context.jury, total, collection.remarks, hearing.claims(), skipped)
         if isinstance(ruling, jury.Undecided):
             names = [view.slots[rank] for rank in bits.ranks(ruling.awaited)]
@@ -472,7 +490,12 @@ class Leader:
         return _Roles(removed, admitted, gone, members, staying, ranked, bench)
 
     def _seats(
-        self, roles: _Roles, slow: tuple[str, ...], hidden: tuple[str, ...], stepping: bool
+        self,
+        roles: _Roles,
+        slow: tuple[str, ...],
+        hidden: tuple[str, ...],
+        stepping: bool,
+        too_slow: Collection[str],
     ) -> tuple[tuple[str, ...], str]:
         """The next voters and proposer."""
         context, view = self._context, self._context.view
@@ -482,10 +505,13 @@ class Leader:
         seasoned -= {*roles.bench.unproven} & (context.conduct.dissenters | context.conduct.misfits)
         seasoned.update(n for n in view.standbys if context.confirms(n) and not context.lagging(n))
         seasoned = seasoned - gone if view.started else {*roles.ranked}
-        slow = tuple(name for name in slow if name in roles.staying)
+        slow = tuple(name for name in (*slow, *too_slow) if name in roles.staying)
         hidden = tuple(name for name in hidden if name not in gone)
         current = tuple(name for name in view.voters if name not in gone)
         suspects = {*self.inquiry.suspects, *self._wishing(Wish.LEAVE)}
+        if too_slow:
+            unseated = voters.spared(members, too_slow, seasoned - suspects - {*hidden})
+            seasoned, current = seasoned - unseated, tuple(n for n in current if n not in unseated)
         untried = self.reports.untried(members.values())
         if not view.started:  # The founders are all equally new, and spread over the regions.
             untried = {name for name in untried if members[name].stable}

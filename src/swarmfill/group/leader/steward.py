@@ -18,15 +18,13 @@ from swarmfill.group.allreduce import stripes
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S
+from swarmfill.group.leader.slow_links import SlowLinks
 from swarmfill.group.messages import Ballot, StripePlan, Tally
 from swarmfill.group.tree import FAN_OUT
 
 log = logging.getLogger(__name__)
 
-_SLOW_LINK = (
-    "Step %d goes without %s, whose link has become far slower than the others'. If it stays so, "
-    "later steps wait for it: mend the link, or stop that worker."
-)
+_SLOW_LINK = "Step %d goes without %s, whose link has become far slower than the others'."
 _STILL_S = 1.0
 """Beyond the time to answer over a new link. A death is noticed sooner, and so is not a stall."""
 _OVERDUE, _OVERDUE_S = 1.5, 0.5
@@ -47,8 +45,10 @@ its children the whole update in that time, as it must when an owner dies meanwh
 
 
 class Steward:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, slow_links: SlowLinks) -> None:
+        self._context, self._slow_links = context, slow_links
+        self._late: dict[str, int] = {}
+        """The round whose deadline each has missed."""
         self._plan: StripePlan | None = None
         self._foreseen = False
         """The plan has yet to be compared with the ruling."""
@@ -141,6 +141,10 @@ class Steward:
         self._begin(round, wanted & present, covered & present, guests, length, ballot, fresh)
         return None
 
+    def late(self, round: Round) -> list[str]:
+        """Those whose values have missed this round's deadline."""
+        return [name for name, number in self._late.items() if number == round.number]
+
     def _present(self, given_up: Collection[str]) -> int:
         """If the silent keep coming back, they are starved. A plan then ends only by eviction."""
         context, silent = self._context, self._mask(given_up)
@@ -168,6 +172,7 @@ class Steward:
             for name, until in self._unfit.items()
             if until[0] > now or until[1] > self._count
         }
+        self._correct_rates()
         owners = {*stripes.names_in(context.view, bits.pack(contributors))} - {*self._unfit}
         shares = stripes.shares(context.view, owners, self._rates)
         self._plan = StripePlan(
@@ -230,6 +235,12 @@ class Steward:
             name: old if rate / _STEADY < old < rate * _STEADY else rate for name, rate, old in used
         }
 
+    def _correct_rates(self) -> None:
+        """An owner that has slowed would otherwise keep its share until its old rate has faded."""
+        for name, rate in self._slow_links.low_rates.items():
+            if 2 * rate < self._rates.get(name, 0):
+                self._rates[name] = self._seen[name] = rate
+
     def _stands_still(self, round: Round) -> bool:
         context, attempts, now = self._context, round.attempts, self._context.clock.now
         signs = sum(tally.moved_bytes for tally in self._tallies(round)), attempts.holders
@@ -257,13 +268,16 @@ class Steward:
         limit_s = max(limit_s, SILENCE_S + context.peers.answer_s())  # Its streams may be new.
         edges = self._clogged(round) if context.clock.now - self._began > limit_s else set()
         culprit = _culprit(edges)
-        if not culprit or culprit in self._unfit or culprit == context.me.name:
+        if not culprit or (culprit in self._unfit and culprit not in self._slow_links.on_trial()):
             return 0
         view = context.view
         if {name for edge in edges for name in edge} - {*view.hidden} == {culprit}:
             return 0  # It may be behind the voters' NAT, and then only its stripes have to move.
         if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
             return 0  # It is new, and may be the first from outside the others' NAT.
+        self._late = dict.fromkeys((*self.late(round), culprit), round.number)
+        if culprit == context.me.name:
+            return 0  # A leader cannot go without itself. It hands over instead.
         log.warning(_SLOW_LINK, view.step + 1, culprit)
         self._demote([culprit])
         self._cut |= (mask := self._mask([culprit]))

@@ -73,6 +73,17 @@ def choose(
     return tuple(sorted(chosen, key=(*current, *pool).index))
 
 
+def spared(members: Mapping[str, Member], slow: Collection[str], fit: set[str]) -> set[str]:
+    """The `slow` that lose their seats, since a voter accepts only an update that it holds.
+
+    They keep them if the `fit` that are left could not survive a death.
+    """
+    others = [members[name] for name in fit if name not in slow and name in members]
+    stable = sum(each.stable for each in others)
+    names = (name for name in slow if name in members)
+    return {n for n in names if (stable if members[n].stable else len(others)) >= LEAST_STABLE}
+
+
 def eligible(
     members: Mapping[str, Member],
     seasoned: Collection[str],

@@ -29,7 +29,7 @@ class Survey:
         self.index = -1
         """Of the record that called for the survey under way."""
         self.costs: dict[str, Cost] = {}
-        self.began = -math.inf
+        self.began, self._step = -math.inf, 0
         self._payload = b""
         self._attempt, self._sent_at = 0, 0.0
         self._delays_s: dict[str, float | None] = {}
@@ -38,6 +38,7 @@ class Survey:
     def begin(self, update_bytes: int) -> None:
         self.index, self.began = self._context.view.index, self._context.clock.now
         self.costs, self._attempt, self._best = {}, 0, None
+        self._step = self._context.view.step
         self._payload = bytes(min(max(update_bytes // 8, _PROBE_BYTES[0]), _PROBE_BYTES[1]))
         self._probe()
 
@@ -67,7 +68,8 @@ class Survey:
                 self.costs[me], self._delays_s, self._payload = self._best, {}, b""
             else:
                 self._probe()
-        if now - self.began > _REPORTING_S:
+        # Only a step acts on the result, and a slow leader's steps may be that long.
+        if now - self.began > _REPORTING_S and self._context.view.step > self._step + 1:
             self.index, self.costs = -1, {}
 
     def slow(self) -> tuple[str, ...]:

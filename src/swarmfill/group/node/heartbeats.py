@@ -46,7 +46,7 @@ class Beats:
     ) -> None:
         context = self._context
         view, office, upstream = context.view, replica.office, replica.upstream()
-        attached = context.ranked or context.voter
+        attached = context.attached
         probes = self._probes()
         lost = self._watch(replica, follower, upstream, probes, leaving)
         quorate = not (lost or context.voter) or context.quorate()
@@ -103,6 +103,7 @@ class Beats:
         ready = int(caught_up)
         if context.ranked:
             ready = replica.round.ready() if upward else 0
+        below = (context.peer(child).gossip.link_times for child in context.children())
         return Gossip(
             deaf=context.peers.deaf_to(peer),
             holds=replica.proposal.ballot if replica.proposal else NO_BALLOT,
@@ -121,6 +122,7 @@ class Beats:
             kept=context.log.base.index,
             calling=bool(replica.office and replica.office.roll.overdue()),
             lab=context.lab,
+            link_times=context.link_times.report(below) if upward else {},
         )
 
     def _send(self, peer: Peer, stance: Stance, gossip: Gossip | None) -> None:

@@ -20,6 +20,7 @@ from swarmfill.group.catchup.pace import CLOSE_STEPS
 from swarmfill.group.catchup.sender import feed_all, welcome
 from swarmfill.group.context import Context, Output
 from swarmfill.group.failure_detector import Peer
+from swarmfill.group.link_times import DOWN, UP
 from swarmfill.group.log import records
 from swarmfill.group.log.records import Member, Payload, View
 from swarmfill.group.log.store import CAP_BYTES, Entry
@@ -74,7 +75,7 @@ class Node:
         """What the neighbors that were dialled before a `Follow` call themselves."""
         self._was_member = False
         self._displacements = 0
-        self._was_hidden: tuple[str, ...] = ()
+        self._told_view: View | None = None
         self.succession = recovery.Succession(context)
         self.join_costs = JoinCosts()
         self._swept_at = 0.0
@@ -220,6 +221,8 @@ class Node:
             if body.gossip.costs and self.replica and context.is_member(peer):
                 self.replica.survey.merge(body.gossip.survey, body.gossip.costs)
             return news
+        if payload:
+            self._time_payload(peer, body, len(payload))
         self._dispatch(peer, body, payload)
         return True
 
@@ -239,7 +242,8 @@ class Node:
         self.context.clock.advance(now)
         if (peer := self.context.peers.table.get(address)) and not peer.foreign:
             peer.rtt_s = min(rtt_s, 2.0)
-            peer.bulk_at = self.context.clock.now if bulk else peer.bulk_at
+            if bulk:
+                peer.note_bulk(self.context.clock.now)
             # It may creep up, since a route can change.
             peer.least_rtt_s = min(peer.rtt_s, 1.01 * peer.least_rtt_s or peer.rtt_s)
             if self.context.peers.hears(peer) or peer.watched_since is not None:
@@ -442,6 +446,15 @@ class Node:
         self._fall_behind(Failure("an operator has restarted the run"), (address,), moved)
         return True
 
+    def _time_payload(self, peer: Peer, body: messages.Body, size_bytes: int) -> None:
+        context = self.context
+        seconds = peer.end_bulk(context.clock.now)
+        if context.ranked and isinstance(body, messages.Part | messages.Offer):
+            name, way = (
+                (peer.name, UP) if isinstance(body, messages.Part) else (context.me.name, DOWN)
+            )
+            context.link_times.note(name, way, seconds, size_bytes)
+
     def _dispatch(self, peer: Peer, body: messages.Body, payload: Payload) -> None:
         replica, delivery = self.replica, self._delivery
         if isinstance(body, messages.TooOld):
@@ -450,9 +463,9 @@ class Node:
                     records.check(body.view)
                 self._follower.refused(peer, body)
         elif replica is None:
-            if isinstance(body, messages.Start) and delivery and body.view.step == delivery.step:
+            if isinstance(body, messages.Start) and delivery:
                 records.check(body.view)
-                if body.view.run == self.context.run:
+                if body.view.run == self.context.run and delivery.start_at(body.view.step):
                     self._begin(body.view)
                     self._follower.progressed(None)
         elif isinstance(body, messages.Part):
@@ -503,8 +516,10 @@ class Node:
             self.join_costs.stepped(entry.at, entry.record.joining, entry.member)
         welcome(self.context, entry)
         if self._was_member:  # A learner may replay what the members have logged long ago.
-            chronicle.tell(entry.record, entry.view, self._was_hidden, self.context.me.name)
-        self._was_hidden = entry.view.hidden
+            chronicle.tell(
+                entry.record, self._told_view or entry.view, entry.view, self.context.me.name
+            )
+        self._told_view = entry.view
         if self._trainer.contribution and self._trainer.contribution.step < entry.view.step:
             self._trainer.contribution = None
         if entry.member and not self._was_member:
@@ -547,7 +562,7 @@ class Node:
         view = context.view
         if replica.round.attempts.finishing and context.ranked:
             follower.stop()
-        elif context.ranked or context.voter:
+        elif context.attached:
             upstream = replica.upstream()
             follower.poll_as_member(view, upstream and view.members[upstream].address)
         elif leaving and not (context.member or self._petitioner.admitting):
@@ -583,6 +598,9 @@ class Node:
             else:
                 self._fall_behind(Failure(reason), self._donors())
             return
+        if delivery.tests_links and self._follower.has_kept_pace:
+            delivery.tests_links = False
+            context.outputs.append(events.KeptPace())
         if delivery.member:
             self._petitioner.admitting = False
         waits = not context.member or (context.me.standby and not context.ranked)

@@ -90,6 +90,8 @@ class GroupStatus(msgspec.Struct, frozen=True):
     """As `Survivor` has it."""
     formers: tuple[str, ...] = ()
     """The last runs that this one was recovered from, in hexadecimal."""
+    slow_links: tuple[str, ...] = ()
+    """Workers whose links are too slow for the sums. One that is no member stands aside."""
     lineage: Lineage | None = None
     """As `Survivor` has it."""
 
@@ -169,6 +171,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         last_lost_s=node.join_costs.last_s,
         idle_s=node.beats.stalls.idle_s,
         single_point=_single_point(view),
+        slow_links=tuple(view.slow_links),
         independent=context.proven and context.lineage.compared and not context.lineage.changed,
         formers=tuple(each.run.hex() for each in view.formers),
         lineage=_descent(context.lineage) if context.testimony else None,

@@ -400,6 +400,7 @@ def _change(before: View, view: View) -> str:
         ("voters", before.voters, view.voters),
         ("slow", before.slow, view.slow),
         ("hidden", before.hidden, view.hidden),
+        ("resting", before.resting, view.resting),
     ):
         if old is not new and old != new:
             text += f", {what} {' '.join(new)}"

@@ -53,7 +53,8 @@ class Exchanger:
             now = self._world.timeline.now
             clogged = tuple(name for name, at in self._stuck.items() if now - at > _CLOGGED_S)
             rate = int(self._sidecar.host.gbps * 1e9 / 8)
-            headway = Headway(len(self._values), clogged, self._summed, rate)
+            link_s = self._world.job.update_bytes / rate
+            headway = Headway(len(self._values), clogged, self._summed, rate, 0.0, (link_s, link_s))
             self._sidecar.on_headway(self._exchange, headway)
 
     def receive(self, sender: str, tag: _Tag, stripe: int, values: list[float]) -> None:

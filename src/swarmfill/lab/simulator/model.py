@@ -82,6 +82,8 @@ class Job:
     """Half of the learners take every update for a large one, and fetch it in slices."""
     striped: bool = False
     """A gradient of the usual length is summed in stripes, one for each of its values."""
+    period_s: float = 0.0
+    """What trainers say of each gradient, as if they trained on during its sum."""
 
     @property
     def first_state(self) -> Blocks:

@@ -7,6 +7,8 @@ from collections.abc import Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, Protocol
 
+from msgspec.structs import replace
+
 from swarmfill.errors import JoinRefused, NotReproducible, SwarmfillError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.group.node.machine import Node
@@ -228,7 +230,8 @@ class Worker:
             wild = self.wild and self.corrupt and (not job.guarded or self._is_wrong(part))
             self.seals.verify([part])
             peak, self.spike = model.WILD_PEAK if wild else self.spike, 1.0
-            yield from life.commit(model.contribution(self.serial, life.step, self.defect, peak))
+            given = model.contribution(self.serial, life.step, self.defect, peak)
+            yield from life.commit(replace(given, period_s=job.period_s))
 
     def _is_wrong(self, part: int) -> bool:
         run = self._world.checker.runs.get(self.life.run or b"")

@@ -70,9 +70,9 @@ class Joining:
                 trouble.intact = False
                 yield from self.back_off()
 
-    def back_off(self) -> Flow[None]:
+    def back_off(self, wait_s: float = 0.0) -> Flow[None]:
         """Before another try. A mere step changes nothing about a refusal, but other news may."""
-        end = (yield effects.Clock()) + _RETRY_S
+        end = (yield effects.Clock()) + max(wait_s, _RETRY_S)
         while (left_s := end - (yield effects.Clock())) > 0:
             self._life.news += (news := (yield effects.Receive(left_s)))
             if not news or not all(isinstance(n, events.Stepped | events.Verdict) for n in news):

@@ -6,6 +6,8 @@ import itertools
 import logging
 from typing import cast
 
+import msgspec
+
 from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.worker import effects
@@ -14,6 +16,14 @@ from swarmfill.worker.life.joining import Joining
 from swarmfill.worker.life.state import Flow, LifeState, Reload
 
 log = logging.getLogger(__package__)
+
+_ASIDE_S, _MOST_ASIDE_S = 5.0, 60.0
+"""The pause between two tests of a slow link doubles from the one to the other."""
+_TEST_BACKLOG_BYTES = 128 << 20
+_STANDS_ASIDE = (
+    "This worker's links cannot carry the group's updates, so it stands aside. It tests them now "
+    "and then, and joins again once they can."
+)
 
 
 class Repairing:
@@ -30,6 +40,7 @@ class Repairing:
     def _try_until_back(self, trouble: Exception | None, admit: bool) -> Flow[None]:
         life = self._life
         must_pull = life.is_cleared = False
+        aside_s = 0.0
         for attempt in itertools.count(1):
             # Refusals may go on for days, so ever fewer are shown.
             level = logging.DEBUG if attempt > 4 and attempt.bit_count() > 1 else logging.WARNING
@@ -42,6 +53,12 @@ class Repairing:
                     must_pull |= isinstance(trouble, Reload)
                 if must_pull:
                     yield from life.custody.keep(life.is_verified)
+                    if isinstance(trouble, Reload) and trouble.has_slow_links:
+                        is_first, aside_s = not aside_s, min(2 * aside_s or _ASIDE_S, _MOST_ASIDE_S)
+                        if is_first:
+                            log.warning(_STANDS_ASIDE)
+                            raise trouble
+                        yield from self._test_links(trouble)
                     yield from self._joining.pull(trouble if isinstance(trouble, Reload) else None)
                     must_pull = False
                 yield from self._joining.catch_up(admit)
@@ -50,12 +67,36 @@ class Repairing:
                 trouble = error
                 if isinstance(error, JoinRefused) or error.hopeless:
                     must_pull |= yield from self._revert()
-                    yield from self._joining.back_off()
+                    stands_aside = isinstance(error, Reload) and error.has_slow_links
+                    yield from self._joining.back_off(aside_s if stands_aside else 0.0)
                 if must_pull and self._starts_recovered_run():
                     trouble, must_pull = Exception("the run starts again from this copy"), False
                 for news in life.news if must_pull else ():
                     if isinstance(news, events.Behind):  # It may name a recovered run.
                         trouble = life.fall_behind(news)
+
+    def _test_links(self, trouble: Reload) -> Flow[None]:
+        """Receives the newest updates and drops them. Raises `Reload` if they come too slowly.
+
+        A pull would overwrite its state and burden the donors, only to find that out again.
+        """
+        life, is_following = self._life, False
+        follow = events.Follow(life.run or b"", events.LATEST, trouble.sources, _TEST_BACKLOG_BYTES)
+        life.forget_news()
+        yield effects.Tell(follow)
+        while True:
+            batch = yield effects.Receive(None)
+            life.news += (news for news in batch if isinstance(news, effects.Promoted))
+            for news in batch:
+                is_following |= isinstance(news, events.Standing)
+                if isinstance(news, events.Stepped):
+                    yield effects.Tell(events.Applied(news.step, pulling=True))
+                elif isinstance(news, events.Behind) and news.run != life.run:
+                    raise life.fall_behind(news)
+                elif isinstance(news, events.Behind) and is_following:
+                    raise life.fall_behind(msgspec.structs.replace(news, hopeless=True))
+                elif isinstance(news, events.Behind | events.KeptPace):
+                    return  # If no member has answered, the pull tries the neighbors too.
 
     def _revert(self) -> Flow[bool]:
         life = self._life

@@ -38,6 +38,9 @@ class Reload(Exception):
         self.shared = False
         """So was the one juror that it had copied."""
         self.hopeless = bool(behind and behind.hopeless)
+        self.has_slow_links = bool(
+            behind and behind.hopeless and behind.sources and not behind.member
+        )
         self.salvageable = bool(behind and not behind.member)
         """It stays on offer until a pull begins to overwrite it, since it may be the last copy."""
 

@@ -1,0 +1,166 @@
+"""Decides which members the sums go without because their links are slow, and for how long.
+
+Such a member rests: it keeps its rank, nobody waits for it, and it fetches the updates as a learner
+does. After its rest it is tried in another sum. See journal/slow-members.md.
+"""
+
+from __future__ import annotations
+
+import statistics
+from collections.abc import Collection
+
+from swarmfill.group.allreduce.round import Round
+from swarmfill.group.context import Context
+from swarmfill.group.link_times import DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
+from swarmfill.group.messages import Timing
+
+_SLOWER, _FAR_SLOWER = 1.5, 3.0
+"""Than the usual link. A link that is not even the first is never blamed."""
+_SUMS_IN_A_ROW = 3
+"""In so many it must be slower. One will do if it is known to be slow, or if it is far slower and
+the overlap would run out meanwhile."""
+_LEAST_S = 0.4
+_LEAST_SHARE = 0.25
+"""Of a step that trainers wait for, what a link may add. In a group of three it is a third, since
+the member's own gradient is worth that much."""
+_FIRST_REST_S = 20.0
+"""By then, a member that cannot even receive the updates has found that out."""
+_CUT_REST_S = 45.0
+_OVERLAPPED_RESTS, _BLOCKING_RESTS = 5, 100
+"""A rest is so many times the delay. Overlap hides a delay if the sums have time to catch up.
+Without overlap the two sums of a trial lose it, and that must stay under 2%."""
+_LONGEST_REST_S = 600.0
+_CLEARING_SUMS = 4
+_NEEDED_S = 5.0
+_LONG_INTERVAL_S = 30.0
+"""Between sums so far apart, a slow link costs less than the loss of the member's work."""
+_LEVEL_STEP_S = 0.3
+"""Steps of this length leave a learner the time to say that it holds the last."""
+
+
+class SlowLinks:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._rests_until: dict[str, float] = {}
+        self._quick_sums: dict[str, int] = {}
+        self._summed_at = context.clock.now
+        self._streaks: dict[str, int] = {}
+        self.low_rates: dict[str, float] = {}
+        """The bytes a second of links that stay slower than most, if perhaps not too slow."""
+
+    def on_trial(self) -> Collection[str]:
+        """Those that a sum goes without again if they miss its deadline."""
+        is_rare = self._context.clock.now - self._summed_at > _LONG_INTERVAL_S
+        return () if is_rare else self._rests_until.keys()
+
+    def between_steps(
+        self, round: Round, cut: Collection[str], is_undecided: bool
+    ) -> dict[str, bool]:
+        """The view's next `slow_links`. Nobody rests while the step cannot end without them."""
+        view, me = self._context.view, self._context.me.name
+        if me in cut and me not in view.slow_links:  # The record that names it has another leader.
+            return view.slow_links | {me: len(view.resting) < self._most_resting()}
+        if not view.resting:
+            return view.slow_links
+        is_starved = round.age_s > _NEEDED_S + 3 * self._context.last_step_s
+        is_starved &= not round.collection.contributors and not round.pace_s
+        if is_undecided or is_starved or len(view.resting) > self._most_resting():
+            return dict.fromkeys(view.slow_links, False)
+        return view.slow_links
+
+    def after_step(
+        self, round: Round, size_bytes: int, cut: Collection[str], direct: Collection[str]
+    ) -> dict[str, bool]:
+        """The same after a step whose gradients had that size, and which went without the `cut`."""
+        context, view, now = self._context, self._context.view, self._context.clock.now
+        timings = round.collection.total().timings
+        links = dict(view.slow_links)
+        self._rests_until = {n: at for n, at in self._rests_until.items() if n in links}
+        self._quick_sums = {n: count for n, count in self._quick_sums.items() if n in links}
+        rests_s = self._rests_s(timings, size_bytes, direct) if size_bytes else {}
+        rests_s |= dict.fromkeys(cut, _CUT_REST_S)
+        self._summed_at = now if size_bytes else self._summed_at
+        for name in view.slow_links.keys() & view.ranked.keys():
+            if links[name]:
+                is_over = now >= self._rests_until.setdefault(name, now + _FIRST_REST_S)
+                links[name] = not (is_over and self._keeps_up(name))
+            elif size_bytes and name not in rests_s:
+                self._quick_sums[name] = self._quick_sums.get(name, 0) + 1
+                if self._quick_sums[name] >= _CLEARING_SUMS:
+                    del links[name]
+        for name in sorted(rests_s, key=lambda each: -rests_s[each]):
+            if name in view.ranked and name not in view.resting:
+                must_count = timings.get(context.topology.rank[name], Timing()).must_count
+                links[name] = not must_count and sum(links.values()) < self._most_resting()
+                self._quick_sums[name] = 0
+                if links[name]:
+                    least_s = 0.0 if name in self._rests_until else _FIRST_REST_S
+                    self._rests_until[name] = now + min(
+                        max(rests_s[name], least_s), _LONGEST_REST_S
+                    )
+        return links
+
+    def _most_resting(self) -> int:
+        return len(self._context.view.ranked) // 3
+
+    def _keeps_up(self, name: str) -> bool:
+        context = self._context
+        if name == context.me.name:
+            return True
+        stance = context.peer(name).stance
+        is_level = stance.step >= context.view.step or context.last_step_s < _LEVEL_STEP_S
+        return context.confirms(name) and is_level and not context.far_behind(stance.index)
+
+    def _rests_s(
+        self, timings: dict[int, Timing], size_bytes: int, direct: Collection[str]
+    ) -> dict[str, float]:
+        """For each member whose link is too slow, how long it should rest."""
+        context, view = self._context, self._context.view
+        names = [name for name in (*direct, *context.children()) if name in view.ranked]
+        peers = (context.peer(name) for name in names if name != context.me.name)
+        times = context.link_times.report(peer.gossip.link_times for peer in peers)
+        times = {n: each for n, each in times.items() if n in view.ranked and n not in view.resting}
+        # While one member sends slowly, the others get the total slowly whatever their links.
+        outliers = self._outliers(times, UP, size_bytes) or self._outliers(times, DOWN, size_bytes)
+        self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
+        ways = 1 if view.is_striped(size_bytes) else 2  # Stripes go both ways at once.
+        periods_s = [each.period_s for each in timings.values() if each.period_s]
+        share = max(_LEAST_SHARE, 1 / len(view.ranked))
+        allowed_s = max(_LEAST_S, share * (context.clock.now - self._summed_at))
+        rests_s, self.low_rates = {}, {}
+        for name, (own_s, usual_s) in outliers.items():
+            is_urgent = periods_s and ways == 1 and own_s > _FAR_SLOWER * usual_s
+            if not (is_urgent or name in view.slow_links or self._streaks[name] >= _SUMS_IN_A_ROW):
+                continue
+            self.low_rates[name] = size_bytes / own_s
+            if periods_s:
+                delay_s = ways * own_s - max(_LEAST_S, statistics.median(periods_s))
+                rests_s[name] = _OVERLAPPED_RESTS * delay_s
+            elif (delay_s := ways * (own_s - usual_s)) > allowed_s:
+                rests_s[name] = _BLOCKING_RESTS * delay_s
+        return {name: rest_s for name, rest_s in rests_s.items() if rest_s > 0}
+
+    def _outliers(self, times: Times, direction: int, size_bytes: int) -> Times:
+        """Those far slower than is usual, each with its own seconds and the usual ones."""
+        view = self._context.view
+        seconds = {name: each[direction] * size_bytes for name, each in times.items()}
+        slowest = sorted(seconds.values(), reverse=True)
+        middle = min(len(view.ranked) // 2, MAX_REPORTED - 1)
+        median_s = max([NOTABLE_S, *slowest[middle : middle + 1]])
+        return {
+            name: (own_s, median_s)
+            for name, own_s in seconds.items()
+            if own_s > _SLOWER * median_s
+            if view.is_striped(size_bytes) or own_s > _FAR_SLOWER * self._siblings_s(name, seconds)
+        }
+
+    def _siblings_s(self, name: str, seconds: dict[str, float]) -> float:
+        """What its parent's other edges take. The slow end of an edge may be the parent's."""
+        context, topology = self._context, self._context.topology
+        parent = topology.parent(name) or context.me.name
+        siblings = {
+            *topology.children(parent),
+            *(topology.heads if parent == context.me.name else ()),
+        }
+        siblings = siblings - {name, parent, *context.view.resting} or {parent}
+        return statistics.median_high(seconds.get(each, 0.0) for each in siblings)

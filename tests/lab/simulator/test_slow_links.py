@@ -1,0 +1,128 @@
+"""A member whose link is too slow for the sums is named, and does not set the pace."""
+
+import statistics
+
+import pytest
+
+from swarmfill.group import events
+from swarmfill.group.leader import voters
+from swarmfill.group.leader.slow_links import SlowLinks
+from swarmfill.worker.life.repairing import Repairing
+from tests.lab.simulator.staging import (
+    assert_needs_its_rule,
+    contributors,
+    gaps_s,
+    group,
+    listen,
+    run_briskly_until,
+    take_steps,
+    view,
+)
+from tests.lab.simulator.stripes import GAP_S, REGIONS, slow_down
+
+STRIPES = {"striped": True, "update_bytes": 100 << 20, "step_s": 1.0}
+TREE = {"update_bytes": 2 << 20}
+
+
+def slowed(name, gbps, regions=REGIONS, **job):
+    """The world, its usual step, and the number of the first step with the slow link."""
+    world = group(regions, **job)
+    take_steps(world, 12)
+    slow_down(world, name, gbps)
+    return world, statistics.mean(gaps_s(world, -5)), len(world.checker.step_times) - 1
+
+
+def named(world):
+    return world.workers[view(world).proposer].sidecar.status.slow_links
+
+
+@pytest.mark.parametrize("name", ["w0", "w1", "w3", "w6"])
+@pytest.mark.parametrize(("gbps", "job"), [(0.4, STRIPES), (0.02, STRIPES), (0.02, TREE)])
+def test_one_slow_link_is_named_and_does_not_set_the_pace(name, gbps, job, caplog):
+    world, usual_s, _ = slowed(name, gbps, **job)
+    world.timeline.run(30)
+    since = len(world.checker.step_times) - 1
+    world.timeline.run(60)
+    assert statistics.mean(gaps_s(world, since)) < 1.02 * usual_s
+    assert named(world) == (name,) and name not in view(world).voters
+    assert f"The link of {name} is too slow" in caplog.text
+    assert contributors(world, view(world).step) == {*world.workers} - {name}
+
+
+def it_stands_aside_until_its_link_is_mended():
+    world, _, _ = slowed("w1", 0.4, **STRIPES)
+    said = listen(world)
+    world.timeline.run(150)
+    assert "w1" not in view(world).members and not said("pulls")
+    slow_down(world, "w1", 25)
+    world.settle()
+    assert said("pulls") == ["w1"] and not named(world)
+
+
+def it_loses_its_seat_and_still_counts_now_and_then():
+    """It can receive the updates, and would add a third to every step."""
+    world, usual_s, _ = slowed("w1", 0.03, **TREE | {"step_s": 0.8})
+    world.timeline.run(10)
+    since, step = len(world.checker.step_times) - 1, view(world).step
+    world.timeline.run(150)
+    assert "w1" in view(world).ranked and "w1" not in view(world).voters
+    assert any("w1" in contributors(world, each) for each in range(step, view(world).step))
+    assert statistics.mean(gaps_s(world, since)) < 1.02 * usual_s
+    slow_down(world, "w1", 25)
+    world.settle()
+    take_steps(world, 8)
+    assert not named(world) and "w1" in view(world).voters and world.workers["w1"].life.pulls == 1
+
+
+def a_rest_ends_when_every_other_trainer_has_gone():
+    world, _, _ = slowed("w1", 0.03, "aaaa", **TREE | {"step_s": 0.8})
+    run_briskly_until(world, lambda: view(world).resting)
+    for name in ("w0", "w2", "w3"):
+        world.leave(name)
+    world.timeline.run(10)
+    step = view(world).step
+    world.timeline.run(3)
+    assert view(world).step > step
+
+
+@pytest.mark.parametrize(
+    ("story", "owner", "name", "mutant"),
+    [
+        (it_stands_aside_until_its_link_is_mended, Repairing, "_test_links", lambda *_: iter(())),
+        (it_loses_its_seat_and_still_counts_now_and_then, voters, "spared", lambda *_: set()),
+        (
+            a_rest_ends_when_every_other_trainer_has_gone,
+            SlowLinks,
+            "between_steps",
+            lambda self, *_: self._context.view.slow_links,
+        ),
+    ],
+)
+def test_a_story_needs_its_rule(story, owner, name, mutant):
+    assert_needs_its_rule(story, owner, name, mutant)
+
+
+def test_a_link_that_carries_an_overlapped_update_within_its_period_always_counts():
+    world, _, _ = slowed("w1", 1.0, **STRIPES, period_s=1.0)
+    step = view(world).step + 2
+    take_steps(world, 40)
+    assert all("w1" in contributors(world, each) for each in range(step, view(world).step))
+    assert not named(world)
+
+
+@pytest.mark.parametrize(("regions", "patience_s"), [("aa", 0), ("aaaa", 30)])
+def test_a_member_that_cannot_be_spared_is_only_named(regions, patience_s, caplog):
+    world, _, _ = slowed("w1", 0.5, regions, **STRIPES)
+    world.workers["w1"].tell(events.Patience(patience_s))
+    take_steps(world, 20)
+    assert named(world) == ("w1",) and "it sets the pace" in caplog.text
+    assert all("w1" in contributors(world, view(world).step - back) for back in range(15))
+
+
+def test_one_of_three_keeps_its_seat_so_that_another_may_die():
+    world, _, since = slowed("w1", 0.03, "aaa", **TREE | {"step_s": 0.8})
+    run_briskly_until(world, lambda: view(world).resting)
+    take_steps(world, 5)
+    world.kill("w2", silent=True)
+    take_steps(world, 5)
+    assert max(gaps_s(world, since)) < GAP_S and not world.checker.recoveries
