@@ -191,3 +191,13 @@ def test_one_that_was_outvoted_for_a_part_serves_again_once_it_has_repaired_that
     damage(world, "w0", 2)
     world.timeline.run(2)
     assert said("repairs part") == ["w0"]
+
+
+def test_damage_that_a_commit_finds_is_repaired_before_that_commit_returns():
+    """The trainer may be idle for long afterwards, and nobody could join through it meanwhile."""
+    world = group([Host("w0", compute_s=0.05), Host("w1")], **GUARDED, step_s=40.0)
+    take_steps(world, 1)
+    run_briskly_until(world, lambda: world.workers["w0"].sidecar.node.replica.round.entered)
+    damage(world, "w0", 2)
+    world.timeline.run(5)
+    assert not world.workers["w0"].corrupt

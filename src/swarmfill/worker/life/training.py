@@ -102,6 +102,9 @@ class Training:
                 yield from self._following.until(lambda: answered() or recalled())
             fate.sent &= life.run == run
             yield from self._following.drain()
+            if life.check.needs_parts:  # The next commit may be long in coming.
+                yield from self._auditing.repair_parts()
+                yield from self._following.drain()
         if life.run != run:
             fate.setback = "the run was recovered, which deals the data anew"
         elif life.member and life.step == contribution.step and life.rank != rank:
