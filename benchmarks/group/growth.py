@@ -57,6 +57,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sizes", nargs="*", type=int, default=[8, 40, 160, 1000])
     parser.add_argument("--reduction", choices=["mean", "gather"], default="mean")
+    parser.add_argument("--striped", action="store_true", help="sum the updates in four stripes")
     options = parser.parse_args()
     logging.disable(logging.WARNING)
     print(
@@ -64,7 +65,7 @@ def main() -> None:
     )
     print("| join, ms | gap when a region vanishes, ms |\n" + "| --- " * 8 + "|")
     for size in options.sizes:
-        print(measure(size, Job(reduction=options.reduction)), flush=True)
+        print(measure(size, Job(options.reduction, striped=options.striped)), flush=True)
 
 
 if __name__ == "__main__":

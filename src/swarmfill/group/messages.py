@@ -40,6 +40,18 @@ class Receipt(enum.IntEnum):
     GRADIENT = 2
 
 
+class CellPlan(msgspec.Struct, frozen=True, array_like=True):
+    """One cell of a sum in stripes. A list of ranks has two little-endian bytes for each."""
+
+    region: Text
+    seats: bytes
+    """The ranks of its owners. A seat is vacant in a plan that gives its rank no share."""
+    shares: bytes
+    """One for each seat, vacant or not."""
+    others: bytes
+    """The ranks that own nothing, and send to these owners."""
+
+
 class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """One attempt at a round's sum in stripes."""
 
@@ -56,6 +68,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The region of each member that gets the total, and has no rank. The leader may be one."""
     fresh: bool = False
     """The last attempt stood still, so its streams are not used again."""
+    cells: tuple[CellPlan, ...] = ()
+    """With none, every member deals them alike from the shares."""
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):

@@ -97,6 +97,7 @@ class Topology:
         self, slots: tuple[str, ...], trees: Trees, fan_out: int, attached: Mapping[str, str] = {}
     ) -> None:
         self.slots, self.trees, self.fan_out, self.attached = slots, trees, fan_out, attached
+        self._subtree_masks: dict[str, int] = {}
         self._leaves: dict[str, tuple[str, ...]] = {}
         for leaf, parent in attached.items():
             self._leaves[parent] = (*self._leaves.get(parent, ()), leaf)
@@ -123,6 +124,11 @@ class Topology:
         yield name
         for child in self.children(name):
             yield from self.subtree(child)
+
+    def subtree_mask(self, name: str) -> int:
+        if name not in self._subtree_masks:
+            self._subtree_masks[name] = sum(map(self.mask, self.subtree(name)))
+        return self._subtree_masks[name]
 
     def mask(self, name: str) -> int:
         return 1 << self.rank[name]

@@ -92,10 +92,10 @@ class Attempts:
         view = self._context.view
         contributors = bits.unpack(plan.contributors, len(view.slots))
         receivers = bits.unpack(plan.receivers, len(view.slots))
-        owners = sum(1 << rank for rank, share in enumerate(plan.shares) if share)
-        nested = contributors and not (owners & ~contributors or contributors & ~receivers)
-        everyone = {*stripes.names_in(view, plan.receivers), *plan.guests}
-        nested = nested and plan.leader in everyone
+        layout = stripes.layout(view, plan)
+        nested = contributors and not contributors & ~receivers and plan.leader in layout.everyone
+        nested = nested and (not any(plan.shares) or layout.owners.keys() <= layout.contributors)
+        nested = nested and len(plan.shares) <= len(view.slots)
         if not nested or not view.is_striped(plan.length) or plan.length % view.unit_bytes:
             raise ProtocolError("a plan's members or length are impossible")
 
@@ -119,10 +119,11 @@ class Attempts:
         context, view, me = self._context, self._context.view, self._context.me.name
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
         self._moved_at = context.clock.now
+        if plan.cells and any(plan.shares):
+            context.last_cells = plan.cells, view.slots
         self._receivers = int.from_bytes(plan.receivers, "little")
         mask = context.topology.mask(me) if context.ranked else 0
-        below = context.topology.subtree(me) if mask else ()
-        self._below = self._receivers & sum(map(context.topology.mask, below))
+        self._below = self._receivers & context.topology.subtree_mask(me) if mask else 0
         contributes = bool(mask & int.from_bytes(plan.contributors, "little"))
         self._awaits_gradient = contributes and contribution is None
         if not contributes:

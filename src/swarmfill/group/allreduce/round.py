@@ -101,7 +101,7 @@ class Round:
         if any(rank >= len(view.slots) for rank in part.remarks):
             raise ProtocolError("a part has a remark of nobody's")
         if part.direct:
-            self.collection.add(total, sum(map(topology.mask, topology.subtree(name))))
+            self.collection.add(total, topology.subtree_mask(name))
             # A gradient that came after its own skip says more than that did.
             known = self.collection.remarks
             known |= {n: each for n, each in part.remarks.items() if not (each.root and n in known)}

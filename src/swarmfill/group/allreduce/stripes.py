@@ -14,9 +14,12 @@ import statistics
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
+from swarmfill.group.allreduce import cells
+from swarmfill.group.allreduce.cells import Cell
 from swarmfill.group.log.records import View
-from swarmfill.group.messages import StripePlan
+from swarmfill.group.messages import CellPlan, StripePlan
 
 _CELL_OWNERS = 16
 """It bounds the peers that a member has streams to."""
@@ -29,8 +32,8 @@ _EVEN_SHARE, _LEAST_SHARE = 16, 4
 """A smaller share is not worth the far edges that an owner needs."""
 _ALIKE = 0.7, 2.0
 """Of a region's usual rate. A member with more to move shows a higher one, and would get more."""
-_SCATTER = 0.7548776662466927, 0.5698402909980532
-"""Their multiples cover the unit square evenly from the start, so every link is busy at once."""
+_SCATTER = 0.7548776662466927, 0.5698402909980532, 0.41421356237309515
+"""Their multiples cover the unit cube evenly from the start, so every link is busy at once."""
 
 
 class Duty(NamedTuple):
@@ -45,16 +48,33 @@ class Duty(NamedTuple):
     """Who gets the total from it."""
 
 
-class _Cell(NamedTuple):
-    region: str
-    owners: tuple[str, ...]
-    bounds: tuple[int, ...]
-    """The running total of their shares."""
-    others: tuple[str, ...]
+class Layout(NamedTuple):
+    """Who takes part in one plan, by name."""
+
+    cells: tuple[Cell, ...]
+    owners: Mapping[str, int]
+    """With their shares."""
+    contributors: frozenset[str]
+    everyone: frozenset[str]
+
+
+class _Roles(NamedTuple):
+    """The fields of a plan that fix its layout. They are the same in most steps."""
+
+    leader: str
+    receivers: bytes
+    contributors: bytes
+    shares: bytes
+    cells: tuple[CellPlan, ...]
 
 
 def names_in(view: View, packed: bytes) -> tuple[str, ...]:
-    return tuple(view.slots[rank] for rank in bits.ranks(bits.unpack(packed, len(view.slots))))
+    return _names_in(view.slots, packed)
+
+
+@functools.lru_cache(maxsize=4)
+def _names_in(slots: tuple[str, ...], packed: bytes) -> tuple[str, ...]:
+    return tuple(slots[rank] for rank in bits.ranks(bits.unpack(packed, len(slots))))
 
 
 def shares(view: View, candidates: Collection[str], rates: Mapping[str, float]) -> bytes:
@@ -84,70 +104,77 @@ def shares(view: View, candidates: Collection[str], rates: Mapping[str, float]) 
 
 def duties(view: View, plan: StripePlan, me: str) -> tuple[Duty, ...]:
     """For one of the plan's receivers or guests."""
-    cells = _cells(view, plan)
-    ways = max(len(cells), *(len(cell.owners) for cell in cells))
+    found = layout(view, plan)
+    ways = max(len(found.cells), *(len(cell.seats) for cell in found.cells))
     size = min(plan.length // (_STRIPES_PER_OWNER * ways), _STRIPE_BYTES)
     size = max(size, min(_LEAST_STRIPE_BYTES, plan.length // 4), 2 * plan.length // _MOST_STRIPES)
     size = view.unit_bytes << max(0, (size // view.unit_bytes).bit_length() - 1)
-    return _duties(cells, frozenset(names_in(view, plan.contributors)), plan.length, size, me)
+    return _duties(found.cells, found.contributors, plan.length, size, me)
 
 
-def owners(view: View, plan: StripePlan) -> dict[str, int]:
+def owners(view: View, plan: StripePlan) -> Mapping[str, int]:
     """With their shares."""
-    given = zip(view.slots, plan.shares, strict=False)
-    return {name: share for name, share in given if share} or {plan.leader: 1}
+    return layout(view, plan).owners
 
 
-def _cells(view: View, plan: StripePlan) -> tuple[_Cell, ...]:
-    everyone = tuple(dict.fromkeys((*names_in(view, plan.receivers), *plan.guests)))
-    shares = owners(view, plan)
-    regions = {name: region for region, names in view.trees.items() for name in names} | plan.guests
-    cells, strays = list[_Cell](), {*everyone} - {*shares}
-    for region in dict.fromkeys(regions.get(name, "") for name in shares):
-        own = tuple(name for name in shares if regions.get(name, "") == region)
-        rest = tuple(name for name in everyone if name in strays and regions.get(name) == region)
-        count = -(-len(own) // _CELL_OWNERS)
-        for each in range(count):
-            bounds = tuple(itertools.accumulate(shares[name] for name in own[each::count]))
-            cells.append(_Cell(region, own[each::count], bounds, rest[each::count]))
-        strays -= {*rest}
-    homeless = tuple(name for name in everyone if name in strays)
-    return tuple(
-        cell._replace(others=cell.others + homeless[place :: len(cells)])
-        for place, cell in enumerate(cells)
-    )
+def layout(view: View, plan: StripePlan) -> Layout:
+    """Raises `ProtocolError` unless the plan has everybody in one cell that has an owner."""
+    roles = _Roles(plan.leader, plan.receivers, plan.contributors, plan.shares, plan.cells)
+    return _layout(roles, view.slots, (*view.trees.items(),), (*plan.guests.items(),))
+
+
+@functools.lru_cache(maxsize=4)
+def _layout(
+    plan: _Roles,
+    slots: tuple[str, ...],
+    trees: tuple[tuple[str, tuple[str, ...]], ...],
+    guests: tuple[tuple[str, str], ...],
+) -> Layout:
+    receivers, given = _names_in(slots, plan.receivers), zip(slots, plan.shares, strict=False)
+    everyone = dict.fromkeys((*receivers, *dict(guests)))
+    owning = {name: share for name, share in given if share}
+    if plan.cells and owning:
+        present = {*receivers}
+        listed = [cells.attended(each, owning, present) for each in cells.decode(plan.cells, slots)]
+        found = cells.add(listed, {name: region for name, region in guests if name not in present})
+    else:
+        owning = owning or {plan.leader: 1}
+        regions = {name: region for region, names in trees for name in names} | dict(guests)
+        found = cells.deal(owning, [*everyone], regions)
+    members = [name for cell in found for name in cell.members]
+    if sorted(members) != sorted(everyone) or not all(any(cell.seats) for cell in found):
+        raise ProtocolError("a plan's cells do not match its members")
+    contributors = frozenset(_names_in(slots, plan.contributors))
+    return Layout(found, owning, contributors, frozenset(everyone))
 
 
 @functools.lru_cache(maxsize=16)
 def _duties(
-    cells: tuple[_Cell, ...], contributors: frozenset[str], length: int, size: int, me: str
+    every_cell: tuple[Cell, ...], contributors: frozenset[str], length: int, size: int, me: str
 ) -> tuple[Duty, ...]:
-    home = next(cell for cell in cells if me in cell.owners or me in cell.others)
-    fellows = tuple(name for name in (*home.owners, *home.others) if name != me)
-    bounds = tuple(itertools.accumulate(cell.bounds[-1] for cell in cells))
-    regions = {cell.region: [c for c in cells if c.region == cell.region] for cell in cells}
+    home = next(cell for cell in every_cell if me in cell.seats or me in cell.others)
+    fellows = tuple(name for name in home.members if name != me)
+    bounds = tuple(itertools.accumulate(sum(cell.shares) for cell in every_cell))
+    regions: dict[str, list[Cell]] = {}
+    for cell in every_cell:
+        regions.setdefault(cell.region, []).append(cell)
     found = []
     for number, start in enumerate(range(0, length, size)):
-        place, turn = ((0.5 + number * each) % 1 for each in _SCATTER)
-        parent: str | None = _owner(home, place)
+        place, root_turn, head_turn = ((0.5 + number * each) % 1 for each in _SCATTER)
+        parent: str | None = home.owner(place)
         followers: tuple[str, ...] = ()
         if parent == me:
-            root, share = cells[bisect.bisect(bounds, turn * bounds[-1])], turn * bounds[-1] % 1
-            heads = {region: own[int(share * len(own))] for region, own in regions.items()}
+            root = every_cell[bisect.bisect(bounds, root_turn * bounds[-1])]
+            heads = {region: own[int(head_turn * len(own))] for region, own in regions.items()}
             heads[root.region] = root
             above = root if heads[home.region] is home else heads[home.region]
-            parent = None if home is root else _owner(above, place)
+            parent = None if home is root else above.owner(place)
             below = [*heads.values()] if home is root else []
             below += regions[home.region] if heads[home.region] is home else ()
-            followers = (*(_owner(cell, place) for cell in below if cell is not home), *fellows)
+            followers = (*(cell.owner(place) for cell in below if cell is not home), *fellows)
         feeders = tuple(name for name in followers if name in contributors)
         found.append(Duty(start, min(start + size, length), parent, feeders, followers))
     return tuple(found)
-
-
-def _owner(cell: _Cell, place: float) -> str:
-    """Cells agree on the place, so that an owner meets only one or two of each other cell."""
-    return cell.owners[bisect.bisect(cell.bounds, place * cell.bounds[-1])]
 
 
 class Ship(NamedTuple):

@@ -1,0 +1,70 @@
+"""The leader's memory of who sits in which cell, and its choice of when to deal them anew."""
+
+from __future__ import annotations
+
+from collections.abc import Collection, Mapping
+
+from swarmfill.group.allreduce import cells, stripes
+from swarmfill.group.log.records import View
+from swarmfill.group.messages import CellPlan
+
+_MOST_VACANT = 0.25
+"""Of a cell's shares. Its other owners then have a third more to do."""
+
+
+class CellPlanner:
+    def __init__(self, last: tuple[tuple[CellPlan, ...], tuple[str, ...]] = ((), ())) -> None:
+        """`last` has the cells and the slots of the last plan that this worker followed. A new
+        leader keeps those cells until it has measured the members' rates itself."""
+        self._cells = cells.decode(*last)
+        self._considered = {name for cell in self._cells for name in cell.members}
+        """Those who could have had a seat when the cells were dealt, or deserved none since."""
+        self._rates: Mapping[str, float] = {}
+
+    def plan(
+        self, view: View, candidates: Collection[str], rates: Mapping[str, float]
+    ) -> tuple[bytes, tuple[CellPlan, ...]]:
+        """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
+        regions = {name: region for region, names in view.trees.items() for name in names}
+        able = regions.keys() & candidates
+        if self._is_outdated(view, able, rates):
+            dealt = stripes.shares(view, able, rates)
+            shares = {name: share for name, share in zip(view.slots, dealt, strict=True) if share}
+            if not shares:
+                return b"", ()
+            self._cells = cells.deal(shares, view.slots, regions, self._cells)
+            self._considered, self._rates = set(), dict(rates)
+        self._considered = (self._considered | able).intersection(view.slots)
+        self._follow_members(view, regions)
+        seated = {n: share for c in self._cells for n, share in zip(c.seats, c.shares, strict=True)}
+        by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
+        return by_rank, cells.encode(self._cells, view.slots)
+
+    def _is_outdated(self, view: View, able: set[str], rates: Mapping[str, float]) -> bool:
+        if not self._cells or any(_vacant(cell, able) > _MOST_VACANT for cell in self._cells):
+            return True
+        if any(rates.get(name) != self._rates.get(name) for name in able):
+            return True
+        if newcomers := able - self._considered:
+            dealt = zip(view.slots, stripes.shares(view, able, rates), strict=True)
+            return any(share and name in newcomers for name, share in dealt)
+        return False
+
+    def _follow_members(self, view: View, regions: Mapping[str, str]) -> None:
+        """Those who have lost their ranks leave their cells, and those who have got one enter."""
+        ranked = {*view.slots}
+        staying = [
+            cell._replace(
+                seats=tuple(name if name in ranked else "" for name in cell.seats),
+                others=tuple(name for name in cell.others if name in ranked),
+            )
+            for cell in self._cells
+        ]
+        placed = {name for cell in staying for name in cell.members}
+        new = {name: regions.get(name, "") for name in view.slots if name not in placed}
+        self._cells = cells.add(staying, new)
+
+
+def _vacant(cell: cells.Cell, able: Collection[str]) -> float:
+    seats = zip(cell.seats, cell.shares, strict=True)
+    return sum(share for name, share in seats if name not in able) / sum(cell.shares)

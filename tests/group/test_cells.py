@@ -1,0 +1,146 @@
+"""The cells of sums in stripes, as members come and go."""
+
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from swarmfill.errors import ProtocolError
+from swarmfill.group import bits, events, tree
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.cell_planner import CellPlanner
+from swarmfill.group.log.records import Member, genesis
+from swarmfill.group.messages import StripePlan
+
+
+def region(name):
+    return "abc"[int(name[1:]) % 3]
+
+
+def rates_of(size, chance):
+    return {f"w{number}": 25 ** chance.random() for number in range(size)}
+
+
+def planned(planner, rates, silent=(), absent=(), guests=(), hidden=(), length=8 << 20):
+    """The `silent` give no gradient, and the `absent` get no total either. A rate may be None."""
+    names = tuple(rates)
+    trees = tree.refill({}, {name: region(name) for name in names if name not in hidden})
+    view = genesis(Member("", 0, "", ""), events.Found(0, "mean", 1, 0))
+    view = replace(view, slots=names, trees=trees)
+    receivers = [name for name in names if name not in absent]
+    givers = [name for name in receivers if name not in silent]
+    masks = (bits.pack(sum(1 << names.index(n) for n in each)) for each in (receivers, givers))
+    shares, cells = planner.plan(view, givers, {n: rate for n, rate in rates.items() if rate})
+    invited = {name: region(name) for name in guests}
+    plan = StripePlan(0, (0, (0, ""), 0), receivers[0], length, *masks, shares, invited)
+    return view, replace(plan, cells=cells)
+
+
+def duties(view, plan):
+    everyone = *stripes.names_in(view, plan.receivers), *plan.guests
+    return {name: stripes.duties(view, plan, name) for name in everyone}
+
+
+def parents(view, plan):
+    found = duties(view, plan).items()
+    return {(name, duty.start): duty.parent for name, own in found for duty in own}
+
+
+def connections(view, plan):
+    return {(name, parent) for (name, _), parent in parents(view, plan).items() if parent}
+
+
+def assert_each_stripe_has_one_tree(view, plan):
+    found, contributors = duties(view, plan), sorted(stripes.names_in(view, plan.contributors))
+    for stripe in zip(*found.values(), strict=True):
+        at = dict(zip(found, stripe, strict=True))
+        (root,) = (name for name, duty in at.items() if duty.parent is None)
+
+        def below(name, edges, at=at):
+            assert all(at[child].parent == name for child in getattr(at[name], edges))
+            return [name, *(n for child in getattr(at[name], edges) for n in below(child, edges))]
+
+        assert sorted(below(root, "followers")) == sorted(at)
+        assert sorted(n for n in below(root, "feeders") if n in contributors) == contributors
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_each_death_moves_only_the_dead_owners_stripes(seed):
+    chance, planner = random.Random(seed), CellPlanner()
+    rates = dict.fromkeys(rates_of(96, chance), 1.0)
+    before = parents(*planned(planner, rates))
+    neighbors = stripes.layout(*planned(planner, rates)).cells[seed].seats
+    for victim in chance.sample(neighbors, 4):
+        missed = parents(*planned(planner, rates, absent=[victim]))
+        del rates[victim]
+        after = parents(*planned(planner, rates))
+        moved = {start for (_, start), parent in before.items() if parent == victim}
+        assert after == missed
+        assert {key[1] for key in after if after[key] != before[key]} == moved
+        before = after
+
+
+def test_an_owner_that_missed_a_step_gets_its_stripes_back():
+    planner, rates = CellPlanner(), rates_of(120, random.Random(0))
+    before = planned(planner, rates)
+    planned(planner, rates, silent=[*stripes.owners(*before)][:1])
+    assert planned(planner, rates) == before
+
+
+def test_a_newcomer_opens_only_its_own_connections_and_keeps_them_when_it_gets_a_rank():
+    planner, rates = CellPlanner(), rates_of(120, random.Random(0))
+    before = connections(*planned(planner, rates))
+    as_guest = connections(*planned(planner, rates, guests=["w500"]))
+    assert {name for name, _ in as_guest ^ before} == {"w500"}
+    assert connections(*planned(planner, rates | {"w500": None})) == as_guest
+
+
+def test_a_new_leader_keeps_the_cells_until_it_has_measured_the_rates():
+    rates = rates_of(120, random.Random(0))
+    view, plan = planned(CellPlanner(), rates)
+    successor = CellPlanner((plan.cells, view.slots))
+    assert planned(successor, dict.fromkeys(rates)) == (view, plan)
+    assert len(stripes.owners(*planned(successor, dict.fromkeys(rates, 1.0)))) == len(rates)
+
+
+def test_a_cell_that_has_lost_many_owners_is_dealt_anew():
+    planner, rates = CellPlanner(), dict.fromkeys(rates_of(96, random.Random(0)), 1.0)
+    for name in stripes.layout(*planned(planner, rates)).cells[0].seats[:8]:
+        del rates[name]
+    cells = stripes.layout(*planned(planner, rates)).cells
+    assert [len(cell.members) for cell in cells] == [12, 12, 16, 16, 16, 16]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_contributor_is_summed_once_whoever_comes_and_goes(seed):
+    chance, planner = random.Random(seed), CellPlanner()
+    rates = rates_of(chance.choice((2, 5, 20, 70)), chance)
+    for number in range(1000, 1020):
+        share = chance.choice((0.0, 0.05, 0.4))
+        silent, absent, hidden, dead = (
+            [name for name in [*rates][1:] if chance.random() < share] for _ in range(4)
+        )
+        guest = f"w{number}"
+        view, plan = planned(planner, rates, silent, absent, [guest], hidden, length=1 << 20)
+        assert not stripes.owners(view, plan).keys() & {*silent, *absent, *hidden}
+        assert_each_stripe_has_one_tree(view, plan)
+        rates = {name: rate for name, rate in rates.items() if name not in dead[:3]}
+        rates[guest] = chance.choice((None, 25 ** chance.random()))
+        planner = CellPlanner((plan.cells, view.slots)) if chance.random() < 0.2 else planner
+
+
+def test_garbled_cells_are_refused_or_still_sum_every_contributor_once():
+    chance, refused = random.Random(0), 0
+    view, plan = planned(CellPlanner(), rates_of(12, chance), length=1 << 19)
+    for _ in range(600):
+        cells = [*plan.cells]
+        place, field = chance.randrange(len(cells)), chance.choice(("seats", "shares", "others"))
+        data = bytearray(getattr(cells[place], field))
+        start, noise = chance.randint(0, len(data)), chance.choices((0, 0, 3, 7, 255, 255), k=2)
+        data[start : start + chance.randint(0, 2)] = noise[: chance.randint(0, 2)]
+        cells[place] = replace(cells[place], **{field: bytes(data)})
+        try:
+            assert_each_stripe_has_one_tree(view, replace(plan, cells=tuple(cells)))
+        except ProtocolError:
+            refused += 1
+    assert 0 < refused < 600
