@@ -82,6 +82,8 @@ class Leader:
         self._requests: dict[str, _Request] = {}
         self._patrol = Patrol(context)
         self._quorate_since: float | None = -math.inf
+        self._ruled: tuple[object, jury.Ruling | jury.Undecided] | None = None
+        """The facts that the jury last had, and what it made of them."""
         self._jury_needed = False
         self._decidable_at = context.clock.now
         """When a step last waited for no juror's word."""
@@ -298,7 +300,11 @@ class Leader:
         # Nobody is waited for in a second step.
         excused = {*self._wishing(Wish.LEAVE), *context.absentees, *view.resting}
         skipped = collection.covered & ~self._mask(excused)
-        ruling = jury.rule(view, context.jury, total, collection.remarks, hearing.claims(), skipped)
+        # It is asked for at every poll while the stripes move, and weighs every member's claim.
+        facts = view, context.jury, total, dict(collection.remarks), hearing.claims(), skipped
+        if not self._ruled or self._ruled[0] != facts:
+            self._ruled = facts, jury.rule(*facts)
+        ruling = self._ruled[1]
         if isinstance(ruling, jury.Undecided):
             names = [view.slots[rank] for rank in bits.ranks(ruling.awaited)]
             self._wait_for(names, ruling.question, ruling.contested)

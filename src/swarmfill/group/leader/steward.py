@@ -15,6 +15,7 @@ from collections.abc import Collection, Iterable
 
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S
@@ -50,6 +51,7 @@ class Steward:
         self._late: dict[str, int] = {}
         """The round whose deadline each has missed."""
         self._plan: StripePlan | None = None
+        self._cells = CellPlanner(context.last_cells)
         self._foreseen = False
         """The plan has yet to be compared with the ruling."""
         self._began = self._moved_at = 0.0
@@ -174,7 +176,7 @@ class Steward:
         }
         self._correct_rates()
         owners = {*stripes.names_in(context.view, bits.pack(contributors))} - {*self._unfit}
-        shares = stripes.shares(context.view, owners, self._rates)
+        shares, cells = self._cells.plan(context.view, owners, self._rates)
         self._plan = StripePlan(
             round=round.number,
             attempt=attempt,
@@ -185,6 +187,7 @@ class Steward:
             shares=shares if self._stalls < _HUB_STALLS else b"",
             guests=guests,
             fresh=fresh,
+            cells=cells,
         )
         self._began, self._moved_at, self._took_s = now, now, math.inf
         round.attempts.follow(self._plan, round.contribution)
