@@ -25,7 +25,7 @@ _LEAST_SHARE = 0.25
 the member's own gradient is worth that much."""
 _FIRST_REST_S = 20.0
 """By then, a member that cannot even receive the updates has found that out."""
-_CUT_REST_S = 45.0
+_BEHIND_S, _CUT_REST_S = 5.0, 90.0
 _OVERLAPPED_RESTS, _BLOCKING_RESTS = 5, 100
 """A rest is so many times the delay. Overlap hides a delay if the sums have time to catch up.
 Without overlap the two sums of a trial lose it, and that must stay under 2%."""
@@ -43,6 +43,8 @@ class SlowLinks:
         self._context = context
         self._rests_until: dict[str, float] = {}
         self._quick_sums: dict[str, int] = {}
+        self._cut_at: dict[str, float] = {}
+        self._behind_since: dict[str, float] = {}
         self._summed_at = context.clock.now
         self._streaks: dict[str, int] = {}
         self.low_rates: dict[str, float] = {}
@@ -51,7 +53,7 @@ class SlowLinks:
     def on_trial(self) -> Collection[str]:
         """Those that a sum goes without again if they miss its deadline."""
         is_rare = self._context.clock.now - self._summed_at > _LONG_INTERVAL_S
-        return () if is_rare else self._rests_until.keys()
+        return () if is_rare else {*self._rests_until, *self._cut_at}
 
     def between_steps(
         self, round: Round, cut: Collection[str], is_undecided: bool
@@ -78,9 +80,10 @@ class SlowLinks:
         self._rests_until = {n: at for n, at in self._rests_until.items() if n in links}
         self._quick_sums = {n: count for n, count in self._quick_sums.items() if n in links}
         rests_s = self._rests_s(timings, size_bytes, direct) if size_bytes else {}
-        rests_s |= dict.fromkeys(cut, _CUT_REST_S)
+        rests_s |= dict.fromkeys(self._left_behind(), _BEHIND_S)
+        rests_s |= dict.fromkeys(self._cut_again(cut), _CUT_REST_S)
         self._summed_at = now if size_bytes else self._summed_at
-        for name in view.slow_links.keys() & view.ranked.keys():
+        for name in [each for each in view.slow_links if each in view.ranked]:
             if links[name]:
                 is_over = now >= self._rests_until.setdefault(name, now + _FIRST_REST_S)
                 links[name] = not (is_over and self._keeps_up(name))
@@ -99,6 +102,22 @@ class SlowLinks:
                         max(rests_s[name], least_s), _LONGEST_REST_S
                     )
         return links
+
+    def _cut_again(self, cut: Collection[str]) -> list[str]:
+        """One missed deadline may come from a new path, or from a single link."""
+        now, known = self._context.clock.now, self._context.view.slow_links
+        recent = {name: at for name, at in self._cut_at.items() if now - at < _LONG_INTERVAL_S}
+        self._cut_at = recent | dict.fromkeys(cut, now)
+        return [name for name in cut if name in recent or name in known]
+
+    def _left_behind(self) -> list[str]:
+        """Those that have long been heard, and still lack updates that they have missed."""
+        context, now = self._context, self._context.clock.now
+        absent = (n for n in context.absentees if n in context.view.ranked and n != context.me.name)
+        behind = [name for name in absent if context.confirms(name) and context.lagging(name)]
+        behind = [name for name in behind if name not in context.view.resting]
+        self._behind_since = {name: self._behind_since.get(name, now) for name in sorted(behind)}
+        return [name for name, since in self._behind_since.items() if now - since > _BEHIND_S]
 
     def _most_resting(self) -> int:
         return len(self._context.view.ranked) // 3
