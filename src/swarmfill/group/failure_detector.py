@@ -79,9 +79,9 @@ class Peer:
         self._bulk_since, self.bulk_at = min(self._bulk_since, now) if is_unbroken else now, now
 
     def end_bulk(self, now: float) -> float:
-        """A payload is whole. Returns for how long it had been arriving."""
+        """A payload is whole. Returns for how long its bytes were seen to be arriving."""
         since, self._bulk_since = self._bulk_since, math.inf
-        return max(0.0, now - since) if now - self.bulk_at < _BULK_BREAK_S else 0.0
+        return max(0.0, self.bulk_at - since) if now - self.bulk_at < _BULK_BREAK_S else 0.0
 
     def chill(self) -> None:
         """Its link is a new one."""

@@ -126,3 +126,9 @@ def test_one_of_three_keeps_its_seat_so_that_another_may_die():
     world.kill("w2", silent=True)
     take_steps(world, 5)
     assert max(gaps_s(world, since)) < GAP_S and not world.checker.recoveries
+
+
+def test_payloads_that_follow_each_other_closely_are_not_taken_for_one_slow_one():
+    world = group("aaaaaa", reduction="gather", step_s=0.0)
+    take_steps(world, 20)
+    assert not any(w.sidecar.node.context.link_times.report([]) for w in world.live())

@@ -37,6 +37,9 @@ _LONG_INTERVAL_S = 30.0
 _LEVEL_STEP_S = 0.3
 """Steps of this length leave a learner the time to say that it holds the last."""
 
+_Outliers = dict[str, tuple[float, float]]
+"""Members that are slower than is usual, each with its own seconds and the usual ones."""
+
 
 class SlowLinks:
     def __init__(self, context: Context) -> None:
@@ -139,38 +142,46 @@ class SlowLinks:
         peers = (context.peer(name) for name in names if name != context.me.name)
         times = context.link_times.report(peer.gossip.link_times for peer in peers)
         times = {n: each for n, each in times.items() if n in view.ranked and n not in view.resting}
-        # While one member sends slowly, the others get the total slowly whatever their links.
-        outliers = self._outliers(times, UP, size_bytes) or self._outliers(times, DOWN, size_bytes)
+        is_striped = view.is_striped(size_bytes)
+        outliers = (self._in_stripes if is_striped else self._by_tree)(times, size_bytes)
         self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
-        ways = 1 if view.is_striped(size_bytes) else 2  # Stripes go both ways at once.
         periods_s = [each.period_s for each in timings.values() if each.period_s]
         share = max(_LEAST_SHARE, 1 / len(view.ranked))
         allowed_s = max(_LEAST_S, share * (context.clock.now - self._summed_at))
         rests_s, self.low_rates = {}, {}
         for name, (own_s, usual_s) in outliers.items():
-            is_urgent = periods_s and ways == 1 and own_s > _FAR_SLOWER * usual_s
+            is_urgent = periods_s and is_striped and own_s > _FAR_SLOWER * usual_s
             if not (is_urgent or name in view.slow_links or self._streaks[name] >= _SUMS_IN_A_ROW):
                 continue
             self.low_rates[name] = size_bytes / own_s
             if periods_s:
-                delay_s = ways * own_s - max(_LEAST_S, statistics.median(periods_s))
+                delay_s = own_s - max(_LEAST_S, statistics.median(periods_s))
                 rests_s[name] = _OVERLAPPED_RESTS * delay_s
-            elif (delay_s := ways * (own_s - usual_s)) > allowed_s:
-                rests_s[name] = _BLOCKING_RESTS * delay_s
+            elif own_s - usual_s > allowed_s:
+                rests_s[name] = _BLOCKING_RESTS * own_s
         return {name: rest_s for name, rest_s in rests_s.items() if rest_s > 0}
 
-    def _outliers(self, times: Times, direction: int, size_bytes: int) -> Times:
-        """Those far slower than is usual, each with its own seconds and the usual ones."""
+    def _in_stripes(self, times: Times, size_bytes: int) -> _Outliers:
+        """While one member sends slowly, the others get the total slowly whatever their links."""
+        up, down = ({n: each[way] * size_bytes for n, each in times.items()} for way in (UP, DOWN))
+        return self._outliers(up) or self._outliers(down)
+
+    def _by_tree(self, times: Times, size_bytes: int) -> _Outliers:
+        """The way up and the way down add up. In a gather, only a member's own share goes up."""
         view = self._context.view
-        seconds = {name: each[direction] * size_bytes for name, each in times.items()}
-        slowest = sorted(seconds.values(), reverse=True)
-        middle = min(len(view.ranked) // 2, MAX_REPORTED - 1)
-        median_s = max([NOTABLE_S, *slowest[middle : middle + 1]])
+        up_bytes = size_bytes / len(view.ranked) if view.reduction == "gather" else size_bytes
+        seconds = {name: up * up_bytes + down * size_bytes for name, (up, down) in times.items()}
+        found = self._outliers(seconds).items()
         return {
-            name: (own_s, median_s)
-            for name, own_s in seconds.items()
-            if own_s > _SLOWER * median_s
-            if view.is_striped(size_bytes) or own_s > _FAR_SLOWER * self._siblings_s(name, seconds)
+            n: each for n, each in found if each[0] > _FAR_SLOWER * self._siblings_s(n, seconds)
+        }
+
+    def _outliers(self, seconds: dict[str, float]) -> _Outliers:
+        slowest = sorted(seconds.values(), reverse=True)
+        middle = min(len(self._context.view.ranked) // 2, MAX_REPORTED - 1)
+        usual_s = max([NOTABLE_S, *slowest[middle : middle + 1]])
+        return {
+            name: (own_s, usual_s) for name, own_s in seconds.items() if own_s > _SLOWER * usual_s
         }
 
     def _siblings_s(self, name: str, seconds: dict[str, float]) -> float:
