@@ -117,6 +117,8 @@ def rule(
     differing = total.contributors & ~sum(sound.values())
     length: int | None = 0
     if view.length_is_fixed:
+        if unheard and not sound and not view.acting:  # The step would hold nobody's word.
+            return Undecided("whose state is right", unheard)
         length = view.length
     elif view.reduction != "gather" and view.acting:
         length = _length_without_jury(view, sound)
