@@ -319,7 +319,7 @@ class Fetch(Message, frozen=True):
 
 
 class Slice(Message, frozen=True):
-    """Answers a `Fetch` at once. It has no payload if the sender does not hold the update."""
+    """Answers a `Fetch`, as soon as the sender has those bytes. It is empty if it never will."""
 
     index: Count
     start: Count

@@ -19,6 +19,8 @@ class Progress:
     wasted_bytes: int
     wire_bytes: int
     retries: int
+    peers: tuple[str, ...] = ()
+    """The addresses of the joiners nearby, with which this one shares its pull."""
 
 
 @dataclass(frozen=True)

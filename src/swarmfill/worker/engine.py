@@ -631,7 +631,7 @@ class Engine:
     def _progressed(self, progress: Progress) -> None:
         self.sidecar.require_alive()
         total = self._account.progressed(progress)
-        self.sidecar.tell(events.Pulling(dict(progress.bytes_by_source)))
+        self.sidecar.tell(events.Pulling(dict(progress.bytes_by_source), progress.peers))
         moved, self._wire_bytes = total.wire_bytes > self._wire_bytes, total.wire_bytes
         if behind := self.sidecar.make_room(wait=moved):
             raise _FellBehind(behind)

@@ -116,15 +116,6 @@ def test_joiners_serve_each_other_when_their_donor_is_slow(parts):
     assert world.checker.parts.relayed and all(each.life.pulls == 1 for each in joiners)
 
 
-def test_joiners_that_are_fast_enough_leave_each_other_alone():
-    world = group(
-        "a", part_bytes=(8 << 20,) * 128, transfer_s=2, shared_uplink=True, discovery=False
-    )
-    crowd(world, 3)
-    world.settle()
-    assert not world.checker.parts.relayed
-
-
 def test_a_slow_donor_also_names_the_joiners_that_are_done(monkeypatch):
     world, sources, pulled = slow_donor(PARTS), [], Account.pulled
 

@@ -54,6 +54,10 @@ def never_wait(ledger, touched, advance=Ledger.advance):
     return scope
 
 
+def only_the_plain_values_change(versions, step, touched, after=Versions.after):
+    return after(versions, step, [0])
+
+
 def trust_the_claim(join, touches, advance=Rolling.advance):
     join.keeps_roots = True
     return (yield from advance(join, touches))
@@ -67,7 +71,7 @@ RULES = {
     ),
     "a touched part has a new version": (
         steps_overtake_a_join,
-        [(Versions, "after", lambda versions, step, touched: versions)],
+        [(Versions, "after", only_the_plain_values_change)],
         "gives shard",
     ),
     "a program's own claim keeps no root": (
@@ -133,11 +137,13 @@ def test_a_donor_sends_no_part_that_has_flipped_at_rest(size):
         next_step(world)
         world.timeline.run(3)
         world.fault("w0", "has a bit flipped")
-        (donor := world.workers["w0"]).flip_bit(3)
-        wrong, joiner = donor.state[3], world.join(Host("new"), ["w0"])
+        donor = world.workers["w0"]
+        for part in range(1, len(donor.state)):  # It may be asked for any of them first.
+            donor.flip_bit(part, 1 << 20)
+        wrong, joiner = {*donor.state[1:]}, world.join(Host("new"), ["w0"])
         for _ in range(3000):
             world.timeline.run(0.001)
-            assert wrong not in joiner.state
+            assert wrong.isdisjoint(joiner.state)
         assert bool(joiner.join_s) == (size > 1)
 
     assert_needs_its_rule(story, StateReader, "_refusal", lambda *_: None)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import bisect
 import logging
 import math
 from collections.abc import Iterator, Mapping, Sequence
@@ -9,6 +10,7 @@ from dataclasses import dataclass, field
 
 from swarmfill.bulk.earliest_finish import deal
 from swarmfill.errors import ProtocolError
+from swarmfill.group.catchup.sharing import Sharers
 from swarmfill.group.catchup.supplier import Order, Supplier
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import Peer
@@ -27,6 +29,9 @@ _SLICES, _LEAST_BYTES, _MOST_BYTES = 64, 1 << 10, 4 << 20
 _RACE_GAIN = 2.0
 _RACE_S = 0.01
 """A slice is asked for twice only if the second copy should take half as long, less this."""
+_STRAGGLER_S, _PEER_WAIT_S = 0.3, 2.0
+"""How long a peer may take after most slices have come, and how long if they do not come."""
+_HOLD_S, _MAX_HELD = 4 * _PEER_WAIT_S, 1 << 14
 
 
 @dataclass
@@ -42,6 +47,15 @@ class _Download:
     lacking: set[str] = field(default_factory=set)
     doubted: bool = False
     """It did not match its digest. From one supplier at a time, it shows whose copy is bad."""
+    shared_at: float | None = None
+    most_at: float | None = None
+    """When the peers were first asked for slices, and when half of all slices had come."""
+    asked: dict[int, tuple[str, float]] = field(default_factory=dict)
+    """By slice: the peer that is to send it, and since when."""
+    landed: set[int] = field(default_factory=set)
+    relayed: dict[int, str] = field(default_factory=dict)
+    suspects: dict[int, tuple[str, bytes]] = field(default_factory=dict)
+    """By slice: the peer that sent it. After a mismatch, also the digest of what that sent."""
 
     @property
     def slice_bytes(self) -> int:
@@ -49,6 +63,10 @@ class _Download:
 
     def restart(self) -> None:
         self.gaps, self.copies, self.senders = [*range(0, self.size, self.slice_bytes)], {}, set()
+        self.asked, self.landed, self.relayed = {}, set(), {}
+
+    def slice_at(self, start: int) -> memoryview:
+        return (self.payload or memoryview(b""))[start : start + self.slice_bytes]
 
 
 class Fetcher:
@@ -58,6 +76,9 @@ class Fetcher:
         self._downloads: dict[int, _Download] = {}
         """By index, with no hole after the view's."""
         self._suppliers: dict[str, Supplier] = {}
+        self.sharers = Sharers(context)
+        self._held: dict[tuple[str, Fetch], float] = {}
+        """The peers' requests for slices that have yet to come here, and when each was made."""
 
     @property
     def listed(self) -> int:
@@ -87,6 +108,7 @@ class Fetcher:
         supplier = self._suppliers.get(peer.address)
         now = self._context.clock.now
         if not supplier or not (order := supplier.answered(answer, len(payload), now)):
+            self._take_from_peer(peer.address, answer, payload)
             return
         download = self._downloads.get(order.record)
         if download is None or download.payload is None:
@@ -95,28 +117,37 @@ class Fetcher:
             download.lacking.add(peer.address)
             self._cancel(order)
         elif download.copies.pop(order.start, 0):
-            download.payload[order.start : order.stop] = payload
-            download.senders.add(peer.address)
-            self.received_bytes += order.size
+            self._store(download, order.start, payload, peer.address)
 
     def serve(self, peer: Peer, fetch: Fetch) -> None:
-        entry = self._context.log.after(fetch.index - 1)
-        payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
-        self._context.send(peer, Slice(fetch.index, fetch.start, fetch.stop), payload)
+        if not self._answer(peer.address, fetch) and len(self._held) < _MAX_HELD:
+            self._held[peer.address, fetch] = self._context.clock.now
+
+    def answer_held(self) -> None:
+        """Sends the peers the slices that have come since they asked."""
+        oldest = self._context.clock.now - _HOLD_S
+        held = self._held.items()
+        self._held = {key: at for key, at in held if at > oldest and not self._answer(*key)}
 
     def finished(self) -> Iterator[tuple[Record, Payload]]:
         """Each record that follows the view, with an update that matches its digest."""
+        self.answer_held()
         while download := self._next():
-            if download.gaps or download.copies:
+            if download.gaps or download.copies or download.asked:
                 return
             update, payload = download.record.update, download.payload or b""
             if not payload or not update or records.digest(payload) == update.digest:
                 del self._downloads[download.record.index]
+                for start, (address, digest) in download.suspects.items():
+                    if records.digest(download.slice_at(start)) != digest:
+                        self.sharers.was_wrong(address)
                 yield download.record, payload if len(payload) >= _MAPPED_BYTES else bytes(payload)
                 continue
             if len(download.senders) == 1:
                 log.warning("The member at %s sent a damaged update.", *download.senders)
                 download.lacking |= download.senders
+            for start, address in download.relayed.items():
+                download.suspects[start] = address, records.digest(download.slice_at(start))
             download.doubted = True
             download.restart()
 
@@ -134,6 +165,8 @@ class Fetcher:
         for order in lost:
             self._cancel(order)
         downloads = self._in_progress()
+        for download in downloads:
+            self._share(download)
         for place, download in enumerate(downloads):
             if download.gaps and any(each.has_room for each in self._holders(download)):
                 self._order(download, downloads[place:])
@@ -153,7 +186,7 @@ class Fetcher:
             total_bytes += download.size
             if count >= 2 and total_bytes > _AHEAD_BYTES:
                 break
-            if download.gaps or download.copies:
+            if download.gaps or download.copies or download.asked:
                 found.append(download)
         return found
 
@@ -195,10 +228,7 @@ class Fetcher:
                     self._ask(rival, download, order.start)
 
     def _ask(self, supplier: Supplier, download: _Download, start: int) -> None:
-        if download.payload is None:
-            size = download.size
-            take = self._context.take if self._context.view.is_striped(size) else allocate
-            download.payload = take(size) if size >= _MAPPED_BYTES else memoryview(bytearray(size))
+        self._allocate(download)
         stop = min(start + download.slice_bytes, download.size)
         order = Order(download.record.index, start, stop, self._context.clock.now)
         download.copies[start] = download.copies.get(start, 0) + 1
@@ -212,6 +242,81 @@ class Fetcher:
                 download.copies[order.start] = copies - 1
             else:
                 download.gaps = sorted([*download.gaps, order.start])
+
+    def _allocate(self, download: _Download) -> None:
+        if download.payload is None:
+            size = download.size
+            take = self._context.take if self._context.view.is_striped(size) else allocate
+            download.payload = take(size) if size >= _MAPPED_BYTES else memoryview(bytearray(size))
+
+    def _store(self, download: _Download, start: int, payload: Payload, sender: str) -> None:
+        download.slice_at(start)[:] = payload
+        download.senders.add(sender)
+        download.landed.add(start)
+        self.received_bytes += len(payload)
+
+    # Sharing with the learners nearby.
+
+    def _share(self, download: _Download) -> None:
+        """Asks the peers for their slices, and the next in line for those of a late peer."""
+        now = self._context.clock.now
+        if download.shared_at is None:
+            download.shared_at, starts, download.gaps = now, download.gaps, []
+        else:
+            starts = self._late_slices(download, download.shared_at)
+        for start in starts:
+            download.asked.pop(start, None)
+            if address := self.sharers.first(start // download.slice_bytes, download.lacking):
+                self._allocate(download)
+                download.asked[start] = address, now
+                fetch = Fetch(download.record.index, start, start + len(download.slice_at(start)))
+                self._context.send(self._context.peers.at(address), fetch)
+            else:
+                bisect.insort(download.gaps, start)
+
+    def _late_slices(self, download: _Download, shared_at: float) -> list[int]:
+        """If most slices are late, the shared link is full, and no one peer is to blame."""
+        now, sharers, late = self._context.clock.now, self.sharers, []
+        if 2 * len(download.landed) * download.slice_bytes >= download.size:
+            download.most_at = download.most_at or now
+        for start, (address, asked_at) in download.asked.items():
+            due_at = asked_at + _PEER_WAIT_S
+            if most_at := download.most_at:
+                due_at = max(asked_at, most_at) + most_at - shared_at + _STRAGGLER_S
+                if now > due_at:
+                    sharers.was_late(address)
+            if now > due_at or address in download.lacking or not sharers.is_usable(address):
+                download.lacking.add(address)
+                late.append(start)
+        return late
+
+    def _take_from_peer(self, address: str, answer: Slice, payload: Payload) -> None:
+        """A late answer is still welcome, unless the members have been asked meanwhile."""
+        download = self._downloads.get(answer.index)
+        if not download or answer.start not in download.asked:
+            return
+        if len(payload) == len(download.slice_at(answer.start)):
+            del download.asked[answer.start]
+            download.relayed[answer.start] = address
+            self._store(download, answer.start, payload, address)
+        else:
+            download.lacking.add(address)
+
+    def _answer(self, address: str, fetch: Fetch) -> bool:
+        """False if the slice has yet to come here."""
+        context, download = self._context, self._downloads.get(fetch.index)
+        payload: Payload
+        if fetch.index <= context.view.index:
+            entry = context.log.after(fetch.index - 1)
+            payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
+        elif download and fetch.start in download.landed:
+            payload = download.slice_at(fetch.start)
+        else:
+            return False
+        context.send(
+            context.peers.at(address), Slice(fetch.index, fetch.start, fetch.stop), payload
+        )
+        return True
 
 
 def _finish_s(supplier: Supplier, size: int, now: float) -> float:

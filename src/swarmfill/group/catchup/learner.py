@@ -38,7 +38,7 @@ class Failure(NamedTuple):
 
 class Follower:
     def __init__(self, context: Context, sources: tuple[str, ...], large_bytes: int) -> None:
-        self._context, self._large_bytes = context, large_bytes
+        self._context, self._lone_large_bytes = context, large_bytes
         self.sources = [each for each in dict.fromkeys(sources) if each != context.me.address]
         self.source: str | None = None
         self.failure: Failure | None = None
@@ -79,6 +79,11 @@ class Follower:
         level = all(peer.stance.step <= self._context.view.step + 1 for peer in heard)
         return now - self._began > _LINK_TEST_S and fresh and level
 
+    @property
+    def _large_bytes(self) -> int:
+        """An update that is pushed crosses a shared link once for each learner behind it."""
+        return self._lone_large_bytes // (1 + len(self.fetcher.sharers.addresses))
+
     def rename(self, dialled: str, advertised: str) -> None:
         renamed = (advertised if each == dialled else each for each in self.sources)
         self.sources = list(dict.fromkeys(renamed))
@@ -95,6 +100,8 @@ class Follower:
 
     def pulling(self, report: Pulling) -> None:
         self.pace.pulled_bytes = report.bytes_by_source
+        self.fetcher.sharers.replace(report.peers)
+        self.whole_bytes = min(self.whole_bytes, self._large_bytes)
 
     def finish_pull(self) -> None:
         pace, took_s = self.pace, self._context.clock.now - self._began

@@ -117,7 +117,5 @@ class Donor:
             self._lane.later(delay_s, self._settle, self._settle_at, delay_s)
 
     def _settle(self, at: float, after_s: float) -> None:
-        if at == self._settle_at:
-            self._server.overtaxed = self.crowd > 1
-            if self._server.settle(self._world.timeline.now):
-                self.settle_soon(_NEWS_S if after_s == _SOON_S else _IDLE_S)
+        if at == self._settle_at and self._server.settle(self._world.timeline.now):
+            self.settle_soon(_NEWS_S if after_s == _SOON_S else _IDLE_S)

@@ -157,7 +157,8 @@ class Line:
     def carry(self, room_bytes: float, senders: int) -> None:
         """Moves its share of so many bytes, which is the less the more joiners the donor has."""
         sidecar = cast("Listener", self._sidecar)
-        room = int(room_bytes / max(senders, sidecar.donor.crowd))
+        uplink = self._world.network.uplink_share(self.address, self.joiner)
+        room = int(min(room_bytes / max(senders, sidecar.donor.crowd), room_bytes * min(uplink, 1)))
         while room and self.flowing:
             first = self.shipments[0]
             size = 0 if first.same else min(room, len(first.data) - first.sent_bytes)

@@ -18,6 +18,7 @@ from swarmfill.net.link import HANDSHAKE_S
 _DIAL_S, _LAST_SYN_S = 1.5, 1.0
 _MESSAGE_BYTES = 200
 _PROGRESS_S = 0.1
+_FLOWING_S = 0.03
 
 
 @dataclass(frozen=True)
@@ -67,6 +68,9 @@ class Network:
         self.unplugged: set[str] = set()
         self.blocked: set[tuple[str, str]] = set()
         """No stripe gets from the first to the second, though messages do."""
+        self.uplinks: dict[str, float] = {}
+        """By region: the rate of a link that all shards from outside share, in joiners' links."""
+        self._crossing_at: dict[tuple[str, str], float] = {}
         self.messages: Counter[str] = Counter()
         self.bytes: Counter[str] = Counter()
         """Sent and received, for each host."""
@@ -76,6 +80,16 @@ class Network:
     def rtt_s(self, a: str, b: str) -> float:
         near = b in self.hosts and self.hosts[a].region == self.hosts[b].region
         return self.near_s if near else self.far_s
+
+    def uplink_share(self, donor: str, joiner: str) -> float:
+        """What a stream of shards gets of the joiner's uplink, beside the others that flow now."""
+        region, now = self.hosts[joiner].region, self._timeline.now
+        if region not in self.uplinks or self.hosts[donor].region == region:
+            return math.inf
+        recent = {pair: at for pair, at in self._crossing_at.items() if now - at < _FLOWING_S}
+        self._crossing_at = recent | {(donor, joiner): now}
+        rivals = sum(self.hosts[each].region == region for _, each in self._crossing_at)
+        return self.uplinks[region] / rivals
 
     def passes(self, a: str, b: str) -> bool:
         return (a, b) not in self.cuts and a not in self.unplugged and b not in self.unplugged

@@ -60,7 +60,7 @@ class Pulls:
     def __init__(self, world: Environment, worker: Pulling) -> None:
         self._world, self._worker = world, worker
         self._puller = Puller(world, worker.name, worker.lane)
-        self._calls = Calls(worker.pinned, self._progressed, self._offer)
+        self._calls = Calls(worker.pinned, self._progressed, self._offer, self._claim)
         self._terms: Terms | None = None
         self._wall = Wall()
         self.setbacks = Setbacks()
@@ -213,9 +213,12 @@ class Pulls:
         return self._terms
 
     def _progressed(self, progress: Progress) -> None:
-        self._worker.tell(events.Pulling(dict(progress.bytes_by_source)))
+        self._worker.tell(events.Pulling(dict(progress.bytes_by_source), progress.peers))
         if behind := self._worker.behind:
             raise _FellBehind(behind)
+
+    def _claim(self, part_groups: tuple[int, ...]) -> None:
+        self._worker.state_reader.claim(part_groups)
 
     def _offer(self, step: int, lacking: tuple[tuple[int, int], ...] | None, of: Versions) -> None:
         if lacking is None:

@@ -99,6 +99,9 @@ class StateReader:
         if self._change is then:
             self._worker.lane.later(_BRIEF_S, self._freeze, then)
 
+    def claim(self, part_groups: tuple[int, ...]) -> None:
+        self._send(ipc.Claimed(part_groups))
+
     def withdraw(self) -> None:
         self.verified_step = None
         self._queue.drop_all()

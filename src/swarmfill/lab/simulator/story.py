@@ -54,6 +54,8 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         job = _with_parts(job, chance)
         claim = random.Random(f"claim {seed}").choice(_CLAIMS) if job.separable else ""
         job = dataclasses.replace(job, claim=claim)
+    if kind == "crowd" and random.Random(f"swarm {seed}").random() < 0.3:
+        kind = "swarm"
     world = World(seed, job, tracer)
     world.trace(kind, job)
     labs = Labs(world, layout, walled, stable)
@@ -69,7 +71,7 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         (labs.preempt if preempted else labs.replace_in_turn)(story.new_host)
     else:
         world.found(founders)
-        {"calm": story.calm, "loss": story.loss, "storm": story.storm}[kind]()
+        {"calm": story.calm, "loss": story.loss, "storm": story.storm, "swarm": story.swarm}[kind]()
     world.settle()
     story.save_again()
     return world
@@ -179,6 +181,29 @@ class _Story:
         if faulty:
             chance.choice((self._pause, self._hang, self._cut_link, self._weather, self._kill))()
             world.timeline.run(chance.uniform(0, 3))
+
+    def swarm(self) -> None:
+        """A region is refilled through one link, and its joiners die, stall or flip a bit."""
+        world, chance = self._world, self._chance
+        world.fault("region z", "is refilled")
+        world.network.uplinks["z"] = chance.choice((0.2, 0.5, 1.0))
+        hosts = [
+            dataclasses.replace(self.new_host(), region="z") for _ in range(chance.randint(3, 8))
+        ]
+        joiners = [world.join(host, standby=chance.random() < 0.1) for host in hosts]
+        world.timeline.run(0.3)
+        for victim in chance.sample(joiners, len(joiners) // 2):
+            world.timeline.run(chance.uniform(0, world.job.transfer_s))
+            match chance.choice(("dies", "pauses", "flips", "is cut")):
+                case "dies":
+                    world.kill(victim.name, silent=chance.random() < 0.5)
+                case "pauses":
+                    world.pause(victim.name, chance.choice((0.5, 3, 8)), chance.random() < 0.5)
+                case "flips":
+                    self._corrupt(victim)
+                case _:
+                    world.cut([victim.name], [each.name for each in chance.sample(joiners, 2)])
+        world.timeline.run(chance.uniform(0, 5))
 
     def storm(self) -> None:
         chance = self._chance

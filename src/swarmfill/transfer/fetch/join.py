@@ -6,9 +6,9 @@ thread: generators that yield None to wait for a tick, or work that must not hol
 
 from __future__ import annotations
 
+import dataclasses
 import itertools
 import math
-import random
 from array import array
 from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple, Protocol, TypeVar, cast
@@ -37,6 +37,8 @@ FIRST_ANSWER_S = 30.0
 ROOM_S = 600.0
 """Live donors may have lent all of a tight budget to another pull, for as long as that takes."""
 _MAX_BAD_BLOCKS = 3
+_PEER_STREAMS = 24
+"""To all other joiners together, though each gets one."""
 _HELD_S = 0.05
 _MORE_DONORS_S = 2.0
 _REPORT_S = 0.5
@@ -117,6 +119,8 @@ class Calls(NamedTuple):
     progressed: Callable[[Progress], object] = lambda _: None
     offer: Callable[[int, tuple[tuple[int, int], ...] | None, Versions], None] = lambda *_: None
     """Serves other joiners this step, but for the shards that are lacking. None ends that."""
+    claim: Callable[[tuple[int, ...]], None] = lambda _: None
+    """Tells them which part groups are on their way here. Unlike the others, a tick calls it."""
 
 
 def outside(work: Callable[[], T]) -> Task[T]:
@@ -152,6 +156,7 @@ class Join:
         self._reserved, self._covered_at = 0, now
         self._held_since = math.inf
         self._reported: tuple[float, int, bool] = now, 0, False
+        self._reported_peers: tuple[str, ...] = ()
         self._suppliers: dict[str, Member] = {}
 
     @property
@@ -208,8 +213,7 @@ class Join:
         """Orders may go at once. Their blocks wait in the streams until `_attach`."""
         self._ledger.seal()
         self._ledger, self._sink_number, self._sink = ledger, next(_sinks), None
-        jump = self.roster.terms.jump_rate
-        self._planner, self._suppliers = Planner(ledger, self._sink_number, batch, jump), {}
+        self._planner, self._suppliers = self._new_planner(batch), {}
         positions = {m.name: m.position for m in self.roster.open if m.position}
         ledger.reached = {name: each.step for name, each in positions.items()}
         ledger.announced = {name: each.versions for name, each in positions.items()}
@@ -274,15 +278,21 @@ class Join:
         total = ledger.shape.nbytes
         have = total if done else min(total - sum(ledger.left), total - 1)
         due = abs(have - before) > total / 100 or self.now - then > _REPORT_S
+        peers = tuple(each.line.address for each in self.roster.near_peers() if each.opened)
+        due |= peers != self._reported_peers
         if done != was_done or (due and not done):
             self._reported, self._held_since = (self.now, have, done), self.now
-            progress = self.account.progress(ledger, max(have, 0))
+            self._reported_peers = peers
+            progress = dataclasses.replace(self.account.progress(ledger, max(have, 0)), peers=peers)
             try:
                 yield from outside(lambda: self._calls.progressed(progress))
             finally:
                 self._held_since = math.inf
 
     # What differs between pulls.
+
+    def _new_planner(self, batch: int) -> Planner:
+        return Planner(self._ledger, self._sink_number, batch, self.roster.terms.jump_rate)
 
     def _may_describe(self, member: Member) -> bool:
         return member.name not in self.roster.shunned and (member.whole or not member.peer)
@@ -370,6 +380,8 @@ class Join:
         sizes = (each.opened.state_bytes for each in donors if each.opened)
         size_bytes = self._ledger.shape.nbytes if planner else max(sizes, default=1 << 40)
         crowd = max((each.opened.joiners for each in donors if each.opened), default=1)
+        peers = sum(each.peer for each in donors)
+        others = sum(not each.peer for each in roster.members.values())
         for member in donors:
             line, supplier = member.line, planner.donors.get(member.name) if planner else None
             tuned = member.opened.tuned and line.jumps if member.opened else line.jumps
@@ -378,10 +390,13 @@ class Join:
                 more = streams.streams_for(supplier.flow, self.finish_s, tuned, size_bytes)
                 count = max(count, more)
             useful = line.counters.threads or streams.can_help(line.rtt_s, self.finish_s, tuned)
-            # A near donor will soon say whether it has a crowd, whose handshakes would swamp it.
-            few = member.peer or not (member.opened or line.warm_rate or line.rtt_s > FAR_S)
-            most = streams.stream_share(len(roster.members), tuned)
-            if useful and not line.widen(min(count, FEW_STREAMS if few else most)):
+            if member.peer:
+                most = min(FEW_STREAMS, math.ceil(_PEER_STREAMS / peers))
+            elif member.opened or line.warm_rate or line.rtt_s > FAR_S:
+                most = streams.stream_share(others, tuned)
+            else:  # A near donor will soon say whether it has a crowd, which would swamp it.
+                most = FEW_STREAMS
+            if useful and not line.widen(min(count, most)):
                 member.fail("its streams failed", self.now)
                 line.close()
                 self.lost_streams |= not any(each.line.counters.threads for each in donors)
@@ -434,12 +449,9 @@ class Join:
                 self.roster.shunned.add(member.name)
                 if self.roster.terms.authority and may_lead(self.roster, member):
                     raise self._refusal(f"the blocks of {member.name} do not match their hashes")
-        offers = {name: _offer(member, ledger.shape) for name, member in members.items()}
+        near = {*self.roster.near_peers()} if self.roster.peers else set()
+        offers = {name: _offer(each, ledger.shape, each in near) for name, each in members.items()}
         planner.read(now, offers, held)
-        self.roster.wants_peers |= planner.is_slow
-        crowded = any(each.opened and each.opened.joiners > 1 for each in members.values())
-        if crowded and not planner.scatter:
-            planner.scatter = random.Random(self.roster.terms.join)
         if not held:
             for name, order in planner.plan().items():
                 members[name].line.send(order)
@@ -459,10 +471,11 @@ def reservations(
     return {member: min(own, shards, share if enough else own) for member, own in most.items()}
 
 
-def _offer(member: Member, shape: Shape) -> Offer:
+def _offer(member: Member, shape: Shape, near_peer: bool) -> Offer:
     if opened := member.opened:
         share = max(1, opened.usual_shards // opened.joiners)
-        return Offer(member.reading, member.position, share, opened.joiners)
+        pool = share, opened.joiners, opened.most_shards
+        return Offer(member.reading, member.position, *pool, member.peer, near_peer)
     # Until it tells the size of its pool, it is ordered its first flight.
     rate = member.line.warm_rate or JUMP_RATE
     first = math.ceil(2 * rate * (member.line.rtt_s + 0.01) / shape.shard_bytes)

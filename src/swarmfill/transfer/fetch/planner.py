@@ -14,7 +14,6 @@ from __future__ import annotations
 import bisect
 import itertools
 import math
-import random
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -36,7 +35,6 @@ _LAG_S = 3.0
 """Only a shard that is due after the pull's end, or after so long, may come twice."""
 _PRICE, _WASTE = 4, 0.025
 """It must gain so many times what its bytes take, and once this share is wasted halve the wait."""
-_FAST_RATE, _LONG_S = 100e6, 15.0
 _RAMP_RTTS, _RAMP_S = 9, 1.0
 """A far donor must have so many round trips, and seconds, left to be tried on a full link."""
 _DRAWS = 8
@@ -51,8 +49,6 @@ class Planner:
         self.donors: dict[str, Supplier] = {}
         self.theirs: dict[int, bytes] | None = {}
         """By shard: the hashes of the joiner's own blocks. While None, donors only hold shards."""
-        self.scatter: random.Random | None = None
-        """Set in a crowd, whose joiners can serve each other only if they go different ways."""
         self.finish_s = math.inf
         self.uncovered = 0
         """The shards of a part group for which all the donors together have no room."""
@@ -67,11 +63,6 @@ class Planner:
         self._restarts, self._left_bytes = Counter[int](), 0
         self._able: list[Supplier] = []
         self._now, self._intake = 0.0, Intake(self._shape.nbytes, jump)
-
-    @property
-    def is_slow(self) -> bool:
-        """Otherwise the joiner's own link or cores are the limit, and peers only add work."""
-        return self._intake.ceiling < max(_FAST_RATE, self._shape.nbytes / _LONG_S)
 
     def bind(self, draft: Draft, holds: Mapping[str, Sequence[int]], kept: bool) -> None:
         """The draft cannot start again at another step. These donors are to hold so much of it."""
@@ -114,29 +105,36 @@ class Planner:
         donors = self.donors.values()
         if donors and not self._ledger.landed:
             self._left_bytes = sum(self._ledger.left)
-            able = [d for d in donors if d.is_able(self._now) and not self._is_marginal(d.flow)]
-            if not any(each.complete for each in able):  # Peers may lack what is left.
-                able += [each for each in donors if not each.partial and each not in able]
-            self._able = sorted(able or donors, key=Supplier.finish_s)
-            self._share_out()
-            self._stop_waiting()
-            self._insure()
-            self._rehome()
-            for donor in self._able:
-                self._steal(donor)
-            self._open_jointly()
-            for donor in donors:
-                self._relieve(donor)
-            for donor in dict.fromkeys((*self._able, *donors)):
-                self._fill(donor)
+            self._assign()
         pack = blocks.packing_pays(sum(each.flow.rate for each in donors if each.queue))
         terms = self._sink, self._kept, pack, self.theirs
         return {each.name: order for each in donors if (order := each.order(*terms))}
 
-    def _is_marginal(self, flow: Flow) -> bool:
+    def _assign(self) -> None:
+        self._assign_among(self.donors.values(), self.donors.values())
+
+    def _assign_among(self, donors: Collection[Supplier], wanted: Collection[Supplier]) -> None:
+        """Only the `wanted` get new work. The others finish what they have."""
+        able = [d for d in wanted if d.is_able(self._now) and not self._is_marginal(d.flow, donors)]
+        if not any(each.complete for each in able):  # Peers may lack what is left.
+            able += [each for each in donors if not each.partial and each not in able]
+        self._able = sorted(able or donors, key=Supplier.finish_s)
+        self._share_out()
+        self._stop_waiting()
+        self._insure()
+        self._rehome()
+        for donor in self._able:
+            self._steal(donor, donors)
+        self._open_jointly()
+        for donor in donors:
+            self._relieve(donor)
+        for donor in dict.fromkeys((*self._able, *donors)):
+            self._fill(donor)
+
+    def _is_marginal(self, flow: Flow, donors: Iterable[Supplier]) -> bool:
         """Far, and not up to speed while nearer donors seem to fill the joiner's own link. Its
         bytes would only displace theirs. To find out for sure pays only in a long pull."""
-        rtt_s, busy = flow.reading.rtt_s, [each for each in self.donors.values() if each.queue]
+        rtt_s, busy = flow.reading.rtt_s, [each for each in donors if each.queue]
         nearer = [d for d in busy if not d.flow.young and _MARGIN * d.flow.reading.rtt_s < rtt_s]
         rate = sum(each.flow.meter.peak_rate for each in nearer)
         soon = self._left_bytes < rate * max(_RAMP_RTTS * rtt_s, _RAMP_S)
@@ -197,7 +195,7 @@ class Planner:
             at -= 1
         if at < 0:
             return False
-        size, part_group = free[at := self._rarest(donor, 0, at)]
+        size, part_group = free[at]
         shards = shape.shards[part_group]
         if donor.owed_bytes + size > donor.share_bytes:  # The last few go by the rule itself.
             rivals = (d for d in self._able if d.fair_room >= len(shards) and d.has(shards))
@@ -207,16 +205,6 @@ class Planner:
         for shard in shards:
             donor.assign(draft, shard)
         return True
-
-    def _rarest(self, donor: Supplier, first: int, last: int) -> int:
-        """The last of these free part groups. In a crowd, one at random that few peers have."""
-        if not self.scatter:
-            return last
-        drawn = (self.scatter.randint(first, last) for _ in range(_DRAWS))
-        shards = {at: self._shape.shards[self._free[at][1]] for at in (*drawn, last)}
-        peers = [each for each in self._able if each.partial]
-        able = (at for at, each in shards.items() if donor.has(each))
-        return min(able, key=lambda at: sum(each.has(shards[at]) for each in peers))
 
     # Part groups that several donors share.
 
@@ -230,11 +218,10 @@ class Planner:
         most = max(self._solo_bytes(d) for d in self._able if d.has(shape.shards[free[-1][1]]))
         # While there are small ones to measure the links with, a large one can wait.
         if free[-1][0] <= most or all(each.flow.young for each in whole):
-            idle, most = [each for each in idle if self._solo_bytes(each) < free[0][0]], 0
+            idle = [each for each in idle if self._solo_bytes(each) < free[0][0]]
         if not idle:
             return
-        at = self._rarest(idle[0], bisect.bisect_right(free, (most, math.inf)), len(free) - 1)
-        shards, step = shape.shards[free[at][1]], self._agree(free[at][1], whole.values())
+        shards, step = shape.shards[free[-1][1]], self._agree(free[-1][1], whole.values())
         lines = {each: each.line(self._now, step, each.all_room) for each in whole}
         if (best_s := deal(len(shards), lines)[1]) == math.inf:
             self.uncovered = len(shards)
@@ -243,7 +230,7 @@ class Planner:
         # Slow donors are the ones with room to spare, so it may pay to wait for the others'.
         if end_s <= _MARGIN * best_s and (shares.keys() & idle or not self._ledger.drafts):
             extents = {d: d.extent(shares[d]) for d in whole}
-            draft = self._ledger.open(free.pop(at)[1], step)
+            draft = self._ledger.open(free.pop()[1], step)
             for donor, own in (holds := stripes(shards, shares, extents)).items():
                 donor.hold(draft, own)
             self._spread(draft, holds.values())
@@ -322,11 +309,11 @@ class Planner:
     def _can_send(self, donor: Supplier, draft: Draft, shard: int) -> bool:
         return shard in donor.holds or (donor.room > 0 and self._may_take(donor, draft, shard))
 
-    def _steal(self, thief: Supplier) -> None:
+    def _steal(self, thief: Supplier, donors: Iterable[Supplier]) -> None:
         """Planned shards, from whoever would end last. No byte comes twice for that."""
         if not thief.is_hungry or (self._batch > 1 and thief.owed_bytes):
             return
-        ends = {d: d.finish_s() + d.wait_s for d in self.donors.values() if d.planned}
+        ends = {d: d.finish_s() + d.wait_s for d in donors if d.planned}
         for victim in sorted(ends, key=ends.__getitem__, reverse=True):
             if thief.appetite_bytes <= 0 or ends[victim] < thief.finish_s():
                 return

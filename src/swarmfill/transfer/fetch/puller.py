@@ -267,7 +267,8 @@ class Puller:
             elif self._state_reader:
                 self._state_reader.publish(step, capture(), lacking, of)
 
-        return Calls(on_pinned or Calls().pinned, on_progress or Calls().progressed, offer)
+        claim = self._state_reader.claim if self._state_reader else Calls().claim
+        return Calls(on_pinned or Calls().pinned, on_progress or Calls().progressed, offer, claim)
 
     def _start(
         self,

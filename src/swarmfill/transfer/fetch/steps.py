@@ -28,6 +28,7 @@ class Position(NamedTuple):
     apply_s: float = 0.0
     stride: int = 1
     versions: Versions = UNVERSIONED
+    claims: frozenset[int] = frozenset()
 
     @classmethod
     def of(cls, reached: wire.Reached, now: float, rtt_s: float, last: Position | None) -> Position:
@@ -35,7 +36,8 @@ class Position(NamedTuple):
         began_at = now - rtt_s - reached.age_s
         rest = reached.room, reached.kept, lacking, reached.deep_queue, reached.apply_s
         versions = reached.versions or (last.versions if last else UNVERSIONED)
-        return cls(reached.step, began_at, reached.period_s, *rest, reached.stride, versions)
+        more = reached.stride, versions, frozenset(reached.claims)
+        return cls(reached.step, began_at, reached.period_s, *rest, *more)
 
     def version(self, layout: bytes, part_group: int) -> int:
         return self.versions.of(layout, part_group, self.step)

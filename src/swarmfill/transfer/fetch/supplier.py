@@ -31,6 +31,11 @@ class Offer(NamedTuple):
     share: int
     """The shards of its pool that are this joiner's fair share."""
     joiners: int = 1
+    most_shards: int = 0
+    """How many its pool can be made to hold."""
+    peer: bool = False
+    """It is another joiner, or was one until lately."""
+    near_peer: bool = False
 
 
 class Supplier:
@@ -42,6 +47,11 @@ class Supplier:
         self.planned: dict[int, Draft] = {}
         """Those that it is to be ordered next. To move one costs nothing."""
         self.holds: set[int] = set()
+        self.held: frozenset[int] = frozenset()
+        """If it is a peer: the part groups that it has, in some version."""
+        self.claims: frozenset[int] = frozenset()
+        """Those that it is importing. Neither has any that are too large for its pool."""
+        self._noted: Position | None = None
         self.asked: dict[int, tuple[Draft, Sequence[int]]] = {}
         """By ticket: the takes that it has yet to answer."""
         self.awaited, self.wait_s = dict[Draft, None](), 0.0
@@ -97,6 +107,10 @@ class Supplier:
         """It can give any part group that is still wanted."""
         lacking = self.offer.position.lacking if self.offer.position else None
         return not (self._lags or any(map(self._ledger.left.__getitem__, lacking or ())))
+
+    def covers(self, part_group: int) -> bool:
+        """It is a peer that has that part group, or soon will."""
+        return part_group in self.held or part_group in self.claims
 
     @property
     def fills_inlet(self) -> bool:
@@ -158,6 +172,8 @@ class Supplier:
         """While the pull is `held` up at this end, its silence means nothing."""
         flow, left, position = self.flow, self._ledger.left.__getitem__, offer.position
         broke, self.offer = offer.reading.breaks > flow.reading.breaks, offer
+        if offer.peer and position and position is not self._noted:
+            self._note_holdings(position)
         self.awaited, self.wait_s = {}, 0.0
         for draft, shards in self.asked.values():
             owed = (draft in (self.queue.get(n), self.planned.get(n)) for n in shards)
@@ -191,6 +207,12 @@ class Supplier:
             self._sends |= self.queue
         if not (held or flow.young):
             self._rescue(now)
+
+    def _note_holdings(self, position: Position) -> None:
+        self._noted, shards, lacking = position, self._ledger.shape.shards, position.lacking or ()
+        fitting = [n for n, own in enumerate(shards) if 0 < len(own) <= self.offer.most_shards]
+        self.held = frozenset(n for n in fitting if shards[n][0] not in lacking)
+        self.claims = position.claims.intersection(fitting)
 
     def _rescue(self, now: float) -> None:
         """A stream that has lost packets may sit on a few blocks while the others run on."""

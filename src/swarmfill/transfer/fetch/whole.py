@@ -15,7 +15,7 @@ from swarmfill.transfer.fetch.cover import Choice, Cover
 from swarmfill.transfer.fetch.join import Calls, Join, Outline, Restart, Target, Task, outside
 from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.fetch.planner import Planner
-from swarmfill.transfer.fetch.roster import Line, Member, Terms
+from swarmfill.transfer.fetch.roster import FEW_PEERS, Line, Member, Terms
 from swarmfill.transfer.fetch.vote import Vote, may_lead
 from swarmfill.transfer.report import Pulled
 from swarmfill.transfer.versions import UNVERSIONED
@@ -43,6 +43,7 @@ class Whole(Join):
         self, terms: Terms, dial: Callable[[str], Line], target: Target, calls: Calls, now: float
     ) -> None:
         super().__init__(terms, dial, target, calls, now)
+        self.roster.most_peers = FEW_PEERS
         self.shards: int | None = None
         """Forces the number of orders."""
         self._cover, self._chance = Cover(self.roster), random.Random(terms.join)

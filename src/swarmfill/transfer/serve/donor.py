@@ -36,7 +36,7 @@ MAX_STREAMS = 256
 MAX_UNSENT_BYTES = 1 << 20
 """A joiner that asks for more while this much is still queued for it is not reading."""
 _OVERTAXED_RATE = 400e6
-"""Joiners serve each other if their donor is this slow. A fast burst is bound by cores instead."""
+"""A donor that is this slow limits its joiners' first pace. A fast burst is bound by cores."""
 _LEAST_RATE = 5e6
 _BATCH, _READER_BATCH = 16, 4
 _SETTLE_S, _TICK_S = 0.01, 0.05
@@ -285,7 +285,7 @@ class Donor:
         ]
         self._rates = deque([*self._rates, rate] if served else (), _RATE_TICKS)
         slow = _is_slow(list(self._rates))
-        server.may_pack, server.overtaxed = blocks.packing_pays(rate), slow and len(served) > 1
+        server.may_pack = blocks.packing_pays(rate)
         # A second joiner's jump would overflow a link that the first has filled.
         crowded = slow and len(self._connections) > 1
         server.most_rate = max(1.5 * max(self._rates), _LEAST_RATE) if crowded else math.inf

@@ -93,6 +93,12 @@ class Published(Message, frozen=True):
     versions: Versions = UNVERSIONED
 
 
+class Claimed(Message, frozen=True):
+    """As `wire.Reached` has them."""
+
+    part_groups: tuple[int, ...]
+
+
 class Withdrawn(Message, frozen=True):
     pass
 
@@ -162,5 +168,14 @@ class Unreadable(Message, frozen=True):
 
 ToReader = Reads | Drop | Stay | Resize
 ToDonor = (
-    Published | Withdrawn | PoolMade | Resized | Copied | Described | Rooted | Missed | Unreadable
+    Published
+    | Claimed
+    | Withdrawn
+    | PoolMade
+    | Resized
+    | Copied
+    | Described
+    | Rooted
+    | Missed
+    | Unreadable
 )

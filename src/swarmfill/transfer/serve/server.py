@@ -25,8 +25,8 @@ from swarmfill.transfer.versions import UNVERSIONED
 SHARED_S = 20.0
 """Until this age a copy of the whole state is offered to other joiners. Then it drains."""
 _SHRINK_S = 0.5
-_NEWS_S = 0.02
-_PEERS = 32
+_NEWS_S, _PEER_NEWS_S = 0.02, 0.5
+_PEERS = 64
 _SHARERS = 8
 
 
@@ -59,8 +59,6 @@ class ShardServer:
         self.orders, self._inquiries = Orders(serials, tell), Inquiries(membership, serials, tell)
         self.sessions: list[Session] = []
         self.may_pack = True
-        self.overtaxed = False
-        """It is too slow for all its joiners, so they are to serve each other."""
         self.most_rate = math.inf
         """The highest pace that it grants a joiner."""
         self._kept_free_bytes = self._granted = self._affordable = self._next_size = 0
@@ -70,6 +68,7 @@ class ShardServer:
         self._published: ipc.Published | None = None
         self._joiners: deque[str] = deque(maxlen=_PEERS)
         """The latest, by address. Those who are done have all of the state, and an idle link."""
+        self._claims: tuple[int, ...] = ()
         self._cadence = _Cadence()
         self._trouble = ""
         self._kept_since: dict[int, float] = {}
@@ -166,6 +165,8 @@ class ShardServer:
                 self._membership.verified, self._membership.step = lacking is None, step
                 self._cadence.observe(step, message.at or now)
                 self._trouble, self._told_at = "", 0.0
+            case ipc.Claimed(part_groups=claims):
+                self._claims, self._told_at = claims, 0.0
             case ipc.Withdrawn():
                 self.withdraw("it has withdrawn its state")
             case ipc.PoolMade() if memory is not None:
@@ -199,7 +200,8 @@ class ShardServer:
         self._cadence, self._kept_since = _Cadence(), {}
         self._inquiries.withdraw()
         for session in list(self.sessions):
-            self.refuse(session, reason)
+            if session.opened or not session.request.waits:
+                self.refuse(session, reason)
         if self.orders.pool:
             self.orders.pool.copies.clear()
 
@@ -234,6 +236,8 @@ class ShardServer:
         request = session.request
         if request.address and request.protocol != wire.GROUP_PROTOCOL:  # Only a worker has one.
             return wire.OTHER_RELEASE
+        if request.waits and not self._published:
+            return ""
         any_part = request.any_holder and bool(self._published)
         following = request.salvage or request.any_holder
         return self._membership.objection(request.run, following, any_part) or self._trouble
@@ -266,17 +270,28 @@ class ShardServer:
         pool, published, cadence = self.orders.pool, self._published, self._cadence
         kept = self._kept(pool, now) if pool and sessions else ()
         age_s, period_s = now - cadence.began_at, statistics.median(cadence.lengths_s or [0.0])
+        stride = cadence.stride
         for session in sessions:
-            if objection := self._objection(session):
+            # A swarm has many sessions, and its peers need only the step and the parts at once.
+            is_peer = session.request.waits
+            in_full = not (is_peer and session.opened) or now > session.opened_at + _PEER_NEWS_S
+            if in_full and (objection := self._objection(session)):
                 self.refuse(session, objection)
             elif pool and published:
-                position = published.step, age_s, period_s, self._room(pool, session)
+                rolls = is_peer and not pool.made.obstacle  # Its orders wait here for room.
+                room = pool.ready if rolls else self._room(pool, session)
+                position = published.step, age_s, period_s, room
                 more = kept, published.lacking, session.throttle.is_deep, published.apply_s
-                steps = cadence.stride, published.versions
+                claims = () if published.lacking is None else self._claims
+                steps = stride, published.versions, claims
                 self._tell_reached(session, wire.Reached(session.number, *position, *more, *steps))
-                if (opened := self._opened(pool, session)) != session.opened:
-                    session.opened = opened
-                    session.send(opened)
+                if in_full:
+                    self._tell_opened(session, self._opened(pool, session), now)
+
+    def _tell_opened(self, session: Session, opened: wire.Opened, now: float) -> None:
+        if opened != session.opened:
+            session.send(opened)
+        session.opened, session.opened_at = opened, now
 
     def _tell_reached(self, session: Session, reached: wire.Reached) -> None:
         """The room changes many times in a step, and the versions do not."""
@@ -299,7 +314,7 @@ class ShardServer:
             session.request.address,
             session.account.holds.values() if session.account else (),
         )
-        peers = [each for each in self._joiners if each != own] if self.overtaxed and own else []
+        peers = [each for each in self._joiners if each != own] if len(served) > 1 and own else []
         return wire.Opened(
             session.number,
             membership.run(following=True) or b"",
@@ -323,4 +338,12 @@ class ShardServer:
 def _gist(reached: wire.Reached) -> object:
     """Without the ages, which the joiner can work out."""
     kept = [(each.step, each.shards) for each in reached.kept]
-    return reached.step, reached.room, reached.lacking, reached.deep_queue, kept, reached.versions
+    return (
+        reached.step,
+        reached.room,
+        reached.lacking,
+        reached.deep_queue,
+        kept,
+        reached.versions,
+        reached.claims,
+    )

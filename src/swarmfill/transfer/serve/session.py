@@ -36,6 +36,7 @@ class Session:
     opened: wire.Opened | None = None
     reached: wire.Reached | None = None
     """As it was last told."""
+    opened_at: float = 0.0
     steering: Steering | None = None
     throttle: Throttle = field(default_factory=Throttle)
 

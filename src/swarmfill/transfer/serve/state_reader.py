@@ -124,6 +124,10 @@ class StateReader:
         yield
         self._apply_s = time.monotonic() - began
 
+    def claim(self, part_groups: tuple[int, ...]) -> None:
+        """Tells the other joiners what this one is fetching for them. Any thread may call it."""
+        shared.send(self._channel, ipc.Claimed(part_groups))
+
     def pause(self) -> None:
         """Like `changing`, for a state that will be published again unchanged, at the same step."""
         if window := self._queue.window:

@@ -1,0 +1,223 @@
+"""The planner of a joiner that has peers: other joiners, which serve each other. Pure.
+
+To *import* a part group is to fetch it from the members. Each joiner announces its imports as
+*claims*, and imports only what no near peer has claimed or holds. So each byte crosses a link that
+they share about once, and a faster joiner imports more. See journal/swarm.md.
+"""
+
+from __future__ import annotations
+
+import bisect
+import math
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from swarmfill.bulk.flow import FAR_S
+from swarmfill.bulk.rendezvous import priority
+from swarmfill.transfer.fetch.ledger import Draft, Ledger
+from swarmfill.transfer.fetch.planner import Planner
+from swarmfill.transfer.fetch.supplier import Offer, Supplier
+
+_JOINERS_PER_DONOR = 2
+"""So many of a swarm share each far donor. More streams would only overflow the shared link."""
+_PATIENCE, _PATIENCE_RTTS, _PATIENCE_S = 2, 6, 0.1
+"""A claim may take this many times as long as an own import would, and so much more."""
+_SLOWER, _SLOWER_S = 4, 0.25
+"""A peer is passed over if it takes this many times as long as another source, and so much more."""
+_TRIES = 2
+_MEETING_S = 0.25
+"""For so long, a joiner that has yet to hear the claims of its peers imports little."""
+
+
+class SwarmPlanner(Planner):
+    """With no peers, it is a `Planner`."""
+
+    def __init__(self, name: str, ledger: Ledger, sink: int, jump: float = math.inf) -> None:
+        super().__init__(ledger, sink, 1, jump)
+        self._name = name
+        self.size = 1
+        """Of the swarm: this joiner, its near peers, and those that it has yet to reach."""
+        self.imported: set[int] = set()
+        """The part groups that it has begun to import, and has not given up."""
+        self.importers: list[Supplier] = []
+        """The members that it imports from."""
+        self.most_shards = max(map(len, ledger.shape.shards))
+        """Of any part group."""
+        self.waited_at = -math.inf
+        """When it was last idle for a peer's claim."""
+        self._order = sorted(ledger.free, key=lambda each: -priority(name, each))
+        self._from_peers: dict[Draft, Supplier] = {}
+        self._overridden: dict[int, frozenset[str]] = {}
+        """By part group: the peers that had claimed or held it when its import began."""
+        self._awaited: dict[int, tuple[frozenset[str], float]] = {}
+        """By part group: whose claims this joiner has been idle for, and since when."""
+        self._failures = Counter[tuple[str, int]]()
+        """How often each peer has failed to give each part group."""
+        self._import_bytes, self._import_s = 0, 0.0
+
+    def read(self, now: float, offers: Mapping[str, Offer], held: bool = False) -> list[int]:
+        members = (d for d in self.donors.values() if d.name in offers and not d.offer.peer)
+        if (busy := [each for each in members if each.queue]) and not held:
+            self._import_s += now - self._now
+            self._import_bytes += sum(
+                offers[d.name].reading.received_bytes - d.flow.reading.received_bytes for d in busy
+            )
+        return super().read(now, offers, held)
+
+    def _assign(self) -> None:
+        ledger, suppliers = self._ledger, self.donors.values()
+        if self.size == 1 and not (self._from_peers or any(d.offer.peer for d in suppliers)):
+            self.importers = [*suppliers]
+            super()._assign()
+            return
+        peers = [each for each in suppliers if each.offer.peer and each.is_able(self._now)]
+        near = [each for each in suppliers if each.offer.near_peer and not each.stalled]
+        self.importers = self._choose_importers()
+        self._drop_slow_peers(peers)
+        self._drop_duplicate_imports(near)
+        self._fetch_from(peers)
+        self._import(peers, near)
+        self.imported |= {n for n, draft in ledger.drafts.items() if draft not in self._from_peers}
+        self.imported -= ledger.free
+        rate = sum(each.flow.rate for each in suppliers if each.queue) or self._import_rate
+        self.finish_s = self._left_bytes / max(min(rate, self._intake.ceiling), 1.0)
+
+    @property
+    def _import_rate(self) -> float:
+        if self._import_bytes < self._shape.shard_bytes:
+            return max(sum(each.flow.rate for each in self.importers), 1.0)
+        return self._import_bytes / self._import_s
+
+    # From the peers.
+
+    def _fetch_from(self, peers: Sequence[Supplier]) -> None:
+        """Each gives whole part groups, in whatever version it has."""
+        for peer in sorted(peers, key=Supplier.finish_s):
+            hungry = peer.is_hungry
+            while hungry and (peer.planned or self._open_at(peer, peers)):
+                peer.push(self._now, next(iter(peer.planned)))
+                hungry = peer.appetite_bytes > 0
+
+    def _open_at(self, peer: Supplier, peers: Sequence[Supplier]) -> bool:
+        """The part group that the fewest hold, so that it soon has more sources."""
+        if not (options := [n for n in self._ledger.free & peer.held if self._can_give(peer, n)]):
+            return False
+        part_group = min(
+            options, key=lambda n: (sum(n in each.held for each in peers), priority(self._name, n))
+        )
+        size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
+        full = peer.queue and len(shards) > peer.room
+        if full or self._is_too_slow(peer, peer.finish_s(size), part_group, peers):
+            return False
+        del self._free[bisect.bisect_left(self._free, (size, part_group))]
+        draft = self._ledger.open(part_group, opener=peer.name)
+        self._from_peers[draft] = peer
+        self.imported.discard(part_group)
+        for shard in shards:
+            peer.assign(draft, shard)
+        return True
+
+    def _can_give(self, peer: Supplier, part_group: int) -> bool:
+        if part_group not in peer.held or self._failures[peer.name, part_group] >= _TRIES:
+            return False
+        return peer.has(self._shape.shards[part_group])
+
+    def _is_too_slow(
+        self, peer: Supplier, end_s: float, part_group: int, peers: Sequence[Supplier]
+    ) -> bool:
+        """It would end well after all the rest, and another source would be far quicker."""
+        if peer.flow.young or end_s < _SLOWER_S + 2 * self.finish_s:
+            return False
+        size = self._shape.part_group_bytes[part_group]
+        others = (
+            d.finish_s(size) for d in peers if d is not peer and self._can_give(d, part_group)
+        )
+        return end_s > _SLOWER * min([size / self._import_rate, *others]) + _SLOWER_S
+
+    def _drop_slow_peers(self, peers: Sequence[Supplier]) -> None:
+        for draft, peer in list(self._from_peers.items()):
+            part_group = draft.part_group
+            if self._ledger.drafts.get(part_group) is draft:
+                serves = peer in peers and not peer.holds.isdisjoint(draft.missing)
+                if serves and not self._is_too_slow(peer, peer.end_s(), part_group, peers):
+                    continue
+                self._failures[peer.name, part_group] += 1
+                self._start_again(draft, "a peer is slow or gone", failed=False)
+            del self._from_peers[draft]
+
+    # From the members.
+
+    def _choose_importers(self) -> list[Supplier]:
+        """Every near member, and this joiner's share of the far ones.
+
+        If the members' pools cannot hold a part group, the peers that have finished count too.
+        """
+        suppliers, needed = self.donors.values(), self.most_shards
+        members = [each for each in suppliers if not each.offer.peer]
+        if sum(d.offer.most_shards if d.offer.position else math.inf for d in members) < needed:
+            members = [each for each in suppliers if not each.partial]
+        far = [each for each in members if each.flow.reading.rtt_s >= FAR_S]
+        far.sort(key=lambda d: (d.stalled, priority(f"{self._name} {d.name}", 0)))
+        spare = far[math.ceil(_JOINERS_PER_DONOR * len(far) / self.size) :]
+        while spare and sum(d.all_room for d in members if d not in spare) < needed:
+            del spare[0]
+        return [each for each in members if each not in spare]
+
+    def _import(self, peers: Sequence[Supplier], near: Sequence[Supplier]) -> None:
+        """The usual rules share out the next few part groups among the importers."""
+        sizes, importers = self._shape.part_group_bytes, self.importers
+        wanted = self._importable(peers, near) if any(d.is_hungry for d in importers) else []
+        if self.size > 1 and not near and self._import_s < _MEETING_S:
+            del wanted[max(0, len(importers) - len(self._ledger.drafts)) :]
+        ahead_bytes, self._free = sum(each.ahead_bytes for each in importers), []
+        for part_group in wanted:
+            if ahead_bytes <= 0 and len(self._free) >= len(importers):
+                break
+            ahead_bytes -= sizes[part_group]
+            bisect.insort(self._free, (sizes[part_group], part_group))
+            self._overridden[part_group] = frozenset(d.name for d in near if d.covers(part_group))
+        former = (d for d in self.donors.values() if d.owed_bytes and not d.offer.peer)
+        if donors := [*dict.fromkeys((*importers, *former))]:
+            self._assign_among(donors, importers)
+        self._free = sorted((sizes[each], each) for each in self._ledger.free)
+
+    def _importable(self, peers: Sequence[Supplier], near: Sequence[Supplier]) -> list[int]:
+        """What no near peer covers. Once there is none of that, what they are too slow to give."""
+        free = [each for each in self._order if each in self._ledger.free]
+        covered = set[int]().union(*(each.held for each in near), *(each.claims for each in near))
+        if uncovered := [each for each in free if each not in covered]:
+            far = [each for each in peers if not each.offer.near_peer]
+            return sorted(uncovered, key=lambda n: any(each.covers(n) for each in far))
+        givers = [d for d in peers if d.offer.near_peer and not d.held.isdisjoint(free)]
+        rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers)
+        is_faster = self._import_rate > rate
+        return [
+            n
+            for n in free
+            if (is_faster if any(self._can_give(d, n) for d in givers) else self._is_late(n, near))
+        ]
+
+    def _is_late(self, part_group: int, near: Sequence[Supplier]) -> bool:
+        """A new claim starts the wait again, so only one joiner at a time takes over."""
+        claimers = frozenset(each.name for each in near if part_group in each.claims)
+        known, since = self._awaited.setdefault(part_group, (claimers, self._now))
+        if not claimers <= known:
+            self._awaited[part_group] = claimers | known, self._now
+            return False
+        import_s = self._shape.part_group_bytes[part_group] / self._import_rate
+        rtt_s = max(each.flow.reading.rtt_s for each in self.importers)
+        late = self._now - since > _PATIENCE * import_s + _PATIENCE_RTTS * rtt_s + _PATIENCE_S
+        self.waited_at = self.waited_at if late else self._now
+        return late
+
+    def _drop_duplicate_imports(self, near: Sequence[Supplier]) -> None:
+        """Two joiners may claim a part group before either has heard the other."""
+        ledger, shape = self._ledger, self._shape
+        for part_group, draft in list(ledger.drafts.items()):
+            left_bytes = sum(ledger.left[each] for each in draft.missing)
+            if draft in self._from_peers or 2 * left_bytes < shape.part_group_bytes[part_group]:
+                continue
+            own, known = priority(self._name, part_group), self._overridden.get(part_group, ())
+            rivals = (d for d in near if d.covers(part_group) and d.name not in known)
+            if any(part_group in d.held or priority(d.name, part_group) > own for d in rivals):
+                self._start_again(draft, "a peer imports it", failed=False)

@@ -1,0 +1,99 @@
+"""Learners behind one link fetch each slice of an update across it once, and pass it on."""
+
+import random
+from collections import defaultdict
+
+import pytest
+
+from swarmfill.group import events
+from swarmfill.group.log.records import Member
+from swarmfill.group.messages import Send
+from swarmfill.group.node.machine import Node
+from tests.group.modelled_links import TICK_S, Group, Link
+
+
+class Crowd(Group):
+    """The members share one link into the crowd, of four times the rate that the updates need."""
+
+    def __init__(self, count, update_bytes=600_000, knows=lambda: True):
+        super().__init__(update_bytes, [1, 1])
+        self.run(60, lambda: self.view.step > 1)
+        self.uplink, self.crossed_bytes = Link(4 * self.needed), 0
+        self.learners, self.got = [f"k{n}" for n in range(count)], defaultdict(list)
+        self.first_step, self.senders = self.view.step, {}
+        for name in self.learners:
+            node = self.nodes[name] = Node(Member(name, 1, name, ""))
+            node.command(
+                events.Follow(self.view.run, self.view.step, ("w0", "w1"), 1 << 40), self.now
+            )
+            peers = tuple(each for each in self.learners if knows())
+            node.command(events.Pulling({}, peers), self.now)
+
+    def play(self, seconds):
+        """Gives how often each byte of the updates has crossed meanwhile."""
+        step, self.crossed_bytes = self.view.step, 0
+        for _ in range(round(seconds / TICK_S)):
+            self.run(TICK_S)
+            for send in self.uplink.arrivals():
+                self.crossed_bytes += len(send.payload)
+                super()._deliver(self.senders.pop(id(send)), send)
+            for name in self.learners:
+                self._poll_learner(name)
+        return self.crossed_bytes / (self.view.step - step) / self.update_bytes
+
+    def require_all_right(self):
+        for name in self.learners:
+            steps = range(self.first_step + 1, self.view.step - 1)
+            assert self.got[name][: len(steps)] == [(step, True) for step in steps]
+
+    def _poll_learner(self, name):
+        for output in self.nodes[name].poll(self.now):
+            assert not isinstance(output, events.Behind)
+            if isinstance(output, Send):
+                super()._deliver(name, self.carried(name, output))
+            elif isinstance(output, events.Stepped):
+                self.got[name].append(
+                    (output.step, bytes(output.payload) == self.updates[output.step])
+                )
+
+    def _deliver(self, name, send):
+        if send.address.startswith("k"):
+            self.senders[id(send)] = name
+            self.uplink.queue.append(send)
+        else:
+            super()._deliver(name, send)
+
+
+@pytest.mark.parametrize("update_bytes", [100_000, 600_000])
+def test_each_byte_crosses_once(update_bytes):
+    crowd = Crowd(9, update_bytes)
+    assert crowd.play(6) < 1.2
+    crowd.require_all_right()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_learners_that_know_different_peers_wait_for_each_other_in_no_circle(seed):
+    draw = random.Random(seed)
+    crowd = Crowd(6, knows=lambda: draw.random() < 0.7)
+    crowd.play(6)
+    crowd.require_all_right()
+
+
+def test_the_slices_of_a_silent_third_go_to_the_rest():
+    crowd = Crowd(9)
+    crowd.play(2)
+    del crowd.learners[:3]
+    assert crowd.play(5) < 1.3
+    crowd.require_all_right()
+
+
+def test_a_peer_that_damages_slices_costs_time_and_is_not_asked_again():
+    def damage(name, send):
+        spoiled = Send(send.address, send.envelope, bytes(len(send.payload)))
+        return spoiled if name == "k0" else send
+
+    crowd = Crowd(4)
+    crowd.carried = damage
+    crowd.play(4)
+    assert crowd.play(4) < 1.5
+    crowd.require_all_right()

@@ -1,0 +1,35 @@
+"""A region that is refilled from afar, and a count of what crosses into it."""
+
+from collections import Counter
+
+from swarmfill.lab.simulator.line import Line
+from swarmfill.lab.simulator.model import Host
+from tests.lab.simulator.staging import group, take_steps
+
+PARTS = (1 << 17,) * 60
+
+
+class Refill:
+    def __init__(self, monkeypatch, count, seed=0, claim="exact", regions="abb", **job):
+        job = {"part_bytes": PARTS, "transfer_s": 1.0, "hash_s": 4.0, "discovery": False} | job
+        self.world = world = group(regions, seed, claim=claim, **job)
+        take_steps(world, 4)
+        self.members, self.crossed_bytes, arrive = list(world.workers), Counter(), Line._arrive
+
+        def counted(line, shipment):
+            if line.address in self.members:
+                self.crossed_bytes[line.joiner] += shipment.sent_bytes
+            arrive(line, shipment)
+
+        monkeypatch.setattr(Line, "_arrive", counted)
+        world.network.uplinks["z"] = 0.4
+        world.fault("region z", "is refilled")
+        self.joiners = [world.join(Host(f"j{n}", "z"), self.members) for n in range(count)]
+
+    @property
+    def crossings(self):
+        return self.crossed_bytes.total() / self.world.job.state_bytes
+
+    def finish(self, joiners=None):
+        joiners = joiners or self.joiners
+        self.world.run_until(lambda: all(each.join_s for each in joiners), "some did not join")

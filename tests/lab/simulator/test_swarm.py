@@ -1,0 +1,97 @@
+"""Joiners behind one link divide the state among them, and serve each other."""
+
+import pytest
+
+from swarmfill.lab.simulator.line import Line
+from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.violation import Violation
+from swarmfill.transfer.fetch.logged import LogCheck
+from swarmfill.transfer.fetch.swarm import SwarmPlanner
+from tests.lab.simulator.staging import listen, run_briskly_until
+from tests.lab.simulator.swarms import Refill
+
+
+@pytest.mark.parametrize(("claim", "most"), [("exact", 1.2), ("", 1.4)], ids=["streaming", "dense"])
+@pytest.mark.parametrize("count", [2, 9])
+def test_each_byte_crosses_about_once(monkeypatch, count, claim, most):
+    refill = Refill(monkeypatch, count, claim=claim)
+    refill.finish()
+    assert refill.crossings < most and all(each.life.pulls == 1 for each in refill.joiners)
+
+
+def test_a_latecomer_gets_what_has_crossed_from_those_before_it(monkeypatch):
+    refill = Refill(monkeypatch, 4)
+    refill.world.timeline.run(1.5)
+    late = refill.world.join(Host("late", "z"), refill.members)
+    refill.finish([*refill.joiners, late])
+    assert refill.crossings < 1.2
+
+
+FAULTS = {
+    "dies": lambda world, name: world.kill(name),
+    "dies silently": lambda world, name: world.kill(name, silent=True),
+    "is paused": lambda world, name: world.pause(name, 500.0),
+    "hangs": lambda world, name: world.pause(name, 500.0, trainer_only=True),
+}
+
+
+def a_third_fails(monkeypatch, fault):
+    refill = Refill(monkeypatch, 9)
+    refill.world.timeline.run(1.5)
+    said = listen(refill.world)
+    for victim in refill.joiners[:3]:
+        FAULTS[fault](refill.world, victim.name)
+    refill.finish(refill.joiners[3:])
+    assert refill.crossings < 1.6 and not said("fails")
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_the_rest_join_if_a_third_fails(monkeypatch, fault):
+    a_third_fails(monkeypatch, fault)
+
+
+def test_they_would_wait_for_a_hung_peers_claims_if_none_were_ever_late(monkeypatch):
+    monkeypatch.setattr(SwarmPlanner, "_is_late", lambda *_: False)
+    refill = Refill(monkeypatch, 2)
+    refill.world.timeline.run(1.5)
+    FAULTS["hangs"](refill.world, "j0")
+    refill.world.timeline.run(15)
+    assert not refill.joiners[1].join_s
+
+
+def test_a_peer_that_sends_very_slowly_does_not_hold_the_other_back(monkeypatch):
+    carry = Line.carry
+
+    def slowed(line, room_bytes, senders):
+        carry(line, room_bytes / (50 if line.address == "j0" else 1), senders)
+
+    monkeypatch.setattr(Line, "carry", slowed)
+    refill = Refill(monkeypatch, 2)
+    refill.finish(refill.joiners[1:])
+    unshared_s = 2 * refill.world.job.transfer_s / refill.world.network.uplinks["z"]
+    assert refill.joiners[1].join_s < unshared_s + 0.5
+
+
+def a_peer_passes_on_a_flipped_bit(monkeypatch):
+    """It flips after the importer has checked that part, and before the others fetch it."""
+    refill = Refill(monkeypatch, 4)
+    world, (victim, *others) = refill.world, refill.joiners
+    run_briskly_until(world, lambda: victim.pulls.rolling and victim.pulls.rolling._passed_on - {0})
+    victim.flip_bit(part := max(victim.pulls.rolling._passed_on))
+    wrong = victim.state[part]
+    run_briskly_until(world, lambda: any(each.state[part:][:1] == (wrong,) for each in others))
+    refill.finish(others)
+    assert not any(each.corrupt or each.state[part] == wrong for each in others)
+    assert refill.crossings < 1.3 and not world.checker.truth.excuses
+    assert all({*each.pulls.pulled.witnesses} <= {*refill.members} for each in others[:1])
+
+
+def test_what_a_peer_passes_on_is_checked_against_the_log(monkeypatch):
+    a_peer_passes_on_a_flipped_bit(monkeypatch)
+    monkeypatch.setattr(LogCheck, "judge", lambda *_: None)
+    monkeypatch.setattr(
+        LogCheck, "has_passed", lambda self, table, _: table.step == self._ledger.step
+    )
+    monkeypatch.setattr("swarmfill.transfer.fetch.rolling.Rolling._may_check", lambda _: False)
+    with pytest.raises((Violation, AssertionError)):
+        a_peer_passes_on_a_flipped_bit(monkeypatch)
