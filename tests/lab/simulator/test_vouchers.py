@@ -2,11 +2,13 @@
 
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
+    flip,
     flip_in_apply,
     group,
     listen,
     next_step,
     run_briskly_until,
+    unsealed,
     view,
 )
 
@@ -27,3 +29,15 @@ def test_a_copy_that_the_only_juror_contradicted_is_not_taken_for_a_copy_of_that
     said = listen(world)
     world.timeline.run(8)
     assert joiner.life.pulls == 1 and said("Its state was left as it is") == ["joiner"]
+
+
+def test_a_root_counts_for_nothing_once_its_witness_has_withdrawn_that_state():
+    """The joiner waits for a second juror, and the first is outvoted and repaired meanwhile."""
+    world = group("aaa", part_bytes=(1 << 18,) * 4, transfer_s=0.05, **unsealed(1.5))
+    world.cut(["joiner"], ["w1", "w2"])
+    next_step(world)
+    world.timeline.run(0.05)
+    flip(world, "w0")
+    joiner = world.join(Host("joiner"), ("w0",))
+    run_briskly_until(world, lambda: joiner.pulled)
+    assert not world.workers["w0"].corrupt and not joiner.corrupt
