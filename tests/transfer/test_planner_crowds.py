@@ -60,7 +60,7 @@ def test_a_small_load_or_a_crowd_starts_more_slowly(size_bytes, crowd, share):
     intake, reading = Intake(size_bytes), Reading(0.05, 12, 0, tuned=True)
     intake.observe(0.0, [], False, crowd)
     (flow := Flow(reading, intake)).observe(0.0, reading, False)
-    assert flow.steering(False).rate == pytest.approx(share * JUMP_RATE)
+    assert flow.steering().rate == pytest.approx(share * JUMP_RATE)
 
 
 def test_a_slow_sender_uses_one_stream_until_that_is_stuck():
@@ -69,10 +69,10 @@ def test_a_slow_sender_uses_one_stream_until_that_is_stuck():
     for tick in range(1, 100):
         intake.observe(tick / 100, [flow], True, 1)
         flow.observe(tick / 100, Reading(0.01, 16, tick * 10_000), True)
-    assert flow.steering(False).width == 1
+    assert flow.steering().width == 1
     for tick in range(100, 125):
         flow.observe(tick / 100, flow.reading, True)
-    assert flow.steering(False).width > 1
+    assert flow.steering().width > 1
 
 
 @hosts
@@ -137,7 +137,7 @@ def first_flight(come_bytes, until_s):
     for turn in range(-20, round(until_s / 0.003)):
         come = round(come_bytes(turn * 0.003)) if turn >= 0 else 0
         flow.observe(1.06 + turn * 0.003, reading._replace(received_bytes=come), True)
-        flow.told = flow.steering(False)
+        flow.told = flow.steering()
         paces.append(flow.told.rate)
     return paces
 

@@ -176,7 +176,7 @@ def random_request(dice):
     )
     takes = tuple(wire.Take(dice.randrange(9), shards(), step, flag(), flag()) for _ in range(2))
     sends = tuple((n, dice.randrange(3), dice.randbytes(dice.randrange(40))) for n in shards())
-    steering = dice.choice((0, 1 << 40)), dice.randint(1, 255), dice.choice((0.0, 1e300)), flag()
+    steering = dice.choice((0, 1 << 40)), dice.randint(1, 255), dice.choice((0.0, 1e300))
     return dice.choices(
         (
             wire.Order(dice.choice((1, 1, 2)), layout, steering, takes, shards(), shards(), sends),

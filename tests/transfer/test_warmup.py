@@ -93,7 +93,7 @@ def test_filler_waits_while_a_joiner_is_served():
 def test_a_warm_flow_starts_on_all_its_streams_at_their_rate(rate):
     flow = Flow(Reading(RTT_S, 16, 0, tuned=True, warm_rate=rate), Intake())
     flow.observe(0.0, flow.reading, busy=False)
-    assert (flow.rate, flow.steering(False).width) == (rate, 16)
+    assert (flow.rate, flow.steering().width) == (rate, 16)
 
 
 @pytest.fixture

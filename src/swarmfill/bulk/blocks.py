@@ -36,11 +36,6 @@ def cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def packing_pays(total_rate: float) -> bool:
-    """Whether this machine has the cores to pack or unpack so many bytes a second, and to spare."""
-    return total_rate < cores() * 100e6
-
-
 def block_count(size_bytes: int) -> int:
     return -(-size_bytes // BLOCK_BYTES)
 

@@ -36,8 +36,6 @@ LEAST_RATE = 1e6
 _STREAM_RATE = 150e6
 """A stream has one thread at each end. At this rate they are idle for over half of the time."""
 _LONE_RATE = 5e6
-_PACKED_STREAM_RATE = 400e6
-"""Up to this rate, compressing costs a stream's one thread too little to slow it."""
 _UNLIMITED_BYTES = 1 << 46
 
 
@@ -63,8 +61,6 @@ class Steering(NamedTuple):
     """How many of the streams are to send."""
     rate: float = 0.0
     """In bytes a second. Only a tuned sender needs to keep to it."""
-    pack: bool = False
-    """Compress, if there are cores to spare."""
 
 
 class Intake:
@@ -165,12 +161,11 @@ class Flow:
         self._start_rate = min(self._start_rate / 4, JUMP_RATE) + 4 * BLOCK_BYTES
         self.meter, self._base_bytes, self._ordered_at = Meter(), self.reading.received_bytes, None
 
-    def steering(self, may_pack: bool) -> Steering:
+    def steering(self) -> Steering:
         """A near sender is left to TCP, since no order could reach it within a round trip."""
         allowed = round(self.reading.received_bytes + self._lost_bytes + self.window_bytes)
         allowed = allowed if self.reading.rtt_s >= FAR_S else _UNLIMITED_BYTES
-        pack = may_pack and not self.young and self.rate < self._width * _PACKED_STREAM_RATE
-        return Steering(max(allowed, self.told.allowed_bytes), self._width, self._pace, pack)
+        return Steering(max(allowed, self.told.allowed_bytes), self._width, self._pace)
 
     def is_news(self, steering: Steering) -> bool:
         """Whether it is worth a message of its own."""

@@ -17,7 +17,6 @@ import math
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
-from swarmfill.bulk import blocks
 from swarmfill.bulk.earliest_finish import Line, deal, level_s
 from swarmfill.bulk.flow import Flow, Intake
 from swarmfill.transfer import wire
@@ -106,8 +105,7 @@ class Planner:
         if donors and not self._ledger.landed:
             self._left_bytes = sum(self._ledger.left)
             self._assign()
-        pack = blocks.packing_pays(sum(each.flow.rate for each in donors if each.queue))
-        terms = self._sink, self._kept, pack, self.theirs
+        terms = self._sink, self._kept, self.theirs
         return {each.name: order for each in donors if (order := each.order(*terms))}
 
     def _assign(self) -> None:

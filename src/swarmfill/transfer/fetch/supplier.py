@@ -271,9 +271,7 @@ class Supplier:
         self.owed_bytes -= left
         return True
 
-    def order(
-        self, sink: int, kept: bool, pack: bool, theirs: Mapping[int, bytes] | None
-    ) -> wire.Order | None:
+    def order(self, sink: int, kept: bool, theirs: Mapping[int, bytes] | None) -> wire.Order | None:
         """All that it has yet to be told. Without the joiner's own hashes, it sends nothing yet."""
         turns = {n: at for at, n in enumerate(self.queue | self.planned)} if self._takes else {}
         takes = tuple(filter(None, (self._take(*t, kept, turns) for t in self._takes.items())))
@@ -284,7 +282,7 @@ class Supplier:
                 (n, d.version, have(n, theirs.get(n, b""))) for n, d in self._sends.items()
             )
             self._sends = {}
-        steering, self._takes = self.flow.steering(pack), {}
+        steering, self._takes = self.flow.steering(), {}
         freed = len(self._drops) > (self.offer.share // 8 if self.queue else 0)
         if not (
             takes or sends or self._recalls or freed or (self.queue and self.flow.is_news(steering))

@@ -15,7 +15,6 @@ from dataclasses import dataclass
 import msgspec
 
 from swarmfill import _native, shortage
-from swarmfill.bulk import blocks
 from swarmfill.bulk.flow import FEW_STREAMS
 from swarmfill.bulk.pacer import Pacer, Path
 from swarmfill.errors import ProtocolError
@@ -285,7 +284,6 @@ class Donor:
         ]
         self._rates = deque([*self._rates, rate] if served else (), _RATE_TICKS)
         slow = _is_slow(list(self._rates))
-        server.may_pack = blocks.packing_pays(rate)
         # A second joiner's jump would overflow a link that the first has filled.
         crowded = slow and len(self._connections) > 1
         server.most_rate = max(1.5 * max(self._rates), _LEAST_RATE) if crowded else math.inf

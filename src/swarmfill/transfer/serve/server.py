@@ -58,7 +58,6 @@ class ShardServer:
         serials = itertools.count()
         self.orders, self._inquiries = Orders(serials, tell), Inquiries(membership, serials, tell)
         self.sessions: list[Session] = []
-        self.may_pack = True
         self.most_rate = math.inf
         """The highest pace that it grants a joiner."""
         self._kept_free_bytes = self._granted = self._affordable = self._next_size = 0
@@ -147,9 +146,9 @@ class ShardServer:
                 session.request.join, outlet, order.sink, order.layout
             )
         if order.steering:
-            allowed_bytes, width, rate, pack = order.steering
+            allowed_bytes, width, rate = order.steering
             rate = min(rate, self.most_rate) * session.tuned
-            session.steer(Steering(allowed_bytes, width, rate, pack and self.may_pack))
+            session.steer(Steering(allowed_bytes, width, rate))
         self.orders.order(account, order, now)
         for take in order.takes:
             if take.kept:
