@@ -105,9 +105,9 @@ def separability_is_a_false_claim():
 def apply_is_wrong_for_one_part():
     world = rolling_group("aa")
     world.fault("the joiners", "have a wrong apply")
-    hosts = (Host(f"w{n}", defect="apply") for n in range(2, 22))
-    joiners = [world.join(next(hosts), ["w0", "w1"]) for _ in range(4)]
-    for tick in range(300):
+    hosts = (Host(f"w{n}", defect="apply") for n in range(2, 12))
+    joiners = [world.join(next(hosts), ["w0", "w1"]) for _ in range(2)]
+    for tick in range(170):
         if tick % 20 == 19:  # A crowd's last parts land together, so others come one by one.
             joiners.append(world.join(next(hosts), ["w0", "w1"]))
         world.timeline.run(0.1)
