@@ -15,7 +15,7 @@ from swarmfill.outer.outcome import Outcome
 from swarmfill.outer.schedule import Schedule
 from swarmfill.updates.results import Update
 
-_MOST_ROUNDS_OWED = 8
+MOST_ROUNDS_OWED = 8
 """A worker that has missed one part's syncs for so many of its rounds starts again."""
 _LAG_S, _MOST_LAGGING = 5.0, 4
 """A worker that has died is gone sooner, and its batches must wait for that to be blamed."""
@@ -79,7 +79,7 @@ class Dealer:
         absent = [name for name in update.absent if name in accounts]
         self._absent_at = {name: self._absent_at.get(name, monotonic()) for name in absent}
         lagging = {n for each in headers.values() for n in each.lagging if n in self._absent_at}
-        most = _MOST_ROUNDS_OWED * self._schedule.inner_steps
+        most = MOST_ROUNDS_OWED * self._schedule.inner_steps
         overdue = {name for name, account in accounts.items() if account.unsent() > most}
         # A trainer that only pauses or lags keeps its batches, unless another has none.
         empty = (name for name, account in accounts.items() if account.first == account.end)

@@ -46,3 +46,9 @@ class Header(NamedTuple):
     """How many batches it needs to hold. See `Schedule.lead`."""
     lagging: tuple[str, ...] = ()
     """See `Hand`."""
+
+    def entry(self, at: int) -> Entry:
+        """A worker with no entry for one of the step's syncs has sent no offer for it."""
+        if at < len(self.entries):
+            return self.entries[at]
+        return Entry(claim=Claim(life=self.entries[0].claim.life))

@@ -8,6 +8,11 @@ from dataclasses import dataclass
 from swarmfill.config import require_whole
 from swarmfill.errors import ConfigError
 
+_MOST_SYNCS = 16
+"""In one step of the group. Their entries must fit a note beside the longest report."""
+_MOST_BYTES = 512 << 20
+"""Of a step with several syncs. A worker needs memory for five such sums."""
+
 
 @dataclass(frozen=True)
 class Schedule:
@@ -26,7 +31,7 @@ class Schedule:
         parts = inner_steps if parts is None else parts
         parts = min(require_whole("parts", parts, 1, inner_steps), values)
         if overlap is None:
-            overlap = min(max(inner_steps // 10, 2 * inner_steps // parts), inner_steps // 2)
+            overlap = min(max(inner_steps // 4, 2 * inner_steps // parts), inner_steps // 2)
         return cls(inner_steps, parts, require_whole("overlap", overlap, 0, inner_steps - 1))
 
     @property
@@ -38,6 +43,15 @@ class Schedule:
     def lead(self) -> int:
         """The most steps that a trainer takes before the group's answer to a report reaches it."""
         return 2 * (self.overlap + math.ceil(self.stride)) + 2
+
+    def most_syncs(self, offer_bytes: int) -> int:
+        """How many one step of the group may carry.
+
+        Its first sync waits until the last is due, and then as long again for the sum. That must
+        fit into the overlap with room to spare.
+        """
+        fitting = min(self.syncs_by(self.overlap) // 3, _MOST_BYTES // offer_bytes)
+        return max(min(fitting, _MOST_SYNCS), 1)
 
     def part(self, sync: int) -> int:
         return sync % self.parts

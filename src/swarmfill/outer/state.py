@@ -145,10 +145,8 @@ class OuterState:
 
     def _due(self, headers: Mapping[str, Header]) -> int:
         """How many of the step's syncs some trainer has reached."""
-        due = max((header.due for header in headers.values()), default=0)
-        if due > min([len(self.names), *(len(header.entries) for header in headers.values())]):
-            raise ProtocolError(f"a member has {due} syncs due, more than the step has room for")
-        return due
+        due = max((min(each.due, len(each.entries)) for each in headers.values()), default=0)
+        return max(min(due, len(self.names)), 0)  # No part comes twice.
 
     def _decide(self, update: Update) -> Outcome:
         headers = notes_of(update, Header)
@@ -158,9 +156,9 @@ class OuterState:
         members, senders = staying(update), set(update.contributors)
         syncs, held, dealt = list[Sync](), set[str](), bool(self.dealer)
         for at, number in enumerate(range(self.syncs, self.syncs + due)):
-            # A worker that has just been held drops its later offers. It sent only their sizes.
-            entries = {name: h.entries[at] for name, h in headers.items()}
+            entries = {name: header.entry(at) for name, header in headers.items()}
             claims = {name: entry.claim for name, entry in entries.items()}
+            # A worker that has just been held drops its later offers. It sent only their sizes.
             claims |= {name: claims[name]._replace(offer=None) for name in held}
             verdict = judge(self.memory, self.part(number), claims, update.absent, dealt)
             announce(verdict, f"Sync {number}")

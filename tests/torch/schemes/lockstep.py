@@ -22,5 +22,5 @@ def keep_in_lockstep(monkeypatch, overlap):
     monkeypatch.setattr(
         sync_thread.StreamingSyncThread,
         "_steps_left",
-        lambda self: steps_left(self) + overlap * (not self._leaving),
+        lambda self, syncs=1: steps_left(self, syncs) + overlap * (not self._leaving),
     )

@@ -1,5 +1,7 @@
 """When syncs are due, which values a part holds, and whom the group waits for."""
 
+import math
+
 import pytest
 import torch
 from hypothesis import given, settings
@@ -106,3 +108,48 @@ def test_a_joiners_first_step_is_waited_for_only_if_it_is_an_ordinary_one():
     pace = Pace(1, -0.2, founding=False)
     pace.heard(0, [(0.4, 0)], synced=True)
     assert 0.2 < pace.send_at(0, 1, prepared=False) < 0.4
+
+
+def play(sum_s, steps=1000):
+    """Equal trainers on the default settings, with steps of 0.4 s, against a clock.
+
+    `sum_s` gives the time of a step of the group, from its number and its syncs. Gives the time
+    that the trainers waited, and each step's syncs.
+    """
+    schedule, pace = Schedule.of(100, None, None, 10**9), pace_at_zero(0.4, [])
+    step = applied = 0
+    waited_s, step_ends, sum_ends, carried = 0.0, 0.4, math.inf, []
+    wish = timing = stopped_at = None
+    while step < steps:
+        if (now := min(step_ends, sum_ends)) == step_ends:
+            step, step_ends, stopped_at = step + 1, math.inf, now
+            pace.stepped(now)
+        else:
+            applied, sum_ends = applied + pace.syncs, math.inf
+            pace.heard(now, [timing], pace.syncs)
+            pace.syncs = min(max(wish, 1), schedule.most_syncs(36_000_000))
+        if step_ends == math.inf and step - applied <= schedule.overlap:
+            waited_s, step_ends = waited_s + now - stopped_at, now + 0.4
+            pace.resumed(now)
+        left = applied + pace.syncs - step
+        if sum_ends == math.inf and left <= 0:
+            wish, timing = pace.sending(now, left), pace.timing(now, applied + 1 - step)
+            sum_ends = now + sum_s(len(carried), pace.syncs)
+            carried.append(pace.syncs)
+        elif sum_ends == math.inf:
+            assert pace.send_at(now, left, False) > step_ends, "it is not waited for"
+    return waited_s, carried
+
+
+@pytest.mark.parametrize("crossings_s", [0, 0.1, 0.26, 0.5])
+@pytest.mark.parametrize("gbps", [1, 2, 25])
+def test_a_run_keeps_pace_if_its_links_carry_the_bytes(crossings_s, gbps):
+    waited_s, carried = play(lambda _, syncs: crossings_s + syncs * 0.288 / gbps)
+    fewest = math.ceil(crossings_s / (0.4 - 0.288 / gbps)) or 1
+    assert waited_s == 0 and max(carried[20:]) <= fewest + (fewest > 1)
+
+
+@pytest.mark.parametrize("gbps", [1, 10])
+def test_a_stall_of_five_seconds_costs_nothing_and_the_steps_shorten_again(gbps):
+    waited_s, carried = play(lambda at, syncs: 0.26 + syncs * 0.288 / gbps + 5 * (at == 50))
+    assert waited_s == 0 and max(carried[50:60]) == 8 and carried[-1] <= carried[49] + 1

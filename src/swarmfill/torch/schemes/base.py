@@ -58,7 +58,11 @@ class Scheme(Training):
         self.state.begin_run()
         self._review()
         options: dict[str, Any] = {"size": size, "reduction": self.reduction, "step": step}
-        return self.worker(self._enter(api.found, config, **options))
+        return self.worker(self._enter(api.found, config, length=self._first_length(), **options))
+
+    def _first_length(self) -> int | None:
+        """The bytes of the run's first sum, if the founder may have no gradient for it."""
+        return None
 
     def _join(self, config: Config, on_progress: api.OnProgress | None) -> Worker:
         self._review()

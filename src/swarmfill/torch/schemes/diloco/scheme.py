@@ -125,8 +125,6 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._done = self._moves = self._group_step = 0
         self._mark = 0.0
         """The largest offer that was held back from any of this round's batches."""
-        self._sets_length = False
-        """It has founded a run that has yet to have a gradient."""
         self._weight = self._losses = self._losses_weight = 0.0
         if self.team:
             self.team.attach(self, weights.replicated.values())
@@ -139,7 +137,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if step != self._group_step:
             self._tally = _Tally(step, step * self._inner_steps)
         self._tally = self._tally._replace(closing=False)
-        self._group_step, self._sets_length = step, True
+        self._group_step = step
         self._restart()
         return super()._found(config, size, step)
 
@@ -160,6 +158,9 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         return changed
 
     def update_bytes(self) -> int:
+        return self._vector.nbytes
+
+    def _first_length(self) -> int:
         return self._vector.nbytes
 
     def _commit(self, core: api.Worker, loss: float | None, weight: float) -> Commit:
@@ -188,7 +189,6 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         if not update.partial:
             self.state.complete()
         answers, self._group_step = notes_of(update, Answer), update.step
-        self._sets_length &= not update.contributors
         claims = {name: answer.claim for name, answer in answers.items()}
         if not (update.contributors or (answers and self._tally.closing)):
             self._call_roll(update, answers)
@@ -326,7 +326,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             return Round(self._tally.steps, self._tally.closing, lease, done, self._memory)
 
         settle, steps = self.state.complete, self._inner_steps
-        return PlainSyncThread(core, settle, steps, standing, self._blank, self._restrain)
+        return PlainSyncThread(core, settle, steps, standing, self._restrain)
 
     def _restrain(self, offer: Offer, limit: float) -> Offer:
         """A worker that is clipped has no say in the buffers or in the group's loss."""
@@ -338,14 +338,6 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
             _clip(vector.values, limit)
             offer = offer._replace(clipped_to=limit)
         return offer
-
-    def _blank(self) -> np.ndarray | None:
-        """Only a juror settles the gradients' length, and at first the founder is the only one."""
-        if not self._sets_length:
-            return None
-        self._vector.fill([None] * len(self._params), None)
-        self._vector.counts[:] = 0
-        return self._vector.whole()
 
     # The trainer's side.
 

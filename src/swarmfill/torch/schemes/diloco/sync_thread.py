@@ -60,7 +60,7 @@ class End(NamedTuple):
 
 
 class PlainSyncThread(SyncThread):
-    """`standing` reads the state. `blank` gives what a worker with no offer must send, if any.
+    """`standing` reads the state.
 
     `restrain` rewrites an offer's values as the last verdict asks, given its limit or 0.
     """
@@ -71,12 +71,11 @@ class PlainSyncThread(SyncThread):
         settle: Callable[[], None],
         inner_steps: int,
         standing: Callable[[], Round],
-        blank: Callable[[], np.ndarray | None],
         restrain: Callable[[Offer, float], Offer],
     ) -> None:
         super().__init__(core, settle)
         self._restrain = restrain
-        self._inner_steps, self._standing, self._blank = inner_steps, standing, blank
+        self._inner_steps, self._standing = inner_steps, standing
         self._timetable = Timetable(inner_steps, now := time.monotonic(), founding=core.ranked)
         self._timetable.stepped(now, timed=False)
         self._round, self._left = standing(), inner_steps
@@ -241,6 +240,4 @@ class PlainSyncThread(SyncThread):
                 spoiled=offer.spoiled,
                 report=offer.report._replace(stuck_on=stuck_on),
             )
-        if closing and offer.values is None and not offer.spoiled:
-            values = self._blank()
         self._core.commit(values, answer.weight or NO_WEIGHT, note=msgspec.msgpack.encode(answer))

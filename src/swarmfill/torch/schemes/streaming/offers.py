@@ -47,6 +47,8 @@ class Staged:
     offer: Offer | None = None
     encoded: bool = False
     clipped_to: float = 0.0
+    kept: bool = False
+    """If it misses its sync, its work goes out with the part's next one."""
 
     @property
     def spoiled(self) -> bool:
@@ -102,5 +104,7 @@ class Offers:
 
     def _weight(self, work: Work) -> float:
         """An offer grows with its steps already, so by their sum a slow worker's samples would
-        count for less than a fast one's. With a sampler, each counts the same."""
-        return work.weight * (self._schedule.inner_steps / work.steps if self._dealt else 1)
+        count for less than a fast one's. With a sampler, each counts the same. Without one, work
+        that has missed a sync weighs no more than a round's, since it is also older."""
+        to_a_round = self._schedule.inner_steps / work.steps
+        return work.weight * (to_a_round if self._dealt else min(to_a_round, 1))

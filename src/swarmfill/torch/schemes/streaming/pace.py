@@ -2,12 +2,16 @@
 
 The faster half of the workers sets the pace. One that keeps up is waited for until its sync is due.
 One that is slower, has just joined or hangs is not: it sends whatever it has prepared beforehand.
+
+A step of the group takes some round trips, whatever it carries. Where that is longer than the time
+from one sync to the next, a step carries several. See journal/several-parts-in-a-step.md.
 """
 
 from __future__ import annotations
 
 import math
 import statistics
+from collections import deque
 from collections.abc import Sequence
 
 from swarmfill.torch.schemes.local.stopwatch import NOISE_S, SLOWER, Stopwatch
@@ -26,7 +30,12 @@ class Pace(Stopwatch):
         self.near = True
         """The group's next step may be a sync. Every worker works out the same from the last."""
         self._group_step_s = 0.0
-        self._heard_at = self._group_due_at = now
+        self.syncs = 1
+        """How many the group's next step has room for."""
+        self._heard_at = self._sent_at = now
+        self._first_due_at = self._earliest_due_at = now
+        """When the median trainer reaches the first of them, and the least time that any gets."""
+        self._sums_s: deque[float] = deque(maxlen=3)
         self._ready_at = now + GRACE_S if founding else now
         """When it answers for a trainer that is not waited for."""
 
@@ -36,19 +45,38 @@ class Pace(Stopwatch):
         return self.step_s > GRACE_S
 
     def timing(self, now: float, steps_left: int) -> tuple[float, float]:
-        """For the others: the usual step, and the time until the sync is due. Zeros if it hangs."""
+        """For the others: the usual step, and the time until the sync is due. Zeros if it hangs.
+
+        That time is negative once the trainer has gone past the sync.
+        """
         if self.busy_s(now) >= self.step_s + GRACE_S:
             return 0.0, 0.0
-        return self.step_s, max(steps_left * self.step_s - self.busy_s(now), 0.0)
+        return self.step_s, steps_left * self.step_s - self.busy_s(now)
 
-    def heard(self, now: float, timings: Sequence[tuple[float, float]], synced: bool) -> None:
-        """The group has made a step, with each member's `timing`."""
-        left_s = 0.0
+    def sending(self, now: float, steps_left: int) -> int | None:
+        """Takes part in a step whose last sync is `steps_left` away.
+
+        Gives how many further syncs should be due when that step ends, or None if the trainer
+        hangs. It goes by the quickest of the last few steps, since a fault's delay does not recur.
+        """
+        self._sent_at, (step_s, left_s) = now, self.timing(now, steps_left)
+        if not step_s:
+            return None
+        return math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s))
+
+    def heard(self, now: float, timings: Sequence[tuple[float, float]], synced: int) -> None:
+        """The group has made a step of so many syncs, with each member's `timing` of its first."""
+        took_s, self._sent_at, left_s = now - self._sent_at, now, 0.0
         if known := [timing for timing in timings if timing[0]]:
             self._group_step_s, left_s = map(statistics.median_low, zip(*known, strict=True))
-            left_s = self._period_s if synced else left_s
+        least_s = max(left_s, 0.0)
+        if synced and known:
+            self._sums_s.append(took_s)
+            least_s = self.period_s
+            left_s = min(left_s + synced * self.period_s, self.period_s)
         was_near, self.near = self.near, left_s <= NEAR_S
-        self._heard_at, self._group_due_at, self._ready_at = now, now + left_s, now
+        self._first_due_at, self._earliest_due_at = now + left_s - took_s, now + least_s
+        self._heard_at = self._ready_at = now
         if not synced and was_near == self.near:  # It may be waiting for nobody, and must not spin.
             self._ready_at += GRACE_S if self.near else GRACE_S / 4
 
@@ -57,7 +85,7 @@ class Pace(Stopwatch):
         self._ready_at = now
 
     def send_at(self, now: float, steps_left: int, prepared: bool) -> float:
-        """When to stop waiting for a trainer that is `steps_left` short of the coming sync.
+        """When to stop waiting for a trainer that is `steps_left` short of the step's last sync.
 
         One that has `prepared` nothing for it is waited for if its next commit comes in time.
         """
@@ -74,21 +102,29 @@ class Pace(Stopwatch):
 
     def syncs_ahead(self, now: float, steps_left: int) -> int:
         """How many syncs, from the coming one, may be sent during a step that begins `now`."""
-        if not self._period_s or self._keeps_up(now, steps_left):
+        if not self.period_s or self._keeps_up(now, steps_left):
             return 0
         first_at = self._ready_at if self.near else self._group_due_at - NEAR_S
-        span_s = now + (1 + SLOWER) * self.step_s - max(first_at, now - self._period_s)
-        return max(1 + math.floor(span_s / self._period_s), 0)
+        span_s = now + (1 + SLOWER) * self.step_s - max(first_at, now - self.period_s)
+        begun = max(1 + math.floor(span_s / self.period_s), 0)
+        # The first of those takes the rest of its step along, and so may the last.
+        return begun and begun + 2 * (self.syncs - 1)
 
     @property
-    def _period_s(self) -> float:
+    def period_s(self) -> float:
+        """From one sync to the next. 0 until a step has been timed."""
         return self._stride * self._group_step_s
 
     @property
+    def _group_due_at(self) -> float:
+        """When a trainer that keeps up has reached the last sync of the group's next step."""
+        return max(self._first_due_at + (self.syncs - 1) * self.period_s, self._earliest_due_at)
+
+    @property
     def _slack_s(self) -> float:
-        return min(SLOWER * self._period_s, GRACE_S) + NOISE_S
+        return min(SLOWER * self.period_s, GRACE_S) + NOISE_S
 
     def _keeps_up(self, began: float, steps_left: int) -> bool:
         slower = self.step_s - self._group_step_s > (self._slack_s / self._stride)
         later = began + steps_left * self.step_s > self._group_due_at + self._slack_s
-        return bool(self.step_s and self._period_s) and not (slower or later)
+        return bool(self.step_s and self.period_s) and not (slower or later)

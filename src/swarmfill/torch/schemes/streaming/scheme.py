@@ -212,6 +212,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                     raise
 
     def update_bytes(self) -> int:
+        return (size := self._synced.offer_bytes) * self._schedule.most_syncs(size)
+
+    def _first_length(self) -> int:
         return self._synced.offer_bytes
 
     def synced(self, *, stale: bool = False) -> dict[str, torch.Tensor]:
@@ -297,6 +300,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()
+        if self._sync_thread:
+            self._sync_thread.applying()
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
         self._landing.stepped(self._schedule.part(sync.number) for sync in outcome.syncs)
         trained = bool(outcome.contributors)
@@ -473,7 +478,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         because that sync causes another reset. With one it does not, so they are copied first.
         """
         synced = self._synced
-        if self._dealer and (self._sync_thread or part in synced.missed):
+        if (self._dealer and self._sync_thread) or part in synced.missed:
             self._live.write(part, spare := synced.take_weights(part, spare))
         else:
             self._live.write(part, synced.weights(part))

@@ -13,15 +13,16 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
-import numpy as np
 import torch
 
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.spans import Span
-from swarmfill.outer.dealer import Hand
+from swarmfill.outer.dealer import MOST_ROUNDS_OWED, Hand
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.outcome import Outcome, Sync
+from swarmfill.outer.packing import Packer
+from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
@@ -90,8 +91,8 @@ class StreamingSyncThread(SyncThread):
         self._resting = False
         self.fell_short = False
         """It has left without a due sync or repair, and no error has told the program so."""
-        self._sets_length = core.report is None
-        """Only a juror settles the offers' length, and at first the founder is the only one."""
+        self._packer = Packer()
+        self._take_length()
 
     # The training thread.
 
@@ -127,10 +128,13 @@ class StreamingSyncThread(SyncThread):
     def wanted(self, step: int, collected: int) -> list[int]:
         """The syncs to `stage` at this step, by a trainer that has `collected` so many."""
         with self._changed:
-            coming = self._news.syncs
-            steps_left = self._schedule.step_after(coming + 1) - step
-            ahead = min(self._pace.syncs_ahead(time.monotonic(), steps_left), _MAX_AHEAD)
-            early = max(self._schedule.syncs_by(step + self._pace.may_overrun), coming + ahead)
+            schedule, pace, coming = self._schedule, self._pace, self._news.syncs
+            steps_left = schedule.step_after(coming + pace.syncs) - step
+            most = max(_MAX_AHEAD, 2 * pace.syncs)
+            ahead = min(pace.syncs_ahead(time.monotonic(), steps_left), most)
+            if self._must_wait(step):  # Its overlap may be shorter than the group's steps.
+                ahead = max(ahead, pace.syncs)
+            early = max(schedule.syncs_by(step + pace.may_overrun), coming + ahead)
             # Only another worker can bring a sync about before this one has reached it.
             end = early if self.share[1] > 1 else self._schedule.syncs_by(step)
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
@@ -158,12 +162,14 @@ class StreamingSyncThread(SyncThread):
 
     def reach(self, step: int) -> float:
         """Tells the group of this step, waits until the trainer may go on, and says how long."""
-        needed = self._schedule.syncs_by(step - self._schedule.overlap)
         with self._changed:
             self._step = step
             self._pace.stepped(began := time.monotonic(), timed=not self._resting)
-            self._wait(lambda: self._news.syncs >= needed or self._news.reloaded)
+            self._wait(lambda: not self._must_wait(step) or self._news.reloaded)
         return time.monotonic() - began
+
+    def _must_wait(self, step: int) -> bool:
+        return self._news.syncs < self._schedule.syncs_by(step - self._schedule.overlap)
 
     def resume(self, step: int) -> None:
         with self._changed:
@@ -187,12 +193,25 @@ class StreamingSyncThread(SyncThread):
 
     # Its own thread.
 
+    def applying(self) -> None:
+        """Comes at the start of `apply`, and decides which copies' work outlasts a missed sync.
+
+        With a sampler all work does. Without one, the trainer drops what is too large, not finite
+        or very old, and takes the group's weights for that part.
+        """
+        held = self._synced.memory.holds(self._core.name, self._history.life)
+        most_steps = MOST_ROUNDS_OWED * self._schedule.inner_steps
+        with self._changed:
+            for staged in self._staged.values():
+                staged.kept = not (held or staged.spoiled or staged.work.steps > most_steps)
+            self._synced.kept = {sync for sync, staged in self._staged.items() if staged.kept}
+
     def applied(self, outcome: Outcome) -> None:
         """Comes at the end of `apply`."""
         name, put_off = self._core.name, outcome.put_off
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
-            self._pace.heard(time.monotonic(), timings, synced=bool(outcome.syncs))
+            self._pace.heard(time.monotonic(), timings, synced=len(outcome.syncs))
             if put_off and (put_off.held or put_off.cleared or put_off.clipped):
                 self._pace.put_off(time.monotonic())
             for sync in outcome.syncs:
@@ -217,7 +236,7 @@ class StreamingSyncThread(SyncThread):
             # If the trainer has started again since the offer was made, its new copy has none.
             offer = staged.offer if staged and not staged.clipped_to else None
             self._news.shifts[part] = offer.shift if offer else None
-        elif self.lease is None:
+        elif self.lease is None and not (staged and staged.kept):
             self._news.shifts[part] = None
         elif staged:
             self._news.unsent[part] = staged.work
@@ -240,38 +259,67 @@ class StreamingSyncThread(SyncThread):
         self.give_up_lease(ruined=False)
 
     def _send_at(self, now: float) -> float:
-        if (left := self._steps_left()) > 0 and self._leaving:
+        syncs = self._pace.syncs
+        if self._leaving or self._must_wait(self._step):
+            syncs = 1  # The trainer will reach no further one.
+        if (left := self._steps_left(syncs)) > 0 and self._leaving:
             return math.inf
         if left <= 0 or not self._core.ranked or (self._waiting and self.lease == Lease()):
             return now
-        return self._pace.send_at(now, left, prepared=self._news.syncs in self._staged)
+        return self._pace.send_at(now, left, self._news.syncs + syncs - 1 in self._staged)
 
     def _commit(self) -> None:
         with self._changed:
-            sync, header, resting = self._news.syncs, self._trainers_state(), self._resting
-            sendable = self._pace.near and self._is_leased() and self._core.ranked
-            staged = self._staged.get(sync) if sendable else None
-        entry, rows = self._offers.make(sync, staged)
-        if staged and staged.offer and not self._synced.seals.damaged:
-            header = header._replace(spoiled=staged.spoiled)
-            if staged.spoiled:
-                self.give_up_lease(ruined=True)
-        if self._synced.memory.holds(self._core.name, self._history.life):
-            header = header._replace(loss=math.nan)
-        header = header._replace(entries=(_with_trainer(entry, header, header.due > 0, resting),))
+            header, resting, pace = self._trainers_state(), self._resting, self._pace
+            sendable = pace.near and self._is_leased() and self._core.ranked
+            syncs = range(self._news.syncs, self._news.syncs + pace.syncs)
+            copies = {sync: self._staged.get(sync) if sendable else None for sync in syncs}
+            wish = pace.sending(time.monotonic(), self._steps_left(len(syncs)))
+            period_s = len(syncs) * pace.period_s
+        header, rows, weight = self._with_offers(header, copies, resting)
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
-        if rows is None and self._sets_length:
-            rows = np.zeros(self._synced.offer_bytes, np.uint8)
-        note = msgspec.msgpack.encode(header)
-        if self._core.commit(rows, entry.weight or NO_WEIGHT, note=note).used:
-            self._sets_length = False
+        note, length = msgspec.msgpack.encode(header), None if resting else self._length_of(wish)
+        self._core.commit(
+            rows, weight or NO_WEIGHT, note=note, next_length=length, period_s=period_s
+        )
+        self._take_length()
+
+    def _with_offers(
+        self, header: Header, copies: dict[int, Staged | None], resting: bool
+    ) -> tuple[Header, Rows | None, float]:
+        """The header with an entry for each of those syncs, and the rows and weight to send."""
+        entries, offers, spoiled = list[Entry](), list[tuple[Rows | None, float]](), False
+        for at, (sync, staged) in enumerate(copies.items()):
+            # With a sampler, the lease ends at the first offer that is not finite.
+            entry, rows = self._offers.make(sync, None if spoiled and self.lease else staged)
+            if staged and staged.offer and not self._synced.seals.damaged:
+                spoiled |= staged.spoiled
+                header = header._replace(spoiled=spoiled)
+            entries.append(_with_trainer(entry, header, header.due > at, resting))
+            offers.append((rows, entry.weight))
+        if spoiled:
+            self.give_up_lease(ruined=True)
+        if self._synced.memory.holds(self._core.name, self._history.life):
+            header = header._replace(loss=math.nan)
+        return header._replace(entries=tuple(entries)), *self._packer.pack(offers)
+
+    def _length_of(self, syncs: int | None) -> int | None:
+        """In bytes, of a step that carries so many, or as many as it may."""
+        size = self._synced.offer_bytes
+        return None if syncs is None else size * min(max(syncs, 1), self._schedule.most_syncs(size))
+
+    def _take_length(self) -> None:
+        """The group's last step has fixed that of the next, as the median of the wishes."""
+        with self._changed:
+            self._pace.syncs = max((self._core.next_length or 0) // self._synced.offer_bytes, 1)
 
     def _trainers_state(self) -> Header:
         """All of the header that is not about the offers."""
         now, left, report = time.monotonic(), self._steps_left(), self._header.report
         step_s, left_s = (0.0, 0.0) if self._resting else self._pace.timing(now, left)
+        due = sum(self._steps_left(at + 1) <= 0 for at in range(self._pace.syncs))
         batch = self._batch
         hung = self._pace.hangs(now) and self._pace.busy_s(now) > quarantine.patience_s(batch)
         return self._header._replace(
@@ -279,7 +327,7 @@ class StreamingSyncThread(SyncThread):
             lagging=self._lagging,
             step_s=step_s,
             left_s=left_s,
-            due=int(self._pace.near and left <= 0),
+            due=due if self._pace.near else 0,
             hung=hung,
             pending=self._header.pending or bool(self._staged),
             lead=self._schedule.lead,
@@ -289,10 +337,13 @@ class StreamingSyncThread(SyncThread):
         """False once its lease has gone. Its copies may then hold batches that are another's."""
         return not self.lease or self.lease.number == self._header.report.lease >= 0
 
-    def _steps_left(self) -> int:
-        """A trainer that is behind skips ahead to the last sync with its present step."""
-        syncs, step_after = self._news.syncs, self._schedule.step_after
-        return step_after(syncs + 1) - max(self._step, step_after(syncs) - 1)
+    def _steps_left(self, syncs: int = 1) -> int:
+        """Until so many further syncs are due.
+
+        A trainer that is behind skips ahead to the last sync with its present step.
+        """
+        applied, step_after = self._news.syncs, self._schedule.step_after
+        return step_after(applied + syncs) - max(self._step, step_after(applied) - 1)
 
     def _absent_s(self, now: float) -> float:
         missed = self._schedule.step_after(self._news.syncs) - self._step

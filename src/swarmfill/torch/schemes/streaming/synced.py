@@ -6,7 +6,7 @@ On the host the native passes do the arithmetic, and on a device the tensor code
 from __future__ import annotations
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -66,6 +66,8 @@ class Synced(OuterState):
         """This worker's name, while it trains."""
         self.missed: dict[int, torch.Tensor] = {}
         """By part, the weights before the syncs that this worker missed. `lock` guards it too."""
+        self.kept: Collection[int] = ()
+        """The syncs through which a trainer with no sampler keeps its work, if it misses them."""
         self._offers: dict[int, Offer] = {}
         """By sync, this worker's latest."""
 
@@ -175,10 +177,11 @@ class Synced(OuterState):
         return rows.numpy(), float(scales(rows).double().norm())
 
     def _step(self, part: int, step: Step, sync: Sync) -> None:
-        """With a sampler, a trainer keeps its own work through a sync that it misses."""
+        """A trainer that keeps its work through a sync must know how far that moved the part."""
         counted, made = self.trainer in sync.counted, self._offers.pop(sync.number, None)
         offer = made if counted else None
-        if self.dealer and self.trainer and not counted and part not in self.missed:
+        keeps = self.dealer or sync.number in self.kept
+        if keeps and self.trainer and not counted and part not in self.missed:
             self.missed[part] = self._on_host(part)
         if not self.arrays:
             sound = self._step_on_device(part, step, offer)

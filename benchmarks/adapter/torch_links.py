@@ -1,0 +1,178 @@
+"""The share of training that `StreamingDiLoCo` loses to its links and to faults, at 7B's sync size.
+
+    python benchmarks/adapter/torch_links.py --gbps 25 16 10 6.3 4 2.5 1.6 1
+    python benchmarks/adapter/torch_links.py --gbps 10 --faults cut kill leader slow
+
+Each worker is a process on the lab's network, with the real adapter on its default settings. The
+model is tiny and a step is a sleep, but every offer is padded to a 7B model's. So the sums have
+their real size, and making and applying an offer is free unless `--compute-ms` stands in for that.
+
+Time lost is what a trainer spends in `commit`. The lag is how many steps a trainer has gone past a
+sync when that is applied. Time is lost once the lag passes `overlap`, so it must not keep growing.
+"""
+
+import argparse
+import json
+import os
+import statistics
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import swarmfill
+from swarmfill.lab import scenario
+from swarmfill.lab.network import open_network
+from swarmfill.net.authority import throwaway_run
+from swarmfill.outer.passes import blocks_in
+
+STEP_S, INNER_STEPS, PARAMETERS = 0.4, 100, 6_740_000_000
+
+
+def train(options, config, path):
+    import torch
+
+    from swarmfill.torch import StreamingDiLoCo
+
+    def record(**fields):
+        with open(path, "a") as file:
+            file.write(json.dumps({"at": time.monotonic(), **fields}) + "\n")
+
+    def apply_and_record(*arguments):
+        outcome = apply(*arguments)
+        time.sleep(len(outcome.syncs) * options.compute_ms / 1e3)
+        if outcome.syncs:
+            due_at = replica._schedule.step_after(outcome.syncs[0].number + 1)
+            record(counted=[[*each.counted] for each in outcome.syncs], lag=replica._step - due_at)
+        return outcome
+
+    torch.set_num_threads(1)
+    model = torch.nn.Linear(128, 128)
+    optimizer = torch.optim.SGD(model.parameters(), lr=1e-5)
+    replica = StreamingDiLoCo(model, optimizer, inner_steps=INNER_STEPS, parts=options.parts)
+    synced = replica._synced
+    synced._part_rows = blocks_in(PARAMETERS // len(synced.names))
+    apply, synced.apply = synced.apply, apply_and_record
+    founds = not config.neighbors
+    with replica.found(config, size=options.workers) if founds else replica.join(config) as worker:
+        while True:
+            time.sleep(STEP_S)
+            model(torch.ones(128)).sum().backward()
+            began = time.monotonic()
+            worker.commit()
+            record(waited_s=time.monotonic() - began)
+
+
+class Group:
+    def __init__(self, options, network, hosts, folder):
+        self.options, self.network, self.folder = options, network, folder
+        keys = throwaway_run(folder / "run", [host["name"] for host in hosts])
+        self.processes, self.slowed = {}, set()
+        for name, region in ((host["name"], host["region"]) for host in hosts):
+            config = {
+                "credentials": str(keys[name]),
+                "listen": network.listen_address(name),
+                "region": region,
+                "neighbors": [] if name == "w0" else [network.address("w0")],
+            }
+            job = json.dumps([config, str(folder / name)])
+            command = [sys.executable, __file__, *sys.argv[1:], "--job", job]
+            environment = os.environ | {"OMP_NUM_THREADS": "1"}
+            self.processes[name] = network.popen(name, command, env=environment)
+        while not self.records("w0", "waited_s", 0):
+            if any(each.poll() is not None for each in self.processes.values()):
+                sys.exit("A worker has ended.")
+            time.sleep(0.1)
+
+    def records(self, name, key, since):
+        path = self.folder / name
+        lines = path.read_text().split("\n")[:-1] if path.exists() else []
+        return [each for each in map(json.loads, lines) if key in each and each["at"] > since]
+
+    def cause(self, fault):
+        if fault == "cut":
+            self.network.set_link("w2", f"w{2 + self.options.regions}", gbps=0)
+        elif fault == "slow":
+            self.network.set_nic("w3", self.options.slow_gbps)
+            self.slowed.add("w3")
+        else:
+            victim = "w0" if fault == "leader" else list(self.processes)[-1]
+            self.network.isolate(victim)
+            self.processes.pop(victim).kill()
+
+    def watch(self, title, seconds):
+        began = time.monotonic()
+        time.sleep(seconds)
+        healthy = [name for name in self.processes if name not in self.slowed]
+        lost_s = [
+            sum(each["waited_s"] for each in self.records(name, "waited_s", began))
+            for name in healthy
+        ]
+        if not (steps := self.records("w1", "counted", began)):
+            print(f"{title}: no sync in {seconds:g} s", flush=True)
+            return
+        counted = [set(names) for step in steps for names in step["counted"]]
+        share = statistics.fmean(len(names & {*healthy}) / len(healthy) for names in counted)
+        median_s = statistics.median(lost_s)
+        print(
+            f"{title}: lost {median_s:.2f} of {seconds:g} s ({median_s / seconds:.1%}), at worst "
+            f"{max(lost_s):.2f} s; {len(counted)} syncs in {len(steps)} steps of the group, with "
+            f"{share:.1%} of the healthy members' offers\n  syncs/lag:",
+            *(f"{len(step['counted'])}/{step['lag']}" for step in steps),
+            flush=True,
+        )
+
+
+def network_of(options):
+    regions = [f"r{at}" for at in range(options.regions)]
+    hosts = [
+        {
+            "name": f"w{at}",
+            "region": regions[at % len(regions)],
+            "nic_gbps": options.gbps[at % len(options.gbps)],
+            "member": True,
+        }
+        for at in range(options.workers)
+    ]
+    links = [
+        {"a": a, "b": b, "gbps": 25, "rtt_ms": 2 if a == b else options.rtt_ms}
+        for at, a in enumerate(regions)
+        for b in regions[at:]
+    ]
+    unused = {"state_bytes": 4096, "tensors": 1, "update_bytes": 4096, "step_ms": 400}
+    described = {**unused, "duration_ms": 1, "hosts": hosts, "regions": links}
+    return open_network(scenario.parse(json.dumps(described).encode()), "packet"), hosts
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--regions", type=int, default=2)
+    parser.add_argument("--gbps", type=float, nargs="+", default=[10], help="the cards, in turn")
+    parser.add_argument("--rtt-ms", type=float, default=80, help="between regions")
+    parser.add_argument("--parts", type=int)
+    parser.add_argument("--compute-ms", type=float, default=0, help="added to each sync")
+    parser.add_argument("--warm-s", type=float, default=12)
+    parser.add_argument("--seconds", type=float, default=40, help="of steady training")
+    parser.add_argument("--faults", nargs="+", choices=["cut", "kill", "leader", "slow"])
+    parser.add_argument("--fault-s", type=float, default=10, help="from one fault to the next")
+    parser.add_argument("--slow-gbps", type=float, default=0.5)
+    parser.add_argument("--job", type=json.loads, help=argparse.SUPPRESS)
+    options = parser.parse_args()
+    if options.job:
+        config, path = options.job
+        train(options, swarmfill.Config(**config), path)
+    network, hosts = network_of(options)
+    with tempfile.TemporaryDirectory() as folder, network:
+        group = Group(options, network, hosts, Path(folder))
+        group.watch("start", options.warm_s)
+        group.watch("steady", options.seconds)
+        for fault in options.faults or ():
+            group.cause(fault)
+            group.watch(fault, options.fault_s)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,139 @@
+"""Real groups whose steps take longer than the time from one sync to the next."""
+
+import math
+import threading
+
+import pytest
+import torch
+
+import swarmfill
+from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch.schemes.streaming.offers import Offers
+from swarmfill.torch.schemes.streaming.pace import Pace
+from tests.torch.schemes.lockstep import keep_in_lockstep
+from tests.torch.schemes.streaming import PATIENCE_S, wait_for
+from tests.torch.support import replicated, together
+
+PARTS, LENGTH = 16, 150
+
+
+class Trainer:
+    """In each part every sample has a block of its own, which its gradient moves by one.
+
+    `counts` says how often each sample has reached each part, and `steps` has how many syncs each
+    of the group's steps carried.
+    """
+
+    def __init__(self, dealt=True, overlap=PARTS - 1):
+        self.model = torch.nn.ParameterList([torch.zeros(PARTS, LENGTH, 64)])
+        self.replica = StreamingDiLoCo(
+            *(self.model, torch.optim.SGD(self.model.parameters(), lr=1.0)),
+            inner_steps=PARTS,
+            overlap=overlap,
+            outer_momentum=0,
+            precision=torch.float32,
+            sampler=swarmfill.Sampler(LENGTH) if dealt else None,
+        )
+        self.counts, self.steps, synced = torch.zeros(PARTS, LENGTH), [], self.replica._synced
+        apply = synced.apply
+
+        def counting(*arguments):
+            before = [synced.weights(part)[::64].clone() for part in range(PARTS)]
+            outcome = apply(*arguments)
+            for sync in outcome.syncs:
+                part = sync.number % PARTS
+                self.counts[part] += (before[part] - synced.weights(part)[::64]) * len(sync.counted)
+            self.steps += [len(outcome.syncs)] if outcome.syncs else []
+            return outcome
+
+        synced.apply = counting
+
+    def step(self, worker, sample):
+        self.model[0][:, sample].sum().backward()
+        worker.commit()
+
+    def run(self, worker, each=lambda count: True):
+        """It goes on for as long as `each` is true."""
+        for count, sample in enumerate(worker.batches(range(LENGTH))):
+            if not each(count):
+                return
+            self.step(worker, sample)
+
+
+@pytest.fixture
+def long_steps(monkeypatch):
+    """Every step has room for five syncs, so some span the end of a round."""
+    monkeypatch.setattr(Pace, "sending", lambda *_: 5)
+
+
+def test_syncs_that_come_due_during_a_step_go_out_together(configs):
+    trainer, released = Trainer(dealt=False), threading.Event()
+    apply = trainer.replica._synced.apply
+    with trainer.replica.found(configs[0]) as worker:
+        trainer.step(worker, 0)
+        wait_for(lambda: trainer.steps)
+        trainer.replica._synced.apply = lambda *given: released.wait(PATIENCE_S) and apply(*given)
+        for _ in range(14):
+            trainer.step(worker, 0)
+        released.set()
+    assert sum(trainer.steps) == 15 and max(trainer.steps) == 5
+    assert trainer.counts[:, 0].tolist() == pytest.approx([*range(1, 16), 0], rel=0.02)
+
+
+@pytest.mark.parametrize("event", ["none", "leaves", "flip", "infinity", "no overlap"])
+def test_each_sample_reaches_each_part_once(configs, long_steps, event):
+    trainers = [Trainer(), Trainer(), Trainer(overlap=0) if event == "no overlap" else Trainer()]
+
+    def last(count):
+        if count == 9 and event in ("flip", "infinity"):
+            trainers[2].model[0].data[12, 3, 5] = 1e12 if event == "flip" else math.inf
+        return not (count == 9 and event == "leaves")
+
+    def loop(index, worker):
+        trainers[index].run(worker, *[last] * (index == 2))
+
+    together(configs, [each.replica for each in trainers], loop)
+    assert (trainers[0].counts - 1).abs().max() < 0.05 and max(trainers[0].steps) == 5
+    assert torch.equal(*(each.replica.synced()["0"] for each in trainers[:2]))
+
+
+def test_workers_that_stop_in_the_middle_of_a_step_agree_and_can_go_on(
+    configs, long_steps, tmp_path
+):
+    trainers, resumed = [Trainer(dealt=False) for _ in range(3)], Trainer(dealt=False)
+
+    def loop(index, worker):
+        while worker.step < 23:
+            trainers[index].step(worker, 0)
+        return None if index else worker.save(tmp_path / "saved")
+
+    path, *_ = together(configs, [each.replica for each in trainers], loop)
+    assert [each.replica._synced.syncs for each in trainers] == [23] * 3
+    assert len({replicated(each.replica.state)[2] for each in trainers}) == 1
+    with resumed.replica.found(
+        configs[0], step=swarmfill.restore(resumed.replica.state, path)
+    ) as w:
+        while w.step < 40:
+            resumed.step(w, 0)
+    assert resumed.replica._synced.syncs == 40
+
+
+@pytest.mark.parametrize("dealt", [False, True], ids=["no sampler", "a sampler"])
+def test_work_that_misses_a_sum_goes_out_with_the_parts_next_sync(configs, monkeypatch, dealt):
+    keep_in_lockstep(monkeypatch, 0)
+    make = Offers.make
+
+    def missing_some(self, sync, staged):
+        return make(self, sync, None if self._name == "w1" and sync in (3, 4, 5) else staged)
+
+    monkeypatch.setattr(Offers, "make", missing_some)
+    trainers = [Trainer(dealt, overlap=0) for _ in range(2)]
+
+    def loop(index, worker):
+        if dealt:
+            trainers[index].run(worker)
+        while not dealt and worker.step < 3 * PARTS:
+            trainers[index].step(worker, 2 * worker.step + index)
+
+    together(configs, [each.replica for each in trainers], loop)
+    assert (trainers[0].counts[:, : LENGTH if dealt else 4 * PARTS] - 1).abs().max() < 0.05
