@@ -4,6 +4,7 @@ from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     flip,
     group,
+    next_step,
     run_briskly_until,
     take_steps,
 )
@@ -54,4 +55,18 @@ def test_a_founder_that_was_dropped_for_hanging_is_called_back_by_members_it_nev
     for name in ("w1", "w2"):
         world.leave(name)
     world.timeline.run(10)
+    world.settle()
+
+
+def test_two_newcomers_that_follow_each_other_learn_that_the_majority_is_lost():
+    world = group("aaa", step_s=5.0)
+    next_step(world)
+    pair = [world.join(Host(name)) for name in ("x", "y")]
+    run_briskly_until(world, lambda: all(each.life.member for each in pair))
+    for worker, other in zip(pair, "yx", strict=True):
+        worker.node._follower.source = other
+    for name in ("w1", "w2"):
+        world.kill(name)
+    world.timeline.run(5)
+    assert [each.sidecar.status.stall_cause for each in pair] == ["majority"] * 2
     world.settle()

@@ -235,4 +235,7 @@ class Beats:
         if not (source and not context.voter and context.is_member(source)):
             source = None
         fed = source and not attached and context.peers.hears(source)
-        return context.peer(upstream) if upstream and not fed else source
+        # A source with no rank and no vote is no nearer to the leader, and may follow this worker.
+        view = context.view
+        is_nearer = fed and source and (source.name in view.ranked or source.name in view.voters)
+        return context.peer(upstream) if upstream and not is_nearer else source
