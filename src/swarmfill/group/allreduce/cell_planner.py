@@ -11,6 +11,8 @@ from swarmfill.group.messages import CellPlan
 _MOST_VACANT = 0.25
 """Of a cell's shares. Its other owners then have a third more to do."""
 
+_Planned = tuple[bytes, tuple[CellPlan, ...]]
+
 
 class CellPlanner:
     def __init__(self, last: tuple[tuple[CellPlan, ...], tuple[str, ...]] = ((), ())) -> None:
@@ -20,11 +22,19 @@ class CellPlanner:
         self._considered = {name for cell in self._cells for name in cell.members}
         """Those who could have had a seat when the cells were dealt, or deserved none since."""
         self._rates: Mapping[str, float] = {}
+        self._last: tuple[object, _Planned] | None = None
+        """What the last plan was made from, and that plan."""
 
-    def plan(
-        self, view: View, candidates: Collection[str], rates: Mapping[str, float]
-    ) -> tuple[bytes, tuple[CellPlan, ...]]:
+    def plan(self, view: View, candidates: Collection[str], rates: Mapping[str, float]) -> _Planned:
         """The shares and the cells of a `StripePlan` in which only `candidates` own stripes."""
+        basis = view.slots, view.trees, {*candidates}, dict(rates)
+        if not self._last or self._last[0] != basis:
+            self._last = basis, self._plan_anew(view, candidates, rates)
+        return self._last[1]
+
+    def _plan_anew(
+        self, view: View, candidates: Collection[str], rates: Mapping[str, float]
+    ) -> _Planned:
         regions = {name: region for region, names in view.trees.items() for name in names}
         able = regions.keys() & candidates
         if self._is_outdated(view, able, rates):
