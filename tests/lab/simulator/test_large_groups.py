@@ -3,7 +3,18 @@
 import pytest
 
 from swarmfill.group.leader import jury
-from tests.lab.simulator.staging import group, run_briskly_until, take_steps, view
+from swarmfill.group.messages import Beat
+from tests.lab.simulator.staging import (
+    contributors,
+    gaps_s,
+    group,
+    next_step,
+    run_briskly_until,
+    take_steps,
+    view,
+    watch,
+)
+from tests.lab.simulator.stripes import striped
 
 
 def parents(world):
@@ -37,3 +48,17 @@ def test_the_leader_weighs_the_members_claims_once_in_a_step(monkeypatch):
     monkeypatch.setattr(jury, "rule", counted)
     take_steps(world, 5)
     assert len(steps) == len({*steps}) >= 4
+
+
+@pytest.mark.parametrize("phase", [0.1, 0.4, 0.7])
+def test_one_cut_link_is_avoided_before_the_whole_sum_stands_still(phase):
+    world, plans = striped(500 << 20), []
+    next_step(world)
+    since = len(world.checker.step_times) - 1
+    world.timeline.run(phase * gaps_s(world, -2)[0])
+    watch(world, lambda _, __, body, ___: isinstance(body, Beat) and plans.append(body.stance.plan))
+    world.cut(["w1"], ["w2"])
+    take_steps(world, 4)
+    assert max(gaps_s(world, since)) < 3.5
+    assert len(contributors(world, view(world).step - 1)) == len(world.workers)
+    assert not any(plan and plan.fresh for plan in plans)

@@ -134,7 +134,7 @@ class Steward:
                     if held and self._stalls:
                         return contributors  # The rest ask for it when it is proposed.
                     self._escalate(round)
-                elif not self._cut_laggard(round) & contributors:
+                elif not (self._cut_laggard(round) & contributors or self._avoid_link(round, plan)):
                     return None
         present &= ~self._cut
         if not wanted & present:
@@ -290,6 +290,21 @@ class Steward:
         context = self._context
         until = context.clock.now + _REMEMBERED_S, self._count + _REMEMBERED_SUMS
         self._unfit |= dict.fromkeys(names, until)
+
+    def _avoid_link(self, round: Round, plan: StripePlan) -> bool:
+        """If one link alone holds up the sum, its two ends give their stripes to the other owners.
+
+        Members that own nothing never send to each other, so both go on contributing.
+        """
+        context, edges = self._context, self._clogged(round)
+        opening_s = SILENCE_S + context.peers.answer_s()  # Its streams may be new.
+        if len(edges) != 1 or context.clock.now - self._began < max(self._usual_s, opening_s):
+            return False
+        ends, owners = edges.pop(), stripes.owners(context.view, plan).keys()
+        if owners <= ends or not ends.isdisjoint(context.view.hidden):
+            return False
+        self._demote(ends)
+        return True
 
     def _clogged(self, round: Round) -> set[frozenset[str]]:
         return {frozenset(edge) for tally in self._tallies(round) for edge in tally.clogged}
