@@ -47,7 +47,7 @@ class Sidecar:
         self.donor = Donor(world, self.node, self.lane, tell_reader)
         self.exchanger: Exchanger = Exchanger(world, self)
         self.deciding_s = 0.0
-        """Real time, for benchmarks. Nothing simulated depends on it."""
+        """Real processor time, for benchmarks. Nothing simulated depends on it."""
         self.lost_at = 0.0
         """When it last could not find most voters."""
         self._steps, self._quiet_s = 0, 0.0
@@ -119,9 +119,9 @@ class Sidecar:
 
     def _poll(self) -> None:
         self._poll_due = False
-        began = time.perf_counter()
+        began = time.thread_time()
         outputs = self.node.poll(self.now)
-        self.deciding_s += time.perf_counter() - began
+        self.deciding_s += time.thread_time() - began
         if self.node.beats.stalls.current.cause == "majority":
             self.lost_at = self._timeline.now
         self._world.checker.polled(self.node)
