@@ -70,6 +70,8 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The last attempt stood still, so its streams are not used again."""
     cells: tuple[CellPlan, ...] = ()
     """With none, every member deals them alike from the shares."""
+    unfit: bytes = b""
+    """The ranks that own nothing because their links have held up a sum."""
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):

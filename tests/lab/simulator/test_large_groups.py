@@ -62,3 +62,16 @@ def test_one_cut_link_is_avoided_before_the_whole_sum_stands_still(phase):
     assert max(gaps_s(world, since)) < 3.5
     assert len(contributors(world, view(world).step - 1)) == len(world.workers)
     assert not any(plan and plan.fresh for plan in plans)
+
+
+def test_a_new_leader_does_not_have_to_find_a_cut_link_again():
+    world = group("abababab", striped=True, update_bytes=36 << 20)
+    take_steps(world, 8)
+    world.cut(["w3"], ["w5"])
+    take_steps(world, 8)
+    assert max(gaps_s(world, -9)) > 1.5
+    since = len(world.checker.step_times) - 1
+    world.kill("w0")
+    world.kill("w1")  # So that the cell of that link is dealt anew.
+    take_steps(world, 8)
+    assert max(gaps_s(world, since)) < 1.5

@@ -92,6 +92,7 @@ class Attempts:
         view = self._context.view
         contributors = bits.unpack(plan.contributors, len(view.slots))
         receivers = bits.unpack(plan.receivers, len(view.slots))
+        bits.unpack(plan.unfit, len(view.slots))
         layout = stripes.layout(view, plan)
         nested = contributors and not contributors & ~receivers and plan.leader in layout.everyone
         nested = nested and (not any(plan.shares) or layout.owners.keys() <= layout.contributors)
@@ -119,6 +120,7 @@ class Attempts:
         context, view, me = self._context, self._context.view, self._context.me.name
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
         self._moved_at = context.clock.now
+        context.last_unfit = stripes.names_in(view, plan.unfit)
         if plan.cells and any(plan.shares):
             context.last_cells = plan.cells, view.slots
         self._receivers = int.from_bytes(plan.receivers, "little")

@@ -73,6 +73,7 @@ class Steward:
         self._unfit: dict[str, tuple[float, int]] = {}
         """The time and the sum until which each owns no stripe. It is then known to be slow, and
         is waited for."""
+        self._demote(context.last_unfit)
 
     def foresee(self, round: Round, given_up: Iterable[str], ballot: Ballot) -> None:
         """Plans for those who gave the last step a gradient, so that each can start at once.
@@ -188,6 +189,7 @@ class Steward:
             guests=guests,
             fresh=fresh,
             cells=cells,
+            unfit=bits.pack(self._mask(self._unfit)),
         )
         self._began, self._moved_at, self._took_s = now, now, math.inf
         round.attempts.follow(self._plan, round.contribution)
