@@ -4,8 +4,8 @@ Subject: Views. Rank 3. Open.
 
 Found by a review of the project's own record, by a model. A sum that is interrupted takes its own time again,
 and the deadlines of a trainer, a plan and a newcomer add up. Keeping the regions' sums would shorten the
-second attempt, and was not built. The stalls after one cut link, a firewall that forgot its connections, and
-loss at one member were not traced. [A returning member's](returning-member-stalls-a-sum.md) is mended.
+second attempt, and was not built. The stalls after a firewall that forgot its connections, and after
+loss at one member, were not traced. [A returning member's](returning-member-stalls-a-sum.md) is mended.
 
 **Measured** in the simulator, with seven members. An owner dies at 10%, 40% and 70% of a step.
 
@@ -21,5 +21,23 @@ was taken for reaching it, it became the proposer as a mediator, and the sum beg
 mediator has echoed a beat from 2 s after the question gave 7.2 s, and changed none of the other five gaps at that size.
 It was not kept: it was seen only in the simulator, it changes how partial partitions are survived, and the gap stays far over 3 s.
 The repeated sum is the rest, and only keeping partial sums would shorten it.
+
+**One cut link, partly mended.** The leader waited until the whole sum had stood still for 1.7 s, and then replaced every member's streams. A new leader forgot which link it was,
+and stalled on it again. Now the two ends of a single clogged link give up their stripes once the sum is late, and each plan names them for the next leader.
+
+| longest gap or sync | before | after |
+| --- | --- | --- |
+| A cut link, simulated, 500 MiB, at three moments of a step | 3.8, 4.7, 4.5 s | 2.5, 3.2, 3.1 s |
+| A cut link among eight real workers with syncs of 36 MB | 3.4 s | 2.6 s |
+| The leader's death, after that cut and another death | 4.9 s | 1.3 s, and 4.4 s without the names in the plan |
+
+The real figures are of one run each, with slowed clocks on six busy cores. The cut still costs over 3 s at 500 MiB, since a link gets 1.4 s to open its streams before it is blamed.
+The tests are in `tests/lab/simulator/test_large_groups.py`.
+
+**Why partial sums are still not kept.** A dead member's gradient must leave every stripe, so everybody has to receive a whole new total. Only the first half of the repeated sum could be saved,
+which is about 0.15 s for a 7B model's syncs. Noticing a silent death takes 1 s.
+
+**Not traced.** With 4,000 MiB, one simulated cut link left its two ends out of several steps, and then stopped the steps for over 20 s. The two lacked an update that had been proposed early,
+and their whole copies filled the links. The simulator's updates look tiny to the rule that allows an early proposal, so a real run may not do this.
 
 Test: `tests/known/test_witness.py::test_an_owners_death_late_in_a_long_sum_costs_one_short_gap`.
