@@ -64,6 +64,7 @@ class Node:
         self._neighbors = Neighbors(context, neighbors)
         self.beats = Beats(context, self._neighbors)
         self._trainer = TrainerWatch(context.clock)
+        self._trains = True
         self._petitioner = Petitioner(context, self._trainer, self.beats.stalls)
         self._knocker = Knocker(context)
         self._follower = Follower(context, (), large_bytes)
@@ -150,6 +151,8 @@ class Node:
                 # It stands until the trainer hears that it is a member: this view may be stale.
                 self._petitioner.admitting = True
                 self._follower.finish_pull()
+            case events.Hold():
+                context.me, self._trains = msgspec.structs.replace(context.me, standby=True), False
             case events.Contribute():
                 context.proven, context.lineage = command.proven, command.lineage
                 self._contribute(self._with_new_roots(command))
@@ -322,7 +325,7 @@ class Node:
 
     def _found(self, found: events.Found, former: View | None = None) -> None:
         self._reset(())
-        view = records.genesis(self.context.me, found)
+        view = records.genesis(self.context.me, found, self._trains)
         if ancestor := former.run if former else found.ancestor:
             run = view.run[:8] + ancestor[8:]  # Checkpoints tell related runs by that half.
             view = msgspec.structs.replace(view, run=run, head=run)

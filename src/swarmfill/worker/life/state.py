@@ -57,6 +57,8 @@ class LifeState:
         self.wanted_size, self.name, self.stable = wanted_size, name, stable
         self.phase = Phase.NEW
         self.is_promoted = False
+        self.trains = True
+        """False for a holder, which is a standby that nothing can promote."""
         self.news: deque[object] = deque()
         """Notices that have been received, and not yet acted on."""
         self.loaded: effects.Loaded | None = None

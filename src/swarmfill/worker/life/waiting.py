@@ -25,9 +25,11 @@ class Waiting:
         """Follows until promoted, and ends as a member. Audits keep the state verified."""
         life = self._life
         life.enter(Phase.STANDBY)
+        if not life.trains:
+            yield effects.Tell(events.Hold())
         while not (life.member and self._is_wanted()):
             try:
-                while life.stable and not self._is_wanted():
+                while (life.stable or not life.trains) and not self._is_wanted():
                     yield from self._keep_vote()
                 yield from self._following.until(self._is_wanted)
                 yield effects.Clock("promoted")
@@ -38,12 +40,16 @@ class Waiting:
         yield effects.Reseed()
 
     def _keep_vote(self) -> Flow[None]:
-        """A stable standby is a member with no rank. It is no founding member, so it waits."""
+        """A stable standby is a member with no rank. It is no founding member, so it waits.
+
+        Any other holder becomes such a member only when the group has no other copy.
+        """
         life = self._life
 
         def may_ask() -> bool:
             started = bool(life.standing and life.standing.started)
-            return started and not (life.member or life.credence.disputes)
+            welcome = started and (life.stable or life.is_needed)
+            return welcome and not (life.member or life.credence.disputes)
 
         yield from self._following.until(lambda: self._is_wanted() or may_ask())
         if not self._is_wanted():
@@ -52,6 +58,8 @@ class Waiting:
 
     def _is_wanted(self) -> bool:
         life = self._life
+        if not life.trains:
+            return False
         if life.wanted_size and life.standing:
             vacancies = life.wanted_size - life.standing.members
             life.is_promoted |= vacancies > life.standing.shortfall_rank
