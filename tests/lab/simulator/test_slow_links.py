@@ -132,3 +132,12 @@ def test_payloads_that_follow_each_other_closely_are_not_taken_for_one_slow_one(
     world = group("aaaaaa", reduction="gather", step_s=0.0)
     take_steps(world, 20)
     assert not any(w.sidecar.node.context.link_times.report([]) for w in world.live())
+
+
+def test_a_member_that_the_leader_has_no_link_to_comes_back_from_its_rest():
+    world, _, _ = slowed("w0", 25, "ab" * 8, **TREE | {"step_s": 0.8})
+    name = next(each for each in view(world).trees["b"] if each not in view(world).voters)
+    slow_down(world, name, 0.03)
+    run_briskly_until(world, lambda: view(world).resting == [name])
+    slow_down(world, name, 25)
+    world.settle()

@@ -166,6 +166,7 @@ def test_a_departure_does_not_wait_for_an_update_in_flight():
     run_briskly_until(world, lambda: spare.name not in view(world).members)
     assert view(world).step < step
     take_steps(world, 1)
+    world.timeline.run(0.1)  # Until a trainer has applied it.
     assert contributors(world, step) == EVERYBODY - {spare.name}
 
 

@@ -54,6 +54,9 @@ class Inquiry:
         view, topology, now = context.view, context.topology, context.clock.now
         direct = dict.fromkeys(name for name in topology.heads if name in view.ranked)
         watched = dict.fromkeys((*context.core, *(each for each in called if each in view.members)))
+        # Only its own heartbeats show whether a member that the sums go without has caught up.
+        left_out = (*view.resting, *sorted(context.absentees))
+        watched |= dict.fromkeys(name for name in left_out if name in view.ranked)
         if len(view.ranked) != len(view.members):
             watched |= dict.fromkeys(name for name in view.members if name not in view.ranked)
         for rank in bits.ranks(((1 << len(view.slots)) - 1) & ~context.active):
