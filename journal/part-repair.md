@@ -22,7 +22,7 @@ The right root is the logged one for the part's version. If the log has yet to h
 It then keeps the fetched copy in spare memory until a verdict logs the root. It does the same with a copy of a later step than its own.
 The state is written only once the root matches, so a repair that fails leaves it as it was. The spare copy starts as a copy of the damaged part, so only the blocks that differ cross the network.
 
-The repair comes before the worker reports the damage with a gradient, because a step at which everybody reports damage stops the run. The group does not wait for a worker that is repairing, unless the step would otherwise be a tie.
+The repair comes before the worker reports the damage with a gradient, because a step at which everybody reports damage stops the run. The group waits up to 1.5 s for the first try, as for any slow gradient. After that it waits only if the step would otherwise be a tie.
 
 A repair no longer hashes the whole state, and no longer counts towards the three repairs in a row after which a worker blames its `apply`. It needs spare memory for one part.
 
@@ -30,6 +30,7 @@ A repair no longer hashes the whole state, and no longer counts towards the thre
 
 - **"Fetch only once the right root is known."** If every update writes the damaged bundle, as when a small model's parts share one, its newest version is never logged yet. The worker would never have begun.
 - **"A worker in repair should give no root."** In a pair the other's root is then never final, so the log stops, and with it the repair. A ranked worker reports its damage as its last word, and a tie waits for it.
+- **"The group should never wait for a repair."** One of a pair then stepped on alone, and the log takes no root from it alone. The fetched copy was out of date before it could be judged, again and again.
 - **The leader took an outvoted worker for one with no state.** It declared a tie while that worker was about to hold the only sound copy.
 - **An outvoted worker refused everybody,** even once it had repaired its part. A run under random flips lost its last sound copy of another part so.
 

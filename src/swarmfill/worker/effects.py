@@ -161,7 +161,7 @@ class Withhold:
 class FetchPart:
     """Pulls a part group into spare memory, in this version or a later one. `Fetched`.
 
-    Raises `JoinRefused`.
+    If that takes long, the group is told not to wait. Raises `JoinRefused`.
     """
 
     part_group: int

@@ -587,7 +587,10 @@ class Engine:
             if not (holders := self.sidecar.members(learners=True)):
                 raise JoinRefused("there is no other worker")
             self._puller = self._open_puller(self.life.run, [*holders[:_REPAIR_DONORS]])
-            return self._pulls.fetch_part(self._puller, self._state, fetch)
+            slow = events.Reloading(keeps_state=True)
+            return self._pulls.fetch_part(
+                self._puller, self._state, fetch, lambda: self.sidecar.tell(slow)
+            )
         except JoinRefused:
             self._keep_damaged_parts()
             raise

@@ -201,3 +201,13 @@ def test_damage_that_a_commit_finds_is_repaired_before_that_commit_returns():
     damage(world, "w0", 2)
     world.timeline.run(5)
     assert not world.workers["w0"].corrupt
+
+
+def test_a_pair_with_quick_steps_fetches_a_part_that_every_update_writes_only_once():
+    """The log takes no roots from one of a pair alone, so a later copy could not be judged."""
+    world = group([Host("w0", compute_s=0.001), Host("w1", "b", 0.001)], **GUARDED, step_s=0.0)
+    take_steps(world, 6)
+    said = listen(world)
+    flip_at(world, "w1", 1)
+    world.timeline.run(3)
+    assert said("asks for part") == said("repairs part") == ["w1"]

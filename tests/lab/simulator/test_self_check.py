@@ -6,7 +6,7 @@ import functools
 import pytest
 
 from swarmfill.group.allreduce.round import Round
-from swarmfill.group.events import AUDIT_SHARE
+from swarmfill.group.events import AUDIT_SHARE, Contribute
 from swarmfill.group.leader.proposer import Leader
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import Inquire
@@ -303,8 +303,16 @@ def test_no_gradient_from_a_large_guarded_states_flipped_part_counts():
     at_rest(world)
     step = view(world).step
     flip_at(world, "w1", step % 9)  # The part that it is about to offer.
+    worker, tell, given = world.workers["w1"], world.workers["w1"].tell, []
+
+    def noted(command):
+        if isinstance(command, Contribute):
+            given.append(worker.corrupt)
+        tell(command)
+
+    worker.tell = noted
     take_steps(world, 2)
-    assert "w1" not in contributors(world, step + 1)
+    assert "w1" not in contributors(world, step + 1) or (given and not any(given))
 
 
 def test_a_flip_inside_the_only_jurors_apply_overwrites_no_newcomer():

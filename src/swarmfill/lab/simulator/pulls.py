@@ -174,7 +174,10 @@ class Pulls:
         spare = _Spare(worker.name, worker.state, worker.step)
 
         def progressed(progress: Progress) -> None:
-            self.repaired_bytes += progress.wire_bytes
+            if progress.verified_bytes < progress.total_bytes:
+                worker.tell(events.Reloading(keeps_state=True))
+            else:
+                self.repaired_bytes += progress.wire_bytes
 
         target = SpareTarget(world, spare, whole=False)
         pull = self._puller.start(PartPull, terms, target, Calls(progressed=progressed))

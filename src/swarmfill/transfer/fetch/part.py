@@ -13,6 +13,9 @@ from swarmfill.transfer.fetch.join import Calls, Join, Target, Task, outside
 from swarmfill.transfer.fetch.ledger import Ledger
 from swarmfill.transfer.fetch.roster import Line, Member, Terms
 
+_BRIEF_S = 1.5
+"""A longer pull reports its progress, and the caller then lets the group go on without it."""
+
 
 class Fetched(NamedTuple):
     root: bytes
@@ -35,7 +38,7 @@ class PartPull(Join):
 
         Raises `JoinRefused`.
         """
-        target = self._target
+        target, began = self._target, self.now
         shape = yield from outside(lambda: target.open(None, False))
         self._shards = shape.shards[part_group]
         own = yield from outside(lambda: target.own_hashes(self._shards))
@@ -47,6 +50,8 @@ class PartPull(Join):
         self.changed = False
         while not ledger.landed:
             yield from self._wait()
+            if self.now - began > _BRIEF_S:
+                yield from self._report(done=False)
         yield from self._report(done=True)
         roots = yield from outside(lambda: target.roots(None, [part_group]))
         return Fetched(roots[part_group], ledger.held[part_group], ledger.sources[part_group])

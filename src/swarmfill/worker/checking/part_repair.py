@@ -58,7 +58,8 @@ class PartRepair:
 
         while not has_useful_copy():
             self._fetched.pop(part_group, None)
-            yield effects.Tell(events.Reloading(keeps_state=True))
+            if self._failures:  # The group waits only for a first try.
+                yield effects.Tell(events.Reloading(keeps_state=True))
             try:
                 self._fetched[part_group] = yield effects.FetchPart(
                     part_group, damage.version, avoided

@@ -103,12 +103,19 @@ class Pulls:
             return self._spoiled(restart)
         return None
 
-    def fetch_part(self, puller: Puller, state: State, fetch: effects.FetchPart) -> Fetched:
+    def fetch_part(
+        self, puller: Puller, state: State, fetch: effects.FetchPart, on_slow: Callable[[], None]
+    ) -> Fetched:
+        def progressed(progress: Progress) -> None:
+            self._account.progressed(progress)
+            if progress.verified_bytes < progress.total_bytes:
+                on_slow()
+
         assert self._versioning.division
         self.spares.pop(fetch.part_group, None)
         spare = SpareTarget(state, self._versioning.division, fetch.part_group)
         wanted = fetch.part_group, fetch.version, fetch.avoided
-        fetched = puller.fetch_part(spare, *wanted, self._account.progressed)
+        fetched = puller.fetch_part(spare, *wanted, progressed)
         self.spares[fetch.part_group] = spare
         return fetched
 
