@@ -4,8 +4,9 @@ import dataclasses
 
 import pytest
 
+from swarmfill.group.events import Reloading
 from swarmfill.group.members import seconds
-from swarmfill.group.messages import Inquire
+from swarmfill.group.messages import Inquire, Wish
 from swarmfill.group.paxos import recovery
 from swarmfill.lab.simulator import model, story
 from swarmfill.lab.simulator.checkpoint import Checkpoint
@@ -114,6 +115,16 @@ def test_a_jurors_first_root_stays_its_vote_against_copies_of_its_flip(copies):
     world.timeline.run(50)
     world.settle()
     assert keeps_its_first_state(world) and not said("fails")
+
+
+def test_a_member_that_pulls_again_asks_for_no_rank():
+    """With one it would pass for a holder of the state, and the real holder would not be let in."""
+    world = group("aa", step_s=5.0)
+    next_step(world)
+    node = world.join(Host("new")).sidecar.node
+    run_briskly_until(world, lambda: node._petitioner._wish() is Wish.RANK)
+    world.workers["new"].sidecar.submit(Reloading())
+    assert node._petitioner._wish() is None
 
 
 def test_a_flip_in_a_member_that_was_evicted_after_it_gave_its_gradient_ends_no_run():

@@ -69,7 +69,9 @@ class Petitioner:
             return Wish.LEAVE
         if self._trainer.hung or self._blocks_verdict():
             return Wish.RESIGN
-        return Wish.RANK if self._trainer.alive and not context.ranked else None
+        # With a rank, one that is pulling again would pass for a holder of the state.
+        may_train = self._trainer.alive and not self._trainer.repairing
+        return Wish.RANK if may_train and not context.ranked else None
 
     def _blocks_verdict(self) -> bool:
         """A member in mid-repair has no root to give, and its repair may wait for that verdict."""

@@ -124,7 +124,7 @@ class Cover:
         """The donors have too little room at present."""
         roster, count = self._roster, len(choice.shape.sizes)
         wanted = reservations(count, list(rooms), self.slow)
-        if shared := self._shared(choice, _YOUNG_S if waited_s < _GROWTH_S else math.inf):
+        if shared := self._shared(choice, now, _YOUNG_S if waited_s < _GROWTH_S else math.inf):
             return shared
         crowded = Wait(f"the donors have had no room for {ROOM_S:.0f} s", ROOM_S)
         if (most := sum(wanted.values())) >= count:
@@ -149,15 +149,17 @@ class Cover:
             return choice
         return choice._replace(stay=True) if any(rooms.values()) else crowded
 
-    def _shared(self, choice: Choice, oldest_s: float) -> Choice | None:
+    def _shared(self, choice: Choice, now: float, oldest_s: float) -> Choice | None:
         roster, found = self._roster, dict[int, dict[str, list[int]]]()
         oldest = self.oldest
         if roster.terms.run and not roster.terms.salvage:
             # A worker that pulls again may have found the updates after an old copy gone.
             oldest = max(oldest, choice.step - 1)
         for member in roster.donors:
+            # Room may still be reserved for a next step that has not come in its time.
+            newest = choice.step + bool(member.position and member.position.is_stepping(now))
             for kept in member.position.kept if member.position else ():
-                if oldest <= kept.step <= choice.step + 1:
+                if oldest <= kept.step <= newest:
                     holds = found.setdefault(kept.step, {})
                     if kept.age_s < oldest_s:
                         holds[member.name] = sorted(shards_of(kept.shards))
