@@ -27,6 +27,13 @@ def test_a_latecomer_gets_what_has_crossed_from_those_before_it(monkeypatch):
     assert refill.crossings < 1.2
 
 
+def test_nobody_waits_for_a_part_that_is_most_of_the_state(monkeypatch):
+    refill = Refill(monkeypatch, 3, part_bytes=(1 << 21,))
+    refill.world.network.uplinks.clear()
+    refill.finish()
+    assert all(each.join_s < 1.9 * refill.world.job.transfer_s for each in refill.joiners)
+
+
 FAULTS = {
     "dies": lambda world, name: world.kill(name),
     "dies silently": lambda world, name: world.kill(name, silent=True),

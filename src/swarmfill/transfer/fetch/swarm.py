@@ -25,6 +25,8 @@ _PATIENCE, _PATIENCE_RTTS, _PATIENCE_S = 2, 6, 0.1
 _SLOWER, _SLOWER_S = 4, 0.25
 """A peer is passed over if it takes this many times as long as another source, and so much more."""
 _TRIES = 2
+_LARGE_SHARE = 0.15
+"""A part group is passed on only once it is whole, so none over this share is waited for."""
 _MEETING_S = 0.25
 """For so long, a joiner that has yet to hear the claims of its peers imports little."""
 
@@ -46,6 +48,8 @@ class SwarmPlanner(Planner):
         self.waited_at = -math.inf
         """When it was last idle for a peer's claim."""
         self._order = sorted(ledger.free, key=lambda each: -priority(name, each))
+        sizes = enumerate(ledger.shape.part_group_bytes)
+        self._large = {n for n, size in sizes if size > _LARGE_SHARE * ledger.shape.nbytes}
         self._from_peers: dict[Draft, Supplier] = {}
         self._overridden: dict[int, frozenset[str]] = {}
         """By part group: the peers that had claimed or held it when its import began."""
@@ -184,7 +188,9 @@ class SwarmPlanner(Planner):
     def _importable(self, peers: Sequence[Supplier], near: Sequence[Supplier]) -> list[int]:
         """What no near peer covers. Once there is none of that, what they are too slow to give."""
         free = [each for each in self._order if each in self._ledger.free]
-        covered = set[int]().union(*(each.held for each in near), *(each.claims for each in near))
+        covered = set[int]().union(
+            *(each.held for each in near), *(each.claims - self._large for each in near)
+        )
         if uncovered := [each for each in free if each not in covered]:
             far = [each for each in peers if not each.offer.near_peer]
             return sorted(uncovered, key=lambda n: any(each.covers(n) for each in far))
@@ -216,6 +222,8 @@ class SwarmPlanner(Planner):
         for part_group, draft in list(ledger.drafts.items()):
             left_bytes = sum(ledger.left[each] for each in draft.missing)
             if draft in self._from_peers or 2 * left_bytes < shape.part_group_bytes[part_group]:
+                continue
+            if part_group in self._large:
                 continue
             own, known = priority(self._name, part_group), self._overridden.get(part_group, ())
             rivals = (d for d in near if d.covers(part_group) and d.name not in known)
