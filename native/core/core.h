@@ -49,6 +49,7 @@ typedef struct {
     size_t *starts; /* One more than there are views. */
     size_t count, bytes;
     int writable;
+    unsigned serial;
     bool spanned;    /* Other threads may be using it. */
     struct Sum *sum; /* If set, blocks are added to it, and not written. */
     Mirror *mirrors; /* Second destinations for some of its bytes, in order. */
@@ -69,6 +70,12 @@ void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 /* From `size` bytes of bfloat16 to twice as many of float32. */
 void widen_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 void prefer_huge_pages(const Py_buffer *view);
+
+/* first_touch.c: maps each huge page once, however many threads write to it. */
+enum { HUGE_PAGE_BYTES = 2 << 20 };
+/* Before a write to these bytes. The `owner` tells the buffer from an earlier one at its address. */
+void first_touch(const Py_buffer *view, size_t start, size_t size, unsigned owner);
+void first_touch_reset(void); /* At the start, and in a forked child. */
 
 /* forks.c: what a forked child must not get. */
 typedef struct Hand {

@@ -48,6 +48,7 @@ static void in_child(void) {
     sockets.older = sockets.newer = &sockets;
     lobby_reset();
     pace_reset();
+    first_touch_reset();
 }
 
 bool watch_forks(void) { return !(errno = pthread_atfork(before_fork, in_parent, in_child)); }

@@ -68,9 +68,14 @@ static void copy_block(const Span *span, size_t block, uint8_t *gathered, const 
     for (size_t view = find_view(memory, start), done = 0; done < size; view++) {
         size_t part = LESSER(size - done, memory->starts[view + 1] - start - done);
         if (!part) continue;
-        uint8_t *place = (uint8_t *)memory->views[view].buf + (start + done - memory->starts[view]);
-        if (gathered) memcpy(gathered + done, place, part);
-        else copy_past_cache(place, scattered + done, part);
+        size_t at = start + done - memory->starts[view];
+        uint8_t *place = (uint8_t *)memory->views[view].buf + at;
+        if (gathered) {
+            memcpy(gathered + done, place, part);
+        } else {
+            first_touch(&memory->views[view], at, part, memory->serial);
+            copy_past_cache(place, scattered + done, part);
+        }
         done += part;
     }
 }
@@ -104,8 +109,9 @@ static void write_mirrors(const Span *span, size_t block, const uint8_t *data) {
         data = data ?: span_read(span, block, scratch);
         if (from >= to) continue;
         bool widens = (size_t)each->view.len > each->stop - each->start;
-        uint8_t *place = (uint8_t *)each->view.buf + ((from - each->start) << widens);
-        (widens ? widen_past_cache : copy_past_cache)(place, data + (from - start), to - from);
+        size_t at = (from - each->start) << widens;
+        first_touch(&each->view, at, (to - from) << widens, memory->serial);
+        (widens ? widen_past_cache : copy_past_cache)((uint8_t *)each->view.buf + at, data + (from - start), to - from);
     }
 }
 
@@ -177,7 +183,8 @@ static PyObject *memory_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     size_t count = PyTuple_GET_SIZE(buffers);
     Memory *self = (Memory *)type->tp_alloc(type, 0);
     if (self) {
-        self->writable = writable;
+        static unsigned serials;
+        self->writable = writable, self->serial = ++serials;
         self->views = zeroed(count + 1, sizeof *self->views);
         self->starts = zeroed(count + 1, sizeof *self->starts);
         if (!self->views || !self->starts) PyErr_NoMemory();

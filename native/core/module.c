@@ -50,6 +50,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT | (STATIC_OPENSSL ? OPENSSL_INIT_NO_LOAD_CONFIG : 0), NULL);
     if (!watch_forks()) return PyErr_SetFromErrno(PyExc_OSError);
     widen_descriptor_table();
+    first_touch_reset();
     keep_arena_limit_open();
     PyObject *module = PyModule_Create(&definition);
     for (size_t at = 0; module && at < sizeof types / sizeof *types; at++)
