@@ -76,6 +76,8 @@ the import then fails and names the symbol.
 
 ## Compression
 
+[A faster code](packing.md) has since replaced Zstandard.
+
 Zstandard on whole floats finds little, because three bytes in four are noise. Splitting the words
 into four planes isolates the exponents. For that plane of normally distributed fp32:
 
