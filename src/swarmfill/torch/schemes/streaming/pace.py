@@ -21,6 +21,8 @@ GRACE_S = 1.0
 NEAR_S = 1.5
 """Until a sync is this near, the group makes a step this often, and only compares timings. So the
 pace is never stale, a joiner soon has its rank, and the core takes nobody for a straggler."""
+_LEAST_OF_LAST = 0.75
+"""A step has room for at least this share of the syncs of the one before."""
 
 
 class Pace(Stopwatch):
@@ -62,7 +64,9 @@ class Pace(Stopwatch):
         self._sent_at, (step_s, left_s) = now, self.timing(now, steps_left)
         if not step_s:
             return None
-        return math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s))
+        due = math.floor((min(self._sums_s, default=0.0) - left_s) / (self._stride * step_s))
+        # Otherwise long and short steps alternate, and each needs fresh memory for its sum.
+        return max(due, math.floor(_LEAST_OF_LAST * self.syncs))
 
     def heard(self, now: float, timings: Sequence[tuple[float, float]], synced: int) -> None:
         """The group has made a step of so many syncs, with each member's `timing` of its first."""
