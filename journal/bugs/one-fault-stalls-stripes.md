@@ -32,7 +32,7 @@ and stalled on it again. Now the two ends of a single clogged link give up their
 | The leader's death, after that cut and another death | 4.9 s | 1.3 s, and 4.4 s without the names in the plan |
 
 The real figures are of one run each, with slowed clocks on six busy cores. The cut still costs over 3 s at 500 MiB, since a link gets 1.4 s to open its streams before it is blamed.
-The tests are in `tests/lab/simulator/test_large_groups.py`.
+The tests are in `tests/lab/simulator/test_bad_links.py`.
 
 **Why partial sums are still not kept.** A dead member's gradient must leave every stripe, so everybody has to receive a whole new total. Only the first half of the repeated sum could be saved,
 which is about 0.15 s for a 7B model's syncs. Noticing a silent death takes 1 s.

@@ -3,18 +3,12 @@
 import pytest
 
 from swarmfill.group.leader import jury
-from swarmfill.group.messages import Beat
 from tests.lab.simulator.staging import (
-    contributors,
-    gaps_s,
     group,
-    next_step,
     run_briskly_until,
     take_steps,
     view,
-    watch,
 )
-from tests.lab.simulator.stripes import striped
 
 
 def parents(world):
@@ -48,30 +42,3 @@ def test_the_leader_weighs_the_members_claims_once_in_a_step(monkeypatch):
     monkeypatch.setattr(jury, "rule", counted)
     take_steps(world, 5)
     assert len(steps) == len({*steps}) >= 4
-
-
-@pytest.mark.parametrize("phase", [0.1, 0.4, 0.7])
-def test_one_cut_link_is_avoided_before_the_whole_sum_stands_still(phase):
-    world, plans = striped(500 << 20), []
-    next_step(world)
-    since = len(world.checker.step_times) - 1
-    world.timeline.run(phase * gaps_s(world, -2)[0])
-    watch(world, lambda _, __, body, ___: isinstance(body, Beat) and plans.append(body.stance.plan))
-    world.cut(["w1"], ["w2"])
-    take_steps(world, 4)
-    assert max(gaps_s(world, since)) < 3.5
-    assert len(contributors(world, view(world).step - 1)) == len(world.workers)
-    assert not any(plan and plan.fresh for plan in plans)
-
-
-def test_a_new_leader_does_not_have_to_find_a_cut_link_again():
-    world = group("abababab", striped=True, update_bytes=36 << 20)
-    take_steps(world, 8)
-    world.cut(["w3"], ["w5"])
-    take_steps(world, 8)
-    assert max(gaps_s(world, -9)) > 1.5
-    since = len(world.checker.step_times) - 1
-    world.kill("w0")
-    world.kill("w1")  # So that the cell of that link is dealt anew.
-    take_steps(world, 8)
-    assert max(gaps_s(world, since)) < 1.5

@@ -231,6 +231,8 @@ class Round:
 
     def _awaits(self, child: str) -> bool:
         context = self._context
+        if context.resting:
+            return False  # Its children send their parts straight to the leader.
         return (
             child not in self._arrived and context.relies_on(child) and not context.lagging(child)
         )
