@@ -17,6 +17,7 @@ Ballot = tuple[Count, Text]
 """A number and the name of its owner. Number 0 belongs to the proposer that the view names."""
 NO_BALLOT = (0, "")
 MAX_LISTED = 512
+MAX_NAMED_LEARNERS = 64
 """How far past its last whole record a learner is told of others."""
 MAX_CLOGGED = 32
 MAX_DIGESTS = 4
@@ -175,6 +176,8 @@ class Gossip(msgspec.Struct, frozen=True, omit_defaults=True):
     """The leader waits for an overdue answer to its roll call, so a voter should not go yet."""
     lab: Text = ""
     """From a hidden member: the first by name of itself and the hidden ones that it has dialled."""
+    learners: Annotated[tuple[Text, ...], msgspec.Meta(max_length=MAX_NAMED_LEARNERS)] = ()
+    """Sent downward: the addresses of the group's joiners and standbys."""
     link_times: Annotated[
         dict[Text, tuple[Seconds, Seconds]], msgspec.Meta(max_length=MAX_REPORTED)
     ] = {}

@@ -7,7 +7,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch.logged import LogCheck
 from swarmfill.transfer.fetch.swarm import SwarmPlanner
-from tests.lab.simulator.staging import listen, run_briskly_until
+from tests.lab.simulator.staging import listen, run_briskly_until, watch
 from tests.lab.simulator.swarms import Refill
 
 
@@ -32,6 +32,39 @@ def test_nobody_waits_for_a_part_that_is_most_of_the_state(monkeypatch):
     refill.world.network.uplinks.clear()
     refill.finish()
     assert all(each.join_s < 1.9 * refill.world.job.transfer_s for each in refill.joiners)
+
+
+def test_joiners_that_list_each_other_as_neighbors_are_a_swarm_too(monkeypatch):
+    refill, names = Refill(monkeypatch, 0), ["j0", "j1", "j2", "j3"]
+    refill.finish([refill.world.join(Host(each, "z"), refill.members + names) for each in names])
+    assert refill.crossings < 1.3
+
+
+def with_a_standby(monkeypatch, **job):
+    refill = Refill(monkeypatch, 0, **job)
+    standby = refill.world.join(Host("spare", "z"), refill.members[:1], standby=True)
+    refill.world.run_until(lambda: standby.sidecar.donor.held, "it did not stand by")
+    refill.world.timeline.run(1)
+    refill.crossed_bytes.clear()
+    return refill
+
+
+@pytest.mark.parametrize("neighbors", [["w2"], ["spare"], ["spare", "w1"]], ids=" ".join)
+def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors):
+    refill = with_a_standby(monkeypatch)
+    joiner = refill.world.join(Host("new", "z"), neighbors)
+    refill.finish([joiner])
+    assert refill.crossings < 0.1 and "spare" not in joiner.pulls.pulled.witnesses
+
+
+def test_a_standby_gets_its_updates_from_a_member_that_comes_to_its_region(monkeypatch):
+    monkeypatch.setattr("swarmfill.lab.simulator.sidecar.LARGE_BYTES", 0)
+    refill, senders = with_a_standby(monkeypatch, regions="abbbbbbbbb"), set()
+    refill.finish([refill.world.join(Host("new", "z"), ["w0"])])
+    refill.world.timeline.run(3)
+    watch(refill.world, lambda sender, to, _, size: to == "spare" and size and senders.add(sender))
+    refill.world.timeline.run(3)
+    assert senders == {"new"}
 
 
 FAULTS = {

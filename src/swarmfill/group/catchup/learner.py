@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import math
 from typing import NamedTuple
 
+from swarmfill.bulk.flow import FAR_S
 from swarmfill.group.catchup.fetcher import Fetcher
 from swarmfill.group.catchup.pace import Pace, Shortfall
 from swarmfill.group.context import Context
@@ -27,6 +29,8 @@ _LINK_TEST_S = 8.0
 _FETCHING_S = 30.0
 """It goes back to one source when no update has been large or late for this long."""
 _SUPPLIERS = 8
+_SETTLING_S = 2.0
+"""One that is still a learner so long after its pull is a standby, and in no hurry."""
 _STRUGGLING_S = 1.5
 """So far behind, it takes twice as many suppliers."""
 
@@ -55,6 +59,7 @@ class Follower:
         self.whole_bytes = large_bytes
         self._fetching_until = 0.0
         self._width = _SUPPLIERS
+        self._pulled_at, self._is_settled = math.inf, False
         self._pushed_bytes = 0
         self._view: View | None = None
         self._members: object = None
@@ -108,6 +113,7 @@ class Follower:
         if not pace.pulled and took_s > 0:
             self.fetcher.take_over({name: n / took_s for name, n in pace.pulled_bytes.items()})
         pace.finish_pull()
+        self._pulled_at = min(self._pulled_at, self._context.clock.now)
 
     def pushed(self, update_bytes: int) -> None:
         self._pushed_bytes += update_bytes
@@ -243,7 +249,16 @@ class Follower:
             members.sort(key=lambda member: member.name in view.hidden)
             addresses = dict.fromkeys(m.address for m in members if m.name != context.me.name)
             listed = [each for each in self.sources if each in addresses]
-            self.sources = list(dict.fromkeys([*listed, *addresses]))[:_MAX_SOURCES]
+            local = self._local_members(view) if self._is_settled else []
+            self.sources = list(dict.fromkeys([*local, *listed, *addresses]))[:_MAX_SOURCES]
+
+    def _local_members(self, view: View) -> list[str]:
+        """A few that are likely to be near: those on this host, and then those of this region."""
+        me = self._context.me
+        others = [m for m in view.members.values() if m.name not in (me.name, *view.hidden)]
+        host = me.address.rpartition(":")[0]
+        beside = [m.address for m in others if host and m.address.rpartition(":")[0] == host]
+        return [*beside, *(m.address for m in others if m.region == me.region)][: _SUPPLIERS // 2]
 
     def _promising(self, address: str) -> bool:
         peers = self._context.peers
@@ -261,7 +276,9 @@ class Follower:
             self.suppliers, self.whole_bytes, self._width = [], self._large_bytes, _SUPPLIERS
             self.fetcher.clear()
             return
-        if view.members is not self._members:
+        settles = not self._is_settled and now - self._pulled_at > _SETTLING_S
+        if settles or view.members is not self._members:
+            self._is_settled |= settles
             self._add_members()
         table, reachable = context.peers.table, context.peers.reachable
         self.suppliers, self.whole_bytes = [], 0
@@ -271,8 +288,12 @@ class Follower:
             spare -= address not in table or reachable(table[address])
             if not spare or len(self.suppliers) >= 2 * self._width:
                 break
-        asked = (table[each] for each in self.suppliers if each in table)
-        self.fetcher.poll([peer for peer in asked if reachable(peer)])
+        asked = [table[at] for at in self.suppliers if at in table and reachable(table[at])]
+        near = [peer for peer in asked if 0 < peer.least_rtt_s < FAR_S and context.is_member(peer)]
+        if near and self._is_settled and self._width == _SUPPLIERS:
+            asked = near  # The updates have crossed into this region already.
+            self.fetcher.sharers.replace(())
+        self.fetcher.poll(asked)
 
     def _stop_fetching(self) -> None:
         self.suppliers, self.whole_bytes, self._fetching_until = [], ANY_BYTES, 0.0

@@ -169,7 +169,7 @@ class GroupService:
         return self._node.addresses(own)
 
     def learners(self) -> Sequence[str]:
-        return [peer.address for peer in self._node.context.learners()] if self._node.view else []
+        return self._node.context.learner_addresses() if self._node.view else ()
 
     def credit(self, asker: str) -> status.Credit:
         return status.credit(self._node, asker)

@@ -122,6 +122,7 @@ class Beats:
             kept=context.log.base.index,
             calling=bool(replica.office and replica.office.roll.overdue()),
             lab=context.lab,
+            learners=context.learner_addresses() if peer.name in context.children() else (),
             link_times=context.link_times.report(below) if upward else {},
         )
 

@@ -65,6 +65,9 @@ class Donor:
     def addresses(self) -> Sequence[str]:
         return self._node.addresses(own=False)
 
+    def learners(self) -> Sequence[str]:
+        return self._node.context.learner_addresses() if self._node.view else ()
+
     def credit(self, asker: str) -> status.Credit:
         credit = status.credit(self._node, asker)
         began, others, logged = credit[-3:]

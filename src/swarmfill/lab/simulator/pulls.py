@@ -166,7 +166,7 @@ class Pulls:
     def _fetch_part(self, fetch: effects.FetchPart) -> Task[Fetched]:
         world, worker, node = self._world, self._worker, self._worker.sidecar.node
         self.release()
-        learners = [peer.address for peer in node.context.learners()] if node.view else []
+        learners = node.context.learner_addresses() if node.view else ()
         if not (holders := (*node.addresses(), *learners)):
             raise JoinRefused("there is no other worker")
         world.trace(worker.name, f"asks for part {fetch.part_group}")

@@ -391,7 +391,7 @@ class Join:
                 count = max(count, more)
             useful = line.counters.threads or streams.can_help(line.rtt_s, self.finish_s, tuned)
             if member.peer:
-                most = min(FEW_STREAMS, math.ceil(_PEER_STREAMS / peers))
+                most = math.ceil(_PEER_STREAMS / max(peers, len(roster.peers) // 4))
             elif member.opened or line.warm_rate or line.rtt_s > FAR_S:
                 most = streams.stream_share(others, tuned)
             else:  # A near donor will soon say whether it has a crowd, which would swamp it.

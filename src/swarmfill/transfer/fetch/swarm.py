@@ -196,7 +196,11 @@ class SwarmPlanner(Planner):
             return sorted(uncovered, key=lambda n: any(each.covers(n) for each in far))
         givers = [d for d in peers if d.offer.near_peer and not d.held.isdisjoint(free)]
         rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers)
-        is_faster = self._import_rate > rate
+        # With no crowd to relieve, a near member is as good a source as a near standby.
+        has_near_member = any(each.flow.reading.rtt_s < FAR_S for each in self.importers)
+        is_faster = self._import_rate > rate or (
+            has_near_member and not any(d.partial for d in near)
+        )
         return [
             n
             for n in free

@@ -313,7 +313,9 @@ class ShardServer:
             session.request.address,
             session.account.holds.values() if session.account else (),
         )
-        peers = [each for each in self._joiners if each != own] if len(served) > 1 and own else []
+        learners = () if made.obstacle else membership.learners()
+        named = dict.fromkeys((*(self._joiners if len(served) > 1 else ()), *learners))
+        peers = [each for each in named if each != own] if own else []
         return wire.Opened(
             session.number,
             membership.run(following=True) or b"",
