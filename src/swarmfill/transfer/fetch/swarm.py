@@ -47,7 +47,7 @@ class SwarmPlanner(Planner):
         """Of any part group."""
         self.waited_at = -math.inf
         """When it was last idle for a peer's claim."""
-        self._order = sorted(ledger.free, key=lambda each: -priority(name, each))
+        self._ranks = [-priority(name, each) for each in range(len(ledger.shape.shards))]
         sizes = enumerate(ledger.shape.part_group_bytes)
         self._large = {n for n, size in sizes if size > _LARGE_SHARE * ledger.shape.nbytes}
         self._from_peers: dict[Draft, Supplier] = {}
@@ -97,17 +97,17 @@ class SwarmPlanner(Planner):
     def _fetch_from(self, peers: Sequence[Supplier]) -> None:
         """Each gives whole part groups, in whatever version it has."""
         for peer in sorted(peers, key=Supplier.finish_s):
-            hungry = peer.is_hungry
+            hungry = peer.is_hungry and bool(peer.planned or peer.held & self._ledger.free)
             while hungry and (peer.planned or self._open_at(peer, peers)):
                 peer.push(self._now, next(iter(peer.planned)))
                 hungry = peer.appetite_bytes > 0
 
     def _open_at(self, peer: Supplier, peers: Sequence[Supplier]) -> bool:
         """The part group that the fewest hold, so that it soon has more sources."""
-        if not (options := [n for n in self._ledger.free & peer.held if self._can_give(peer, n)]):
+        if not (options := [n for _, n in self._free if n in peer.held and self._can_give(peer, n)]):
             return False
         part_group = min(
-            options, key=lambda n: (sum(n in each.held for each in peers), priority(self._name, n))
+            options, key=lambda n: (sum(n in each.held for each in peers), -self._ranks[n])
         )
         size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
         full = peer.queue and len(shards) > peer.room
@@ -173,21 +173,23 @@ class SwarmPlanner(Planner):
         wanted = self._importable(peers, near) if any(d.is_hungry for d in importers) else []
         if self.size > 1 and not near and self._import_s < _MEETING_S:
             del wanted[max(0, len(importers) - len(self._ledger.drafts)) :]
-        ahead_bytes, self._free = sum(each.ahead_bytes for each in importers), []
+        ahead_bytes = sum(each.ahead_bytes for each in importers)
+        others, self._free = self._free, []
         for part_group in wanted:
             if ahead_bytes <= 0 and len(self._free) >= len(importers):
                 break
             ahead_bytes -= sizes[part_group]
+            others.remove((sizes[part_group], part_group))
             bisect.insort(self._free, (sizes[part_group], part_group))
             self._overridden[part_group] = frozenset(d.name for d in near if d.covers(part_group))
         former = (d for d in self.donors.values() if d.owed_bytes and not d.offer.peer)
         if donors := [*dict.fromkeys((*importers, *former))]:
             self._assign_among(donors, importers)
-        self._free = sorted((sizes[each], each) for each in self._ledger.free)
+        self._free = sorted(others + self._free)
 
     def _importable(self, peers: Sequence[Supplier], near: Sequence[Supplier]) -> list[int]:
         """What no near peer covers. Once there is none of that, what they are too slow to give."""
-        free = [each for each in self._order if each in self._ledger.free]
+        free = sorted((each for _, each in self._free), key=self._ranks.__getitem__)
         covered = set[int]().union(
             *(each.held for each in near), *(each.claims - self._large for each in near)
         )
