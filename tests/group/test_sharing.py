@@ -97,3 +97,13 @@ def test_a_peer_that_damages_slices_costs_time_and_is_not_asked_again():
     crowd.play(4)
     assert crowd.play(4) < 1.5
     crowd.require_all_right()
+
+
+def test_a_request_that_a_peer_was_not_ready_for_is_repeated_soon():
+    """A peer drops all requests until it has a view of its own."""
+    crowd = Crowd(6)
+    crowd.carried = lambda _, send: None if send.address.startswith("k") else send
+    crowd.play(0.5)
+    crowd.carried = lambda _, send: send
+    crowd.play(0.6)
+    assert all(crowd.got[name] for name in crowd.learners)

@@ -31,6 +31,7 @@ _RACE_S = 0.01
 """A slice is asked for twice only if the second copy should take half as long, less this."""
 _STRAGGLER_S, _PEER_WAIT_S = 0.3, 2.0
 """How long a peer may take after most slices have come, and how long if they do not come."""
+_REPEAT_S = 0.2
 _HOLD_S, _MAX_HELD = 4 * _PEER_WAIT_S, 1 << 14
 
 
@@ -52,6 +53,7 @@ class _Download:
     """When the peers were first asked for slices, and when half of all slices had come."""
     asked: dict[int, tuple[str, float]] = field(default_factory=dict)
     """By slice: the peer that is to send it, and since when."""
+    repeated_at: float = 0.0
     landed: set[int] = field(default_factory=set)
     relayed: dict[int, str] = field(default_factory=dict)
     suspects: dict[int, tuple[str, bytes]] = field(default_factory=dict)
@@ -77,6 +79,8 @@ class Fetcher:
         """By index, with no hole after the view's."""
         self._suppliers: dict[str, Supplier] = {}
         self.sharers = Sharers(context)
+        self._answered: dict[str, int] = {}
+        """By peer: the record of which it last sent a slice."""
         self._held: dict[tuple[str, Fetch], float] = {}
         """The peers' requests for slices that have yet to come here, and when each was made."""
 
@@ -269,10 +273,19 @@ class Fetcher:
             if address := self.sharers.first(start // download.slice_bytes, download.lacking):
                 self._allocate(download)
                 download.asked[start] = address, now
-                fetch = Fetch(download.record.index, start, start + len(download.slice_at(start)))
-                self._context.send(self._context.peers.at(address), fetch)
+                self._ask_peer(address, download, start)
             else:
                 bisect.insort(download.gaps, start)
+        if now > max(download.shared_at, download.repeated_at) + _REPEAT_S:
+            download.repeated_at = now
+            for start, (address, _) in download.asked.items():
+                # A peer drops requests until it has a view, and then answers only later ones.
+                if self._answered.get(address, math.inf) > download.record.index:
+                    self._ask_peer(address, download, start)
+
+    def _ask_peer(self, address: str, download: _Download, start: int) -> None:
+        fetch = Fetch(download.record.index, start, start + len(download.slice_at(start)))
+        self._context.send(self._context.peers.at(address), fetch)
 
     def _late_slices(self, download: _Download, shared_at: float) -> list[int]:
         """If most slices are late, the shared link is full, and no one peer is to blame."""
@@ -297,6 +310,7 @@ class Fetcher:
             return
         if len(payload) == len(download.slice_at(answer.start)):
             del download.asked[answer.start]
+            self._answered[address] = answer.index
             download.relayed[answer.start] = address
             self._store(download, answer.start, payload, address)
         else:

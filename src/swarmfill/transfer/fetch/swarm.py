@@ -104,7 +104,9 @@ class SwarmPlanner(Planner):
 
     def _open_at(self, peer: Supplier, peers: Sequence[Supplier]) -> bool:
         """The part group that the fewest hold, so that it soon has more sources."""
-        if not (options := [n for _, n in self._free if n in peer.held and self._can_give(peer, n)]):
+        if not (
+            options := [n for _, n in self._free if n in peer.held and self._can_give(peer, n)]
+        ):
             return False
         part_group = min(
             options, key=lambda n: (sum(n in each.held for each in peers), -self._ranks[n])
