@@ -14,6 +14,7 @@ from tests.lab.simulator.staging import (
     gaps_s,
     group,
     listen,
+    next_step,
     run_briskly_until,
     take_steps,
     view,
@@ -135,9 +136,31 @@ def test_payloads_that_follow_each_other_closely_are_not_taken_for_one_slow_one(
 
 
 def test_a_member_that_the_leader_has_no_link_to_comes_back_from_its_rest():
-    world, _, _ = slowed("w0", 25, "ab" * 8, **TREE | {"step_s": 0.8})
-    name = next(each for each in view(world).trees["b"] if each not in view(world).voters)
+    world = group("a" * 14, **TREE | {"step_s": 0.8})
+    take_steps(world, 12)
+    name = next(each for each in view(world).trees["a"][::-1] if each not in view(world).voters)
     slow_down(world, name, 0.03)
     run_briskly_until(world, lambda: view(world).resting == [name])
     slow_down(world, name, 25)
     world.settle()
+
+
+def an_overlapped_sum_closes_without_an_owner_that_has_slowed():
+    """Another link is slow enough to be clogged too, but carries the update within its period."""
+    world, _, _ = slowed("w1", 1.0, striped=True, update_bytes=280 << 20, step_s=3.2, period_s=3.2)
+    take_steps(world, 12)
+    next_step(world)
+    slow_down(world, "w3", 0.5)
+    since, step = len(world.checker.step_times) - 1, view(world).step
+    take_steps(world, 3)
+    assert all(contributors(world, step + n) == {*world.workers} - {"w3"} for n in (1, 2))
+    assert max(gaps_s(world, since)) < 2 * 3.2
+
+
+def test_a_sum_closes_at_its_deadline():
+    assert_needs_its_rule(
+        an_overlapped_sum_closes_without_an_owner_that_has_slowed,
+        SlowLinks,
+        "too_slow_for",
+        lambda *_: None,
+    )

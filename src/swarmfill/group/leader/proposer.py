@@ -77,7 +77,7 @@ class Leader:
         """Some have been seated since the last step."""
         self._hearing = Hearing(context)
         self._seating = Seating(context, self._hearing)
-        self._slow_links = SlowLinks(context)
+        self._slow_links = SlowLinks(context, self.inquiry)
         self._steward = Steward(context, self._slow_links)
         self._requests: dict[str, _Request] = {}
         self._patrol = Patrol(context)
@@ -202,7 +202,7 @@ class Leader:
         size_bytes = 0
         if ruling.used:
             size_bytes = ruling.length or sum(round.collection.total().total(ruling.kind).sizes)
-        return self._slow_links.after_step(round, size_bytes, late, self.inquiry.direct)
+        return self._slow_links.after_step(round, size_bytes, late)
 
     def admission_after(self, proposal: Proposal) -> Record | None:
         """One that admits newcomers and changes nothing else. None follows another of its kind,

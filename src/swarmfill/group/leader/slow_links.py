@@ -11,6 +11,7 @@ from collections.abc import Collection
 
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
+from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.link_times import DOWN, MAX_REPORTED, NOTABLE_S, UP, Times
 from swarmfill.group.messages import Timing
 
@@ -42,8 +43,8 @@ _Outliers = dict[str, tuple[float, float]]
 
 
 class SlowLinks:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, context: Context, inquiry: Inquiry) -> None:
+        self._context, self._inquiry = context, inquiry
         self._rests_until: dict[str, float] = {}
         self._quick_sums: dict[str, int] = {}
         self._cut_at: dict[str, float] = {}
@@ -57,6 +58,20 @@ class SlowLinks:
         """Those that a sum goes without again if they miss its deadline."""
         is_rare = self._context.clock.now - self._summed_at > _LONG_INTERVAL_S
         return () if is_rare else {*self._rests_until, *self._cut_at}
+
+    def too_slow_for(self, round: Round, size_bytes: int) -> str | None:
+        """A member whose link has shown that it cannot carry the running sum within its period."""
+        context, timings = self._context, round.collection.total().timings
+        if len(context.view.resting) >= self._most_resting() or not (times := self._times()):
+            return None
+        if not round.attempts.headway.summed:  # Until then, anybody may be waiting for a sender.
+            times = {name: (up, 0.0) for name, (up, _) in times.items()}
+        period_s = _period_s(timings)
+        for name, (own_s, usual_s) in self._in_stripes(times, size_bytes).items():
+            must_count = timings.get(context.topology.rank[name], Timing()).must_count
+            if period_s and own_s > max(period_s, _FAR_SLOWER * usual_s) and not must_count:
+                return name
+        return None
 
     def between_steps(
         self, round: Round, cut: Collection[str], is_undecided: bool
@@ -73,16 +88,14 @@ class SlowLinks:
             return dict.fromkeys(view.slow_links, False)
         return view.slow_links
 
-    def after_step(
-        self, round: Round, size_bytes: int, cut: Collection[str], direct: Collection[str]
-    ) -> dict[str, bool]:
+    def after_step(self, round: Round, size_bytes: int, cut: Collection[str]) -> dict[str, bool]:
         """The same after a step whose gradients had that size, and which went without the `cut`."""
         context, view, now = self._context, self._context.view, self._context.clock.now
         timings = round.collection.total().timings
         links = dict(view.slow_links)
         self._rests_until = {n: at for n, at in self._rests_until.items() if n in links}
         self._quick_sums = {n: count for n, count in self._quick_sums.items() if n in links}
-        rests_s = self._rests_s(timings, size_bytes, direct) if size_bytes else {}
+        rests_s = self._rests_s(timings, size_bytes) if size_bytes else {}
         rests_s |= dict.fromkeys(self._left_behind(), _BEHIND_S)
         rests_s |= dict.fromkeys(self._cut_again(cut), _CUT_REST_S)
         self._summed_at = now if size_bytes else self._summed_at
@@ -133,30 +146,32 @@ class SlowLinks:
         is_level = stance.step >= context.view.step or context.last_step_s < _LEVEL_STEP_S
         return context.confirms(name) and is_level and not context.far_behind(stance.index)
 
-    def _rests_s(
-        self, timings: dict[int, Timing], size_bytes: int, direct: Collection[str]
-    ) -> dict[str, float]:
-        """For each member whose link is too slow, how long it should rest."""
+    def _times(self) -> Times:
         context, view = self._context, self._context.view
-        names = [name for name in (*direct, *context.children()) if name in view.ranked]
+        names = [
+            name for name in (*self._inquiry.direct, *context.children()) if name in view.ranked
+        ]
         peers = (context.peer(name) for name in names if name != context.me.name)
         times = context.link_times.report(peer.gossip.link_times for peer in peers)
-        times = {n: each for n, each in times.items() if n in view.ranked and n not in view.resting}
+        return {n: each for n, each in times.items() if n in view.ranked and n not in view.resting}
+
+    def _rests_s(self, timings: dict[int, Timing], size_bytes: int) -> dict[str, float]:
+        """For each member whose link is too slow, how long it should rest."""
+        context, view, times = self._context, self._context.view, self._times()
         is_striped = view.is_striped(size_bytes)
         outliers = (self._in_stripes if is_striped else self._by_tree)(times, size_bytes)
         self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
-        periods_s = [each.period_s for each in timings.values() if each.period_s]
+        period_s = _period_s(timings)
         share = max(_LEAST_SHARE, 1 / len(view.ranked))
         allowed_s = max(_LEAST_S, share * (context.clock.now - self._summed_at))
         rests_s, self.low_rates = {}, {}
         for name, (own_s, usual_s) in outliers.items():
-            is_urgent = periods_s and is_striped and own_s > _FAR_SLOWER * usual_s
+            is_urgent = period_s and is_striped and own_s > _FAR_SLOWER * usual_s
             if not (is_urgent or name in view.slow_links or self._streaks[name] >= _SUMS_IN_A_ROW):
                 continue
             self.low_rates[name] = size_bytes / own_s
-            if periods_s:
-                delay_s = own_s - max(_LEAST_S, statistics.median(periods_s))
-                rests_s[name] = _OVERLAPPED_RESTS * delay_s
+            if period_s:
+                rests_s[name] = _OVERLAPPED_RESTS * (own_s - period_s)
             elif own_s - usual_s > allowed_s:
                 rests_s[name] = _BLOCKING_RESTS * own_s
         return {name: rest_s for name, rest_s in rests_s.items() if rest_s > 0}
@@ -194,3 +209,9 @@ class SlowLinks:
         }
         siblings = siblings - {name, parent, *context.view.resting} or {parent}
         return statistics.median_high(seconds.get(each, 0.0) for each in siblings)
+
+
+def _period_s(timings: dict[int, Timing]) -> float:
+    """How long a link may take over this update. 0 if the trainers wait for the sum."""
+    periods_s = [each.period_s for each in timings.values() if each.period_s]
+    return max(_LEAST_S, statistics.median(periods_s)) if periods_s else 0.0

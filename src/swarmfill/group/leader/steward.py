@@ -266,27 +266,39 @@ class Steward:
             self._stalls = _HUB_STALLS  # New streams would meet the same NAT.
 
     def _cut_laggard(self, round: Round) -> int:
-        """One member that has suddenly become far slower than all others holds up nobody."""
-        context = self._context
-        growth = max(1.0, self._plan.length / self._usual_length) if self._plan else 1.0
-        limit_s = _OVERDUE * self._usual_s * growth + _OVERDUE_S + context.clock.allowance_s
-        limit_s = max(limit_s, SILENCE_S + context.peers.answer_s())  # Its streams may be new.
-        edges = self._clogged(round) if context.clock.now - self._began > limit_s else set()
-        culprit = _culprit(edges)
-        if not culprit or (culprit in self._unfit and culprit not in self._slow_links.on_trial()):
+        """Closes the sum without one member that is far slower than the rest. Gives its rank."""
+        context, plan = self._context, self._plan
+        opening_s = SILENCE_S + context.peers.answer_s()  # Its streams may be new.
+        if not plan or context.clock.now - self._began <= opening_s:
             return 0
-        view = context.view
-        if {name for edge in edges for name in edge} - {*view.hidden} == {culprit}:
-            return 0  # It may be behind the voters' NAT, and then only its stripes have to move.
-        if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
-            return 0  # It is new, and may be the first from outside the others' NAT.
+        culprit = self._slow_links.too_slow_for(round, plan.length)
+        if not culprit or culprit in self.late(round):
+            culprit = self._clogging(round, plan)
+        if not culprit:
+            return 0
         self._late = dict.fromkeys((*self.late(round), culprit), round.number)
         if culprit == context.me.name:
             return 0  # A leader cannot go without itself. It hands over instead.
-        log.warning(_SLOW_LINK, view.step + 1, culprit)
+        log.warning(_SLOW_LINK, context.view.step + 1, culprit)
         self._demote([culprit])
         self._cut |= (mask := self._mask([culprit]))
         return mask
+
+    def _clogging(self, round: Round, plan: StripePlan) -> str | None:
+        """The member at one end of every stream that holds up an overdue sum."""
+        context, view = self._context, self._context.view
+        usual_s = self._usual_s * max(1.0, plan.length / self._usual_length)
+        limit_s = _OVERDUE * usual_s + _OVERDUE_S
+        if context.clock.now - self._began <= limit_s + context.clock.allowance_s:
+            return None
+        culprit = _culprit(edges := self._clogged(round))
+        if not culprit or (culprit in self._unfit and culprit not in self._slow_links.on_trial()):
+            return None
+        if {name for edge in edges for name in edge} - {*view.hidden} == {culprit}:
+            return None  # It may be behind the voters' NAT, and then only its stripes have to move.
+        if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
+            return None  # It is new, and may be the first from outside the others' NAT.
+        return culprit
 
     def _demote(self, names: Iterable[str]) -> None:
         context = self._context
