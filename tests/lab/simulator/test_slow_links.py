@@ -7,6 +7,7 @@ import pytest
 from swarmfill.group import events
 from swarmfill.group.leader import voters
 from swarmfill.group.leader.slow_links import SlowLinks
+from swarmfill.lab.simulator.model import Host
 from swarmfill.worker.life.repairing import Repairing
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
@@ -151,10 +152,12 @@ def an_overlapped_sum_closes_without_an_owner_that_has_slowed():
     take_steps(world, 12)
     next_step(world)
     slow_down(world, "w3", 0.5)
-    since, step = len(world.checker.step_times) - 1, view(world).step
+    step, node = view(world).step, world.workers["w3"].sidecar.node
+    run_briskly_until(world, lambda: node.view.step == step and node.exchange)
+    world.timeline.run(3.2)
+    assert not node.exchange
     take_steps(world, 3)
     assert all(contributors(world, step + n) == {*world.workers} - {"w3"} for n in (1, 2))
-    assert max(gaps_s(world, since)) < 2 * 3.2
 
 
 def test_a_sum_closes_at_its_deadline():
@@ -164,3 +167,10 @@ def test_a_sum_closes_at_its_deadline():
         "too_slow_for",
         lambda *_: None,
     )
+
+
+def test_a_leader_with_nobody_to_hand_over_to_does_not_rest():
+    fleet = [Host("w0"), *(Host(f"h{n}", nat=f"lab{n}") for n in range(4))]
+    world, _, _ = slowed("w0", 0.5, fleet, **STRIPES, period_s=1.0)
+    take_steps(world, 3)
+    assert not any("w0" in v.resting for v in world.checker.runs[view(world).run].views.values())

@@ -119,13 +119,14 @@ class Leader:
         if not (ruling or self._complete(round)):
             self._steward.foresee(round, self.inquiry.given_up, ballot)
         lift = round.better_lift(ruling.kind) if ruling else None
+        is_ruled = ruling is not None
         ruling = self._once_summed(round, ruling, ballot) if ruling and lift is None else None
         stepping = ruling is not None
         urgent = view.proposer != context.me.name or audit or self._seating.outdated(round)
         hidden = self.reports.hidden()
         verdict = ruling.verdict if ruling else self._early_verdict(round)
         urgent |= hidden != view.hidden or lift is not None or (bool(verdict) and not stepping)
-        links = self._next_slow_links(round, ruling)
+        links = self._next_slow_links(round, ruling, is_ruled)
         urgent |= links != view.slow_links
         # Such a record could pass only once the missing are back, and it would then be wrong.
         self._quorate_since = self._quorate_since or now if context.quorate() else None
@@ -195,10 +196,12 @@ class Leader:
         )
         return record, payload
 
-    def _next_slow_links(self, round: Round, ruling: jury.Ruling | None) -> dict[str, bool]:
+    def _next_slow_links(
+        self, round: Round, ruling: jury.Ruling | None, is_ruled: bool
+    ) -> dict[str, bool]:
         late = self._steward.late(round)
         if ruling is None:
-            return self._slow_links.between_steps(round, late, bool(self.undecided))
+            return self._slow_links.between_steps(round, late, is_ruled, bool(self.undecided))
         size_bytes = 0
         if ruling.used:
             size_bytes = ruling.length or sum(round.collection.total().total(ruling.kind).sizes)

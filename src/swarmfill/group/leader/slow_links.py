@@ -47,6 +47,7 @@ class SlowLinks:
         self._context, self._inquiry = context, inquiry
         self._rests_until: dict[str, float] = {}
         self._quick_sums: dict[str, int] = {}
+        self._full_until: dict[str, float] = {}
         self._cut_at: dict[str, float] = {}
         self._behind_since: dict[str, float] = {}
         self._summed_at = context.clock.now
@@ -59,6 +60,12 @@ class SlowLinks:
         is_rare = self._context.clock.now - self._summed_at > _LONG_INTERVAL_S
         return () if is_rare else {*self._rests_until, *self._cut_at}
 
+    def full_links(self) -> Collection[str]:
+        """Those that should own no stripes, since their own updates take half of the period."""
+        now = self._context.clock.now
+        self._full_until = {name: until for name, until in self._full_until.items() if until > now}
+        return self._full_until.keys()
+
     def too_slow_for(self, round: Round, size_bytes: int) -> str | None:
         """A member whose link has shown that it cannot carry the running sum within its period."""
         context, timings = self._context, round.collection.total().timings
@@ -66,7 +73,7 @@ class SlowLinks:
             return None
         if not round.attempts.headway.summed:  # Until then, anybody may be waiting for a sender.
             times = {name: (up, 0.0) for name, (up, _) in times.items()}
-        period_s = _period_s(timings)
+        period_s = allowed_period_s(timings)
         for name, (own_s, usual_s) in self._in_stripes(times, size_bytes).items():
             must_count = timings.get(context.topology.rank[name], Timing()).must_count
             if period_s and own_s > max(period_s, _FAR_SLOWER * usual_s) and not must_count:
@@ -74,17 +81,21 @@ class SlowLinks:
         return None
 
     def between_steps(
-        self, round: Round, cut: Collection[str], is_undecided: bool
+        self, round: Round, cut: Collection[str], is_ruled: bool, is_undecided: bool
     ) -> dict[str, bool]:
         """The view's next `slow_links`. Nobody rests while the step cannot end without them."""
-        view, me = self._context.view, self._context.me.name
-        if me in cut and me not in view.slow_links:  # The record that names it has another leader.
-            return view.slow_links | {me: len(view.resting) < self._most_resting()}
+        context = self._context
+        view, me = context.view, context.me.name
+        is_slow = me in cut and me not in view.slow_links and self._is_heavy(view.length or 0)
+        if is_slow and self._may_rest(me) and len(view.resting) < self._most_resting():
+            return view.slow_links | {me: True}  # That record has another leader.
         if not view.resting:
             return view.slow_links
-        is_starved = round.age_s > _NEEDED_S + 3 * self._context.last_step_s
-        is_starved &= not round.collection.contributors and not round.pace_s
-        if is_undecided or is_starved or len(view.resting) > self._most_resting():
+        is_stuck = not is_ruled and round.age_s > _NEEDED_S + 3 * context.last_step_s
+        is_needed = len(view.resting) > self._most_resting() or not all(
+            map(self._may_rest, view.resting)
+        )
+        if is_undecided or is_stuck or is_needed:
             return dict.fromkeys(view.slow_links, False)
         return view.slow_links
 
@@ -95,9 +106,11 @@ class SlowLinks:
         links = dict(view.slow_links)
         self._rests_until = {n: at for n, at in self._rests_until.items() if n in links}
         self._quick_sums = {n: count for n, count in self._quick_sums.items() if n in links}
-        rests_s = self._rests_s(timings, size_bytes) if size_bytes else {}
-        rests_s |= dict.fromkeys(self._left_behind(), _BEHIND_S)
-        rests_s |= dict.fromkeys(self._cut_again(cut), _CUT_REST_S)
+        rests_s: dict[str, float] = {}
+        if self._is_heavy(size_bytes):
+            rests_s = self._rests_s(timings, size_bytes)
+            rests_s |= dict.fromkeys(self._left_behind(), _BEHIND_S)
+            rests_s |= dict.fromkeys(self._cut_again(cut), _CUT_REST_S)
         self._summed_at = now if size_bytes else self._summed_at
         for name in [each for each in view.slow_links if each in view.ranked]:
             if links[name]:
@@ -110,7 +123,8 @@ class SlowLinks:
         for name in sorted(rests_s, key=lambda each: -rests_s[each]):
             if name in view.ranked and name not in view.resting:
                 must_count = timings.get(context.topology.rank[name], Timing()).must_count
-                links[name] = not must_count and sum(links.values()) < self._most_resting()
+                has_room = sum(links.values()) < self._most_resting()
+                links[name] = has_room and self._may_rest(name) and not must_count
                 self._quick_sums[name] = 0
                 if links[name]:
                     least_s = 0.0 if name in self._rests_until else _FIRST_REST_S
@@ -134,6 +148,15 @@ class SlowLinks:
         behind = [name for name in behind if name not in context.view.resting]
         self._behind_since = {name: self._behind_since.get(name, now) for name in sorted(behind)}
         return [name for name, since in self._behind_since.items() if now - since > _BEHIND_S]
+
+    def _is_heavy(self, size_bytes: int) -> bool:
+        return size_bytes >= self._context.heavy_bytes
+
+    def _may_rest(self, name: str) -> bool:
+        """A leader may only if it has a voter to hand over to."""
+        context, view = self._context, self._context.view
+        heirs = (n for n in view.voters if n not in (name, *view.hidden, *view.slow_links))
+        return name != context.me.name or any(map(context.confirms, heirs))
 
     def _most_resting(self) -> int:
         return len(self._context.view.ranked) // 3
@@ -161,11 +184,13 @@ class SlowLinks:
         is_striped = view.is_striped(size_bytes)
         outliers = (self._in_stripes if is_striped else self._by_tree)(times, size_bytes)
         self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
-        period_s = _period_s(timings)
+        period_s = allowed_period_s(timings)
         share = max(_LEAST_SHARE, 1 / len(view.ranked))
         allowed_s = max(_LEAST_S, share * (context.clock.now - self._summed_at))
         rests_s, self.low_rates = {}, {}
         for name, (own_s, usual_s) in outliers.items():
+            if period_s and 2 * own_s > period_s:
+                self._full_until[name] = context.clock.now + _LONG_INTERVAL_S
             is_urgent = period_s and is_striped and own_s > _FAR_SLOWER * usual_s
             if not (is_urgent or name in view.slow_links or self._streaks[name] >= _SUMS_IN_A_ROW):
                 continue
@@ -211,7 +236,7 @@ class SlowLinks:
         return statistics.median_high(seconds.get(each, 0.0) for each in siblings)
 
 
-def _period_s(timings: dict[int, Timing]) -> float:
+def allowed_period_s(timings: dict[int, Timing]) -> float:
     """How long a link may take over this update. 0 if the trainers wait for the sum."""
     periods_s = [each.period_s for each in timings.values() if each.period_s]
     return max(_LEAST_S, statistics.median(periods_s)) if periods_s else 0.0

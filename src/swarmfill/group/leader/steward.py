@@ -19,7 +19,7 @@ from swarmfill.group.allreduce.cell_planner import CellPlanner
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S
-from swarmfill.group.leader.slow_links import SlowLinks
+from swarmfill.group.leader.slow_links import SlowLinks, allowed_period_s
 from swarmfill.group.messages import Ballot, StripePlan, Tally
 from swarmfill.group.tree import FAN_OUT
 
@@ -176,7 +176,8 @@ class Steward:
             if until[0] > now or until[1] > self._count
         }
         self._correct_rates()
-        owners = {*stripes.names_in(context.view, bits.pack(contributors))} - {*self._unfit}
+        owners = {*stripes.names_in(context.view, bits.pack(contributors))}
+        owners -= {*self._unfit, *self._slow_links.full_links()}
         shares, cells = self._cells.plan(context.view, owners, self._rates)
         self._plan = StripePlan(
             round=round.number,
@@ -288,7 +289,8 @@ class Steward:
         """The member at one end of every stream that holds up an overdue sum."""
         context, view = self._context, self._context.view
         usual_s = self._usual_s * max(1.0, plan.length / self._usual_length)
-        limit_s = _OVERDUE * usual_s + _OVERDUE_S
+        period_s = allowed_period_s(round.collection.total().timings)
+        limit_s = max(_OVERDUE * usual_s, period_s) + _OVERDUE_S
         if context.clock.now - self._began <= limit_s + context.clock.allowance_s:
             return None
         culprit = _culprit(edges := self._clogged(round))

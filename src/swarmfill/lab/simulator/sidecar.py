@@ -44,6 +44,7 @@ class Sidecar:
         large_bytes = 0 if world.job.sliced and me.incarnation % 2 else LARGE_BYTES
         log_bytes = world.job.log_steps * GRADIENT.size
         self.node = Node(me, log_bytes=log_bytes, large_bytes=large_bytes, neighbors=neighbors)
+        self.node.context.heavy_bytes = 1  # Its few bytes stand for the job's `update_bytes`.
         self.donor = Donor(world, self.node, self.lane, tell_reader)
         self.exchanger: Exchanger = Exchanger(world, self)
         self.deciding_s = 0.0
