@@ -39,7 +39,12 @@ _THREAD_BYTES = 12 << 20
 _ROOMY_DESCRIPTORS, _ROOMY_BYTES = 24, 64 << 20
 """Enough to save a checkpoint beside its earlier files."""
 
-_this_thread = threading.local()
+
+class _Waiter(threading.local):
+    is_pointless: Callable[[], bool] = staticmethod(bool)
+
+
+_this_thread = _Waiter()
 
 
 def lacks_descriptors(error: BaseException) -> bool:
@@ -65,7 +70,7 @@ def patiently(take: Callable[[], T], passes: Callable[[Exception], bool] = is_sh
         except Exception as error:
             # Tries are counted, and not seconds, so that a pause does not use up the patience.
             waited_s = tries * RETRY_S
-            is_pointless = getattr(_this_thread, "is_pointless", bool)
+            is_pointless = _this_thread.is_pointless
             if not passes(error) or _IN_VAIN in getattr(error, "__notes__", ()) or is_pointless():
                 raise
             if waited_s >= PATIENCE_S:
@@ -108,6 +113,11 @@ def again_with_room(
 def give_up_when(is_pointless: Callable[[], bool]) -> None:
     """From now on, this thread stops waiting once that is true, as when its worker has closed."""
     _this_thread.is_pointless = is_pointless
+
+
+def all_give_up_when(is_pointless: Callable[[], bool]) -> None:
+    """The same for every thread of the process."""
+    _Waiter.is_pointless = staticmethod(is_pointless)
 
 
 def memory_bytes() -> int:

@@ -7,19 +7,32 @@ from __future__ import annotations
 
 import builtins
 import os
+import threading
+import time
 from typing import Any
 
 from swarmfill import _native, shortage
 
+ORPHAN_S = 60.0
+"""How long a sidecar may take to leave the group after its trainer's death."""
 _usual_import = builtins.__import__
 
 
 def install(patience_s: float, trainer_pid: int) -> None:
-    """Call it on the event loop's thread, which stops waiting once the trainer is gone."""
+    """Every wait ends once the trainer is gone."""
     shortage.PATIENCE_S = patience_s
-    shortage.give_up_when(lambda: os.getppid() != trainer_pid)
+    shortage.all_give_up_when(lambda: os.getppid() != trainer_pid)
     _native.wait_for_memory(patience_s, trainer_pid)
     builtins.__import__ = _patient_import
+    shortage.try_start(threading.Thread(target=_end_as_orphan, args=[trainer_pid], daemon=True))
+
+
+def _end_as_orphan(trainer_pid: int) -> None:
+    """A stuck event loop would otherwise keep the port, and a sidecar ignores SIGTERM."""
+    while os.getppid() == trainer_pid:
+        time.sleep(1.0)
+    time.sleep(ORPHAN_S)
+    os._exit(1)
 
 
 def _patient_import(*arguments: Any, **options: Any) -> Any:
