@@ -50,6 +50,8 @@ class Lockstep:
         """The last telling from an epoch that this loop has begun."""
         self._bases: dict[int, bytes] = {}
         self._behind = self._has_committed = False
+        self._short = False
+        """Whether the small states lack a step. That lasts until a complete worker tells."""
         self._sources: list[str] = []
         self.loads = 0
         self.told_at = worker.step
@@ -68,7 +70,8 @@ class Lockstep:
     @property
     def stale(self) -> bool:
         """Whether a state lacks steps that another worker's hooks have run for."""
-        return self._behind or bool(self._missing)
+        sat_out = self._seen is None or self._replica.turns > self._seen
+        return bool(self._hooked and (self._behind or self._short or sat_out or self._missing))
 
     @property
     def is_unset(self) -> bool:
@@ -83,13 +86,15 @@ class Lockstep:
             return
         replica, worker = self._replica, self._worker
         before, states, told = worker.step, self._hooked.read(), replica.told
+        self._short |= self._seen is not None and replica.turns > self._seen
         # The first ranks tell, and every worker does once they have fallen silent.
         lead = 0 if self._seen is None else self._seen - (told.seen if told else -1)
         is_first = worker.rank < _TELLERS and not self._missing
         if lead > (not is_first) and None not in self._missing.values():
             # Only a commit shows which entries are each worker's own.
             content = codec.encode(states) if self._has_committed else b""
-            replica.telling_hooked = self._seen or 0, codec.encode((worker.address, content))
+            short = self._short or any(states.get(name) for name in self._missing)
+            replica.telling_hooked = self._seen or 0, codec.encode((worker.address, content, short))
         replica.answer = self._answer
         try:
             yield
@@ -115,16 +120,18 @@ class Lockstep:
         """The states have `seen` so many steps, and the hooks of one more are about to run."""
         if told := self._replica.told:  # A worker that was reloaded has applied no update.
             self._hear(told)
-        due, is_old = self._due, False
+        due = self._due
         if due and (seen is None or due.seen > seen):
             base = b"" if seen is None or self._joining else self._bases.get(seen, b"")
             self._missing = self._hooked.load(_decoded(due.states), _decoded(base))
             seen, self.loads, self.told_at = due.seen, self.loads + 1, due.step
-            is_old = due.step < self._worker.step - self._replica.stopped
+            self._short = due.short or due.step < self._worker.step - self._replica.stopped
+        elif due and (due.seen, due.step, due.short) == (seen, self._worker.step, False):
+            self._short = False
         elif seen is None and self._has_committed and not told:  # Nobody else has such objects.
             seen = 0
         self._seen = None if seen is None else seen + 1
-        self._behind = is_old or bool(told and (seen is None or told.seen > seen))
+        self._behind = bool(told and (seen is None or told.seen > seen))
 
     def _answer(self) -> list[bytes]:
         """For a worker that has asked for the large states in the commit that has just ended."""

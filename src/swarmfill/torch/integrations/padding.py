@@ -1,7 +1,7 @@
 """Lets a program's hooks run for a step in which its worker has no batch.
 
-The loop is given its last batch again, as `DistributedSampler` pads the end of an epoch. That
-gradient is thrown away.
+The loop is given its last batch again, or else the data's first, as `DistributedSampler` pads the
+end of an epoch. That gradient is thrown away.
 """
 
 from __future__ import annotations
@@ -21,11 +21,12 @@ class Padding(NamedTuple):
 class PaddedWorker(Worker):
     pads = False
     _last: Batch | None = None
-    """The last batch that `collate_fn` did not drop."""
+    """The last batch that `collate_fn` did not drop, or else the data's first."""
 
     def batches(self, dataset: Any, **options: Any) -> Iterator[Any]:
         sampler = require_sampler(self._training)
         self._loader = Loader(sampler, dataset, options, seen=self._seen)
+        self._last = self._last or Batch(range(min(sampler.state["batch_size"], sampler.length)))
         return self._batches(sampler, self._load)
 
     def _load(self, rank: int, size: int, inner_step: int) -> Any:

@@ -46,6 +46,8 @@ class Telling(NamedTuple):
     states: bytes
     step: int
     epoch: int
+    short: bool = False
+    """Whether they lack steps all the same, since nobody who had those could be asked."""
 
 
 class Plan(NamedTuple):
@@ -133,6 +135,11 @@ class PlannedReplica(Replica):
     def told(self) -> Telling | None:
         """The telling that has been through the most steps."""
         return Telling(*found) if (found := self.state.notes.get("told")) else None
+
+    @property
+    def turns(self) -> int:
+        """For how many steps the hooks of some worker are known to have run."""
+        return int(self.state.notes.get("turns", 0))
 
     @property
     def teller(self) -> str:
@@ -310,13 +317,14 @@ class PlannedReplica(Replica):
                 if kind == _TOLD and step == self.tally[0]:
                     notes["tally"] = update.step, content
                 elif kind == _HOOKED:
-                    address, states = codec.decode(content)
-                    tellings.append(Telling(step, address, states, update.step, self._epoch_before))
+                    address, states, short = codec.decode(content)
+                    when = update.step, self._epoch_before
+                    tellings.append(Telling(step, address, states, *when, short))
                 elif kind == _ASKS:
                     self._asked.add(content.decode())
-        for each in sorted(tellings):
+        for each in sorted(tellings, key=lambda each: (each.seen, not each.short, each.address)):
             if not self.told or each.seen >= self.told.seen:
-                notes["teller"] = each.address
+                notes["teller"], notes["turns"] = each.address, max(self.turns, each.seen + 1)
                 if each.states:
                     notes["told"] = tuple(each)
                     self.on_telling(each)
