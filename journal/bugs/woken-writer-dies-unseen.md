@@ -17,6 +17,9 @@ So while a writer of the same run has a mark on the folder, that code runs again
 | Watch the folder with inotify | It does not say which process wrote, and sees no other machine. |
 | Have the writer look at the clock before each native call | It may be paused inside the call that opens the file. |
 
-**Limit.** A save is not repeated for an earlier run's mark, which would stay for good. Accelerate alone mixes the files of two jobs in the same way. A file whose bytes differ in every pass cannot be checked either.
+**Limit.** A save is not repeated for an earlier run's mark, which would stay for good. Accelerate alone mixes the files of two jobs in the same way.
 
-**Test.** `tests/torch/integrations/test_writers.py::test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code` and `test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too`.
+**The safe end.** A file whose bytes differ in every pass cannot be checked. The manifest lists it, and a resume is refused by name until an operator accepts it or a later save has no such file.
+To leave the folder unfinished instead would lose every later checkpoint there, since a dead writer's mark stays for the whole run.
+
+**Test.** `tests/torch/integrations/test_writers.py::test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code`, `test_a_file_that_cannot_be_checked_beside_a_dead_writer_is_not_resumed_unasked` and `test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too`.

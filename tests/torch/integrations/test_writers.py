@@ -16,7 +16,7 @@ import torch
 
 from swarmfill import ConfigError
 from swarmfill.checkpoint.writers import beating
-from swarmfill.torch.integrations import folders, in_place, rotation, spares
+from swarmfill.torch.integrations import folders, in_place, manifest, rotation, spares
 from tests.torch.integrations.kills import Killed, dead_writer_of, kill
 from tests.torch.integrations.programs import Steps, group  # noqa: F401
 from tests.torch.integrations.tools import (
@@ -465,7 +465,31 @@ def test_a_writer_that_wakes_and_dies_spoils_no_save_of_the_programs_own_code(ta
     passes = []
     with folders.claim(target.parent, folders.Stamp(1, 8, "b"), lambda: False) as claim:
         in_place.write(target, claim, files, in_place.Layout("y"))
+    if clock:
+        assert manifest.manifest_of(target).unchecked == ("clock",)
+        (target / manifest.UNCHECKED).unlink()
     assert read(target) == ["b8"] * 2
+
+
+@pytest.mark.parametrize("then", ["the operator looks", "it is saved again", "it is spoilt"])
+def test_a_file_that_cannot_be_checked_beside_a_dead_writer_is_not_resumed_unasked(target, then):
+    def files():
+        (target / "x").write_text(f"b8 at {time.monotonic_ns()}")
+        (target / "y").write_text("b8")
+
+    save(target, 2, "a")
+    dead_writer_of(target)
+    with folders.claim(target.parent, folders.Stamp(1, 8, "b"), lambda: False) as claim:
+        in_place.write(target, claim, files, in_place.Layout("y"))
+    if then == "it is spoilt":
+        wake_and_die(target)
+    with pytest.raises(ConfigError, match="ruled out for x, which") as refusal:
+        spares.require_whole(target)
+    if then == "it is saved again":
+        save(target, 9, "b")
+    else:
+        Path(str(refusal.value).partition("delete ")[2].removesuffix(" and resume again.")).unlink()
+    assert (spares.require_whole(target) / "x").read_text().startswith("b")
 
 
 def test_an_earlier_jobs_writer_that_wakes_mixes_a_save_of_accelerate_alone_too(tmp_path):

@@ -21,6 +21,8 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
 
+import msgspec
+
 from swarmfill.checkpoint.writers import beating
 from swarmfill.torch.integrations import folders, old_folders, spares
 from swarmfill.torch.integrations.folders import STAMP, Draft, Stamp, stamp_of
@@ -188,23 +190,25 @@ class _Writer:
         """Another writer of this run may have woken, written a file and died, all unseen.
 
         Only saving again shows what this save's files hold. A file stands once it has come out the
-        same twice, or differently three times, as one with a clock in it does.
+        same twice. One that differs three times, as with a clock in it, is listed as unchecked.
         """
         run = f"@{WRITER}{self._claim.stamp.founded_ns}-"
         others = set(spares.marked_writers(self._target)) - {self._own}
         earlier: list[dict[str, str]] = []
 
-        def stands(name: str) -> bool:
+        def is_settled(name: str) -> bool:
             before = [each.get(name) for each in earlier]
             return manifest.hashes[name] in before or 1 < len(before) == len(set(before))
 
-        doubts = any(run in each.name for each in others)
-        while doubts and len(earlier) < _MOST_REPEATS and not all(map(stands, manifest.hashes)):
+        if not any(run in each.name for each in others):
+            return manifest
+        while len(earlier) < _MOST_REPEATS and not all(map(is_settled, manifest.hashes)):
             self._require_undisturbed()
             earlier.append(manifest.hashes)
             save()
             manifest = self._manifest_of(files_in(self._target))
-        return manifest
+        unmatched = set(manifest.hashes.items()).difference(*(each.items() for each in earlier))
+        return msgspec.structs.replace(manifest, unchecked=tuple(sorted(dict(unmatched))))
 
     def _await_new_time(self, files: dict[str, tuple[int, ...]]) -> None:
         """Some file systems count whole seconds. A write must change the time of any of `files`."""

@@ -13,6 +13,8 @@ import xxhash
 from swarmfill.torch.integrations.folders import HIDDEN, STAMP, Stamp, stamp_of
 
 MANIFEST = f"{HIDDEN}manifest.json"
+UNCHECKED = f"{HIDDEN}unchecked"
+"""While it is there, a resume is refused. An operator who has looked at the files deletes it."""
 _CHUNK_BYTES = 1 << 20
 
 
@@ -22,6 +24,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """By each file's path in the folder."""
     made_up: bool = False
     """Whether it was written only because the checkpoint of an earlier step was missed."""
+    unchecked: tuple[str, ...] = ()
+    """The files that another writer may have written, for all that this save could tell."""
 
     @classmethod
     def of(cls, folder: Path, names: Iterable[str], stamp: Stamp, made_up: bool) -> Manifest:
@@ -37,6 +41,10 @@ class Manifest(msgspec.Struct, frozen=True):
 
     def write_to(self, folder: Path) -> None:
         """The stamp comes last, since it tells other workers that the checkpoint is written."""
+        if self.unchecked:
+            (folder / UNCHECKED).touch()
+        else:
+            (folder / UNCHECKED).unlink(missing_ok=True)
         (folder / MANIFEST).write_bytes(msgspec.json.encode(self, order="deterministic"))
         self.stamp.write_to(folder)
 

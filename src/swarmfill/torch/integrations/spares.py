@@ -19,7 +19,7 @@ from pathlib import Path
 from swarmfill.errors import ConfigError
 from swarmfill.torch.integrations import folders, old_folders
 from swarmfill.torch.integrations.folders import HIDDEN, STAMP, stamp_of
-from swarmfill.torch.integrations.manifest import MANIFEST, Manifest, manifest_of
+from swarmfill.torch.integrations.manifest import MANIFEST, UNCHECKED, Manifest, manifest_of
 
 log = logging.getLogger(__name__)
 
@@ -44,6 +44,14 @@ def require_whole(folder: Path) -> Path:
         raise ConfigError(
             f"The save to {folder} did not finish. Nothing was loaded. Resume from an earlier "
             "checkpoint."
+        )
+    if (found / UNCHECKED).exists() and (manifest := manifest_of(found)) and manifest.unchecked:
+        raise ConfigError(
+            f"A worker stopped while it saved to {folder}, and may have written into the next "
+            f"save. That cannot be ruled out for {', '.join(manifest.unchecked)}, which the "
+            "program writes differently each time. The other files are right. Nothing was loaded. "
+            f"If those named are of step {manifest.stamp.step} or do not matter, delete "
+            f"{found / UNCHECKED} and resume again."
         )
     if found != folder:
         log.warning(
