@@ -5,7 +5,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import torch
 
+from swarmfill import NotReproducible
 from swarmfill.torch.state.sentinel import Sentinel
 from swarmfill.worker.checking.hasher import Hasher
 from tests.torch import optimizers
@@ -142,6 +144,30 @@ def test_an_unknown_optimizer_that_is_not_separable_costs_a_joiner_only_time(gro
     trainer = Trainer(1, make)
     group.assert_trains_alike(trainer, trainer.training.join(group.config()))
     assert trainer.scopes
+
+
+def test_joiners_whose_own_optimizer_gives_other_bits_stop_and_harm_nobody(group):
+    """No probe runs the program's optimizer, so the roots have to find them. No step is skipped."""
+
+    class Steady(Trainer):
+        def step(self, worker):
+            (loss := self.model(torch.ones(2, 64)).square().mean()).backward()
+            return worker.commit(loss)
+
+    group.moment = object
+    group.start(founder := Steady(0, SEPARABLE["counters"]), ROOMY_BYTES)
+
+    def drift(config):
+        trainer = Steady(1, SEPARABLE["counters"])
+        trainer.optimizers[0].factor = lambda *_: 1.5
+        with pytest.raises(NotReproducible), trainer.training.join(config) as worker:
+            for _ in range(5000):
+                trainer.step(worker)
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(drift, group.configs[1:]))
+    group.pass_steps(3)
+    assert group.members[0][1].statistics().reloads == 0 and not founder.scopes
 
 
 @pytest.mark.parametrize("hooked", [0, 1], ids=["donor", "joiner"])

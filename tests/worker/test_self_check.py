@@ -140,7 +140,7 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
     """Both hang inside the `apply` at which the juniors begin to differ, and are dropped."""
     keys, workers = throwaway_run(tmp_path / "keys", [*"abxyz"]), {}
     states = {name: {"w": np.full(1000, 0.5, np.float32)} for name in keys}
-    dropped, parting = threading.Event(), []
+    dropped, parting, errors = threading.Event(), [], {}
 
     def apply(name, update):
         if name == "a" and not parting and len(update.contributors) == 5:
@@ -152,12 +152,13 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
         states[name]["w"] -= update.mean
 
     def train(name):
-        with contextlib.suppress(swarmfill.SwarmfillError), workers[name] as worker:
+        with pytest.raises(swarmfill.SwarmfillError) as end, workers[name] as worker:
             while True:
                 time.sleep(0.02)
                 commit = worker.commit((states[name]["w"] - 0.5) / 8)
                 if parting and commit.step > parting[0] + 1:
                     dropped.set()
+        errors[name] = str(end.value)
 
     threads = [threading.Thread(target=train, args=[name], daemon=True) for name in "abxyz"]
     for name, thread in zip("abxyz", threads, strict=True):
@@ -170,6 +171,9 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
         if not all(thread.is_alive() for thread in threads[:2]) and not paths:
             break
         time.sleep(0.05)
+    for thread in threads[2:]:
+        thread.join()
+    assert {*errors} == {*"xyz"} and all("another program" in each for each in errors.values())
     for worker in workers.values():
         worker.interrupt()
     for thread in threads:
