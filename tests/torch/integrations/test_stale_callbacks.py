@@ -15,8 +15,13 @@ from tests.torch.integrations.tools import DATA, loader_of, trainer_of, transfor
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-def counting(group, samples):
-    loop, steps = Loop(group, [torch.ones(2)] * samples), Steps()
+class Large(Steps):
+    def state_dict(self):
+        return {"count": self.count, "average": torch.zeros(1000)}
+
+
+def counting(group, samples, kind=Steps):
+    loop, steps = Loop(group, [torch.ones(2)] * samples), kind()
     loop.accelerator.register_for_checkpointing(steps)
     return loop, steps
 
@@ -40,11 +45,12 @@ def test_a_member_that_never_has_a_batch_counts_each_step_or_is_marked(
     assert sorted(together(work)) == [(0, False), (0, False) if padded else (1, True)]
 
 
-def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(together):
+@pytest.mark.parametrize(("kind", "short"), [(Steps, 1), (Large, 10)])
+def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(together, kind, short):
     """An epoch has 10 steps. The second worker is away from step 6 until the founder leaves."""
 
     def train(group, each):
-        loop, steps = counting(group, 40)
+        loop, steps = counting(group, 40, kind)
         for _ in loop.accelerator.epochs(steps=22):
             for batch in loop.loader:
                 each(False)
@@ -82,7 +88,7 @@ def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(togeth
         again.config = dataclasses.replace(again.config, neighbors=[Path("address").read_text()])
         return train(again, lambda _: tell("back"))
 
-    assert together(work) == [(1, True)] * 2
+    assert together(work) == [(short, True)] * 2
 
 
 @pytest.mark.parametrize("tool", ["trainer", "accelerate", "lightning"])

@@ -18,7 +18,7 @@ from swarmfill import ConfigError
 from swarmfill.checkpoint.writers import beating
 from swarmfill.torch.integrations import folders, in_place, manifest, rotation, spares
 from tests.torch.integrations.kills import Killed, dead_writer_of, kill
-from tests.torch.integrations.programs import Steps, group  # noqa: F401
+from tests.torch.integrations.programs import Steps, group, saving_with  # noqa: F401
 from tests.torch.integrations.tools import (
     Trainer,
     alone,  # noqa: F401
@@ -528,3 +528,26 @@ def test_a_save_within_one_tick_of_a_failed_one_has_all_of_its_files_kept(target
     save(target, 4, "a")
     save(target, 6, "a", "x", kill)
     assert read(target) == ["a4"] * 2
+
+
+@pytest.mark.parametrize("tool", ["trainer", "accelerate"])
+def test_the_tools_own_files_are_all_confirmed_beside_a_dead_writer(
+    group,  # noqa: F811
+    monkeypatch,
+    tool,
+):
+    def beside_a_dead_writer(target, claim, *rest):
+        name = f"{spares.WRITER}{claim.stamp.founded_ns}-dead"
+        (dead := spares.path_for(target, target.parent, name)).mkdir(parents=True)
+        (dead / spares.MARK).touch()
+        write(target, claim, *rest)
+        saved.append(target)
+
+    saved, write = [], in_place.write
+    monkeypatch.setattr(in_place, "write", beside_a_dead_writer)
+    if tool == "trainer":
+        monkeypatch.setattr(Trainer, "_shows_folder", lambda _: True)
+        trainer_of(group(), max_steps=3, save_steps=1).train()
+    else:
+        saving_with(group(), lambda folder: torch.save(torch.ones(2), folder / "own.pt"))
+    assert len(saved) == 3 and list(map(spares.require_whole, saved)) == saved
