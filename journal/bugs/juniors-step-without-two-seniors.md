@@ -1,6 +1,6 @@
 # Juniors of another program took the run while the two longest-serving jurors were silent
 
-Subject: States. Rank 2. Limit.
+Subject: States. Rank 2. Open.
 
 **Found by** runs of fresh seeds, by a model: 910007516 at 01f64e6, and 1100049327 at 8c04624.
 
@@ -23,7 +23,8 @@ A wait in that case failed twenty stories of two faults and the loss of a region
 
 The seniors train on, with the few updates that the juniors gave. Their log names the file from which to undo those. Stopping them too would keep no more than that file does.
 
-**What remains.** One senior that comes back alone is outvoted, and keeps its file. One that is too far behind to replay pulls, as if it had died.
-The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail.
+**Why it is still open.** The end is not always safe. A large state that is only spot-checked gets no rescue file, and seniors that return train on with the wrong updates unless an operator acts.
+One senior that comes back alone is outvoted, and keeps its file. One that is too far behind to replay pulls, as if it had died, and writes no file.
+The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail, as 1200020239 does.
 
-**Tests.** `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_save_their_states_before_the_juniors_gradients_reach_them`.
+**Tests.** `tests/known/test_stories.py::test_juniors_give_no_gradient_while_two_seniors_are_silent` fails. What is mended is in `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_save_their_states_before_the_juniors_gradients_reach_them`.

@@ -22,3 +22,8 @@ def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
 @known("Nobody is marked as hidden until its own tries have failed.")
 def test_the_first_joiner_from_outside_a_nat_has_a_rank_in_time():
     play(1200060665)
+
+
+@known("Two silent seniors look like two deaths: journal/bugs/juniors-step-without-two-seniors.md.")
+def test_juniors_give_no_gradient_while_two_seniors_are_silent():
+    play(1200020239)
