@@ -1,5 +1,6 @@
 """A callback's state that lacks steps never reaches a checkpoint unmarked."""
 
+import contextlib
 import dataclasses
 from pathlib import Path
 
@@ -51,14 +52,14 @@ def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(togeth
 
     def train(group, each):
         loop, steps = counting(group, 40, kind)
-        for _ in loop.accelerator.epochs(steps=34):
+        for _ in loop.accelerator.epochs(steps=1_000_000):
             for batch in loop.loader:
                 each(False)
                 loop.usual(batch)
                 steps.count += 1
                 if each(True):
-                    return group.close()
-        return outcome(group, steps)
+                    with contextlib.closing(group):
+                        return outcome(group, steps)
 
     def survive(own):
         def commit_late(*arguments):
@@ -71,10 +72,11 @@ def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(togeth
         def each(stepped):
             if own.step == 5 and not stepped:
                 own.worker.commit = commit_late
-            elif own.step >= 26 and not stepped:
+            elif own.step >= 26 and not Path("address").exists():
                 Path("address").write_text(own.worker.address)
                 tell("alone")
                 hear("back")
+            return stepped and Path("0 done.event").exists()
 
         return train(own, each)
 
@@ -86,10 +88,16 @@ def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(togeth
         again = group()
         again.founds = False
         again.config = dataclasses.replace(again.config, neighbors=[Path("address").read_text()])
-        return train(again, lambda _: tell("back"))
+        turns = []
 
-    joiner, (short, is_marked) = together(work)
-    assert joiner == (short, is_marked) and short > 0 and is_marked
+        def three_turns(stepped):
+            tell("back")
+            turns.append(stepped)
+            return sum(turns) == 3
+
+        return train(again, three_turns)
+
+    assert [(short > 0, is_marked) for short, is_marked in together(work)] == [(True, True)] * 2
 
 
 @pytest.mark.parametrize("tool", ["trainer", "accelerate", "lightning"])
