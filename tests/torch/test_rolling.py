@@ -12,7 +12,7 @@ from swarmfill.torch.state.sentinel import Sentinel
 from swarmfill.worker.checking.hasher import Hasher
 from tests.torch import optimizers
 from tests.torch.optimizers import SEPARABLE
-from tests.torch.rolling import ROOMY_BYTES, Trainer, assert_rolled
+from tests.torch.rolling import ROOMY_BYTES, Group, Trainer, assert_rolled
 from tests.torch.rolling import group as group
 
 
@@ -146,7 +146,7 @@ def test_an_unknown_optimizer_that_is_not_separable_costs_a_joiner_only_time(gro
     assert trainer.scopes
 
 
-def test_joiners_whose_own_optimizer_gives_other_bits_stop_and_harm_nobody(group):
+def test_joiners_whose_own_optimizer_gives_other_bits_stop_and_harm_nobody(configs, request):
     """No probe runs the program's optimizer, so the roots have to find them. No step is skipped."""
 
     class Steady(Trainer):
@@ -154,7 +154,8 @@ def test_joiners_whose_own_optimizer_gives_other_bits_stop_and_harm_nobody(group
             (loss := self.model(torch.ones(2, 64)).square().mean()).backward()
             return worker.commit(loss)
 
-    group.moment = object
+    group = Group(configs, stack := contextlib.ExitStack())
+    request.addfinalizer(stack.close)
     group.start(founder := Steady(0, SEPARABLE["counters"]), ROOMY_BYTES)
 
     def drift(config):
