@@ -24,6 +24,7 @@ A wait in that case failed twenty stories of two faults and the loss of a region
 The seniors train on, with the few updates that the juniors gave. Their log names the file from which to undo those. Stopping them too would keep no more than that file does.
 
 **Why it is still open.** The end is not always safe. A large state that is only spot-checked gets no rescue file, and seniors that return train on with the wrong updates unless an operator acts.
+On real workers that were paused at random, both seniors were outvoted in 2 of 17 runs, each with its file, and the juniors kept the run. An independent test, by a model, found that.
 One senior that comes back alone is outvoted, and keeps its file. One that is too far behind to replay pulls, as if it had died, and writes no file.
 The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail, as 1200020239 does.
 
