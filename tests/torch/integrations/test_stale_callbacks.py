@@ -60,6 +60,7 @@ def test_a_survivor_that_lacks_a_step_stays_marked_and_so_does_its_joiner(togeth
                 if each(True):
                     with contextlib.closing(group):
                         return outcome(group, steps)
+        return None
 
     def survive(own):
         def commit_late(*arguments):
