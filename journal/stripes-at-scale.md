@@ -41,6 +41,7 @@ The figures are processor time in `Node.poll` for each step, in the simulator, w
 | Before | 73 ms | 11 ms | 3.1 ms |
 | With the ruling and the layout kept | 38 ms | 8.6 ms | 1.4 ms |
 
+With the cells kept too, the leader makes 13% fewer calls. That run took 49 ms all the same, on a machine so overloaded that the other members also took 40% longer.
 By the profile, the ruling is about 30 of the 35 ms. `python benchmarks/group/growth.py --striped 1000` measures the busiest member in the same way.
 
 The simulator leaves out the decoding of messages, and its updates have four stripes. Working out the duties for 515 real stripes takes 1.7 ms, in a step whose plan has changed.

@@ -37,6 +37,7 @@ class Collection:
         self._reduction = reduction
         self._sums: list[Sum] = []
         self._total: Sum | None = None
+        self._weights: dict[Kind, float] = {}
         self.contributors = self.covered = 0
         self.closed = 0
         """Ranks below a member that has sealed. They can now arrive only directly."""
@@ -47,13 +48,18 @@ class Collection:
         self.covered |= new.skipped
         rest = [held for held in self._sums if held.contributors & ~new.contributors]
         if new.contributors and not any(held.overlaps(new) for held in rest):
-            self._sums, self._total = [*rest, new], None
+            self._sums, self._total, self._weights = [*rest, new], None, {}
             self.contributors |= new.contributors
             self.covered |= new.contributors
 
     @property
     def peak(self) -> float:
         return max((each.peak for each in self.remarks.values()), default=0.0)
+
+    def weight(self, kind: Kind) -> float:
+        if kind not in self._weights:
+            self._weights[kind] = self.total().total(kind).weight
+        return self._weights[kind]
 
     def total(self) -> Sum:
         if self._total is None:
@@ -155,7 +161,7 @@ class Round:
         view = self._context.view
         if not kind or view.reduction == "gather":
             return None
-        weight = self.collection.total().total(kind).weight
+        weight = self.collection.weight(kind)
         if view.lift and weight >= _HEAVIEST:
             return 0
         underflows = weight < 1 / _HEAVIEST and 0 < weight * self.collection.peak < _LEAST_EXACT
