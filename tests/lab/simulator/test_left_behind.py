@@ -1,5 +1,6 @@
 """A worker that has fallen behind finds the members that have gone on."""
 
+from swarmfill.bulk.rendezvous import priority
 from swarmfill.lab.simulator.model import Host
 from tests.lab.simulator.staging import (
     flip,
@@ -70,3 +71,17 @@ def test_two_newcomers_that_follow_each_other_learn_that_the_majority_is_lost():
     world.timeline.run(5)
     assert [each.sidecar.status.stall_cause for each in pair] == ["majority"] * 2
     world.settle()
+
+
+def test_a_joiner_does_not_wait_at_every_update_for_a_peer_that_has_died():
+    """That peer comes first for most slices, so the others never make up half of an update."""
+    world = group("aaa", transfer_s=6.0)
+    names = sorted(("x", "y"), key=lambda name: priority(name, 0))
+    joiner, peer = (world.join(Host(name, "b")) for name in names)
+    run_briskly_until(world, lambda: joiner.node._follower.fetcher.sharers.addresses)
+    joiner.node._follower._lone_large_bytes = joiner.node._follower.whole_bytes = 0
+    run_briskly_until(world, lambda: joiner.life.pulls)
+    world.kill(peer.name, silent=True)
+    world.pause(joiner.name, 0.5)
+    world.timeline.run(15)
+    assert joiner.training

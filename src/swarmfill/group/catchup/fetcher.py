@@ -288,16 +288,20 @@ class Fetcher:
         self._context.send(self._context.peers.at(address), fetch)
 
     def _late_slices(self, download: _Download, shared_at: float) -> list[int]:
-        """If most slices are late, the shared link is full, and no one peer is to blame."""
+        """If most slices are late, the shared link is full, and no one peer is to blame.
+
+        But it is not full if the members owe this learner nothing. One dead peer may then owe most.
+        """
         now, sharers, late = self._context.clock.now, self.sharers, []
+        is_idle = not (download.gaps or download.copies)
         if 2 * len(download.landed) * download.slice_bytes >= download.size:
             download.most_at = download.most_at or now
         for start, (address, asked_at) in download.asked.items():
             due_at = asked_at + _PEER_WAIT_S
             if most_at := download.most_at:
                 due_at = max(asked_at, most_at) + most_at - shared_at + _STRAGGLER_S
-                if now > due_at:
-                    sharers.was_late(address)
+            if now > due_at and (most_at or is_idle):
+                sharers.was_late(address)
             if now > due_at or address in download.lacking or not sharers.is_usable(address):
                 download.lacking.add(address)
                 late.append(start)
