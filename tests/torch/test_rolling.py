@@ -146,6 +146,23 @@ def test_an_unknown_optimizer_that_is_not_separable_costs_a_joiner_only_time(gro
     assert trainer.scopes
 
 
+def test_a_load_that_refuses_unfilled_tensors_costs_a_joiner_only_time(group):
+    class Validating(torch.optim.SGD):
+        def step(self):
+            super().step()
+            for param in self.param_groups[0]["params"]:
+                self.state[param].setdefault("scale", torch.full_like(param, 0.37))
+
+        def load_state_dict(self, state_dict):
+            assert all((each["scale"] == 0.37).all() for each in state_dict["state"].values())
+            super().load_state_dict(state_dict)
+
+    group.start(Trainer(0, only(Validating)), ROOMY_BYTES)
+    trainer = Trainer(1, only(Validating))
+    report = group.assert_trains_alike(trainer, trainer.training.join(group.config()))
+    assert report.parts == 1 and "AssertionError" in report.fallback
+
+
 def test_joiners_whose_own_optimizer_gives_other_bits_stop_and_harm_nobody(configs, request):
     """No probe runs the program's optimizer, so the roots have to find them. No step is skipped."""
 

@@ -7,9 +7,9 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
-from swarmfill import _native
+from swarmfill import _native, shortage
 from swarmfill.bulk import blocks
-from swarmfill.errors import LayoutMismatch, ProtocolError
+from swarmfill.errors import LayoutMismatch, ProtocolError, SwarmfillError
 from swarmfill.roots import Seals
 from swarmfill.state.arrivals import Mirror, arrivals_of
 from swarmfill.state.layout import Description, Load, State, Tensor, arrangement_of
@@ -141,7 +141,12 @@ class StateTarget:
         if outline.common:
             loading.store().write([loading.division.whole(COMMON)], [memoryview(outline.common)])
         if isinstance(loading.load, PartLoad):
-            loading.load.begin(loading.description)
+            try:
+                loading.load.begin(loading.description)
+            except Exception as error:  # The program's own code may look at what is not there yet.
+                if isinstance(error, SwarmfillError) or shortage.is_shortage(error):
+                    raise
+                raise Unrollable(f"its load raised {error!r} before the parts had come") from error
 
     def touched(self, parts: Iterable[str] | None) -> frozenset[int] | None:
         """The next `settle` is of the part groups that this update goes to."""
