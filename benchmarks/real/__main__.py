@@ -34,24 +34,26 @@ LAST_STEPS = 12
 
 
 class Worker:
-    """One trainer's process, which takes orders and reports in lines of JSON."""
+    """A trainer, with a process for each rank. It takes orders and reports in lines of JSON."""
 
     def __init__(self, site: Site, host: str, python: str, job: Json) -> None:
         self._host = host
-        self._process = site.start(host, [python, "-P", str(TRAINER), json.dumps(job)])
+        jobs = (json.dumps(job | {"rank": rank}) for rank in range(job["ranks"]))
+        self._ranks = [site.start(host, [python, "-P", str(TRAINER), each]) for each in jobs]
 
     def tell(self, order: object) -> None:
-        print(json.dumps(order), file=self._process.stdin, flush=True)
+        for rank in self._ranks:
+            print(json.dumps(order), file=rank.stdin, flush=True)
 
     def hear(self) -> Json:
-        if not (line := self._process.stdout.readline()):
-            sys.exit(f"{self._host} ended with status {self._process.wait()}.")
+        if not (line := self._ranks[0].stdout.readline()):
+            sys.exit(f"{self._host} ended with status {self._ranks[0].wait()}.")
         return json.loads(line)
 
     def cpu_s(self) -> float:
         """The processor time that the trainer and its sidecar have used."""
-        trainer = psutil.Process(self._process.pid)
-        return sum(sum(each.cpu_times()[:2]) for each in (trainer, *trainer.children()))
+        ranks = [psutil.Process(each.pid) for each in self._ranks]
+        return sum(sum(each.cpu_times()[:2]) for each in (*ranks, *ranks[0].children()))
 
 
 def time_join(site: Site, options: argparse.Namespace, folder: Path) -> Json:
@@ -64,7 +66,8 @@ def time_join(site: Site, options: argparse.Namespace, folder: Path) -> Json:
             "neighbors": [site.address(each) for each in hosts[:index]],
             "discovery": False,
         }
-        job = vars(options) | {"name": host, "config": config}
+        job = vars(options) | {"name": host, "config": config, "store": str(folder / "ranks")}
+        job["ranks"] = options.ranks if host == site.joiner else 1
         workers.append(Worker(site, host, options.python, job))
     *donors, joiner = workers
     for worker in workers:
@@ -135,6 +138,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--bits", type=int, default=4)
     add("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
     add("--lora", action="store_true", help="freeze the model, and train small adapters")
+    add("--ranks", type=int, default=1, help="shard the joiner's model over so many, with FSDP2")
     add("--threads", type=int, default=4, help="PyTorch's, in each worker")
     add("--step-s", type=float, default=0.4)
     add("--prepare-s", type=float, default=0, help="call `prepare` so long before the join")

@@ -7,6 +7,7 @@ normal noise, which packs as those of a run under way do.
 
 import itertools
 import json
+import os
 import resource
 import select
 import sys
@@ -48,7 +49,8 @@ class Drift(torch.optim.Optimizer):
 
 def pieces(tensors):
     for tensor in tensors:
-        yield from tensor.detach().view(-1).split(PIECE)
+        rows = tensor.to_local() if hasattr(tensor, "to_local") else tensor
+        yield from rows.detach().view(-1).split(PIECE)
 
 
 def build_model(job, dtype, device):
@@ -65,6 +67,15 @@ def build_model(job, dtype, device):
 
     model = torch.nn.ParameterList(parameter(shape, not adapters) for shape in base)
     return model.extend([parameter(shape, True) for shape in adapters])
+
+
+def shard(model, job):
+    from torch.distributed.fsdp import fully_shard  # The import takes a second.
+
+    os.environ["GLOO_SOCKET_IFNAME"] = "lo"
+    store, size = f"file://{job['store']}", job["ranks"]
+    torch.distributed.init_process_group("gloo", store, rank=job["rank"], world_size=size)
+    fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (size,)))
 
 
 def say(**facts):
@@ -95,6 +106,8 @@ def main(job):
     torch.set_num_threads(job["threads"])
     config, dtype = swarmfill.Config(**job["config"]), getattr(torch, job["dtype"])
     model, noise = build_model(job, dtype, "meta" if config.neighbors else "cpu"), Noise(dtype)
+    if job["ranks"] > 1:
+        shard(model, job)
     optimizer = Drift([each for each in model if each.requires_grad], noise)
     say()
     while json.loads(input()) == "prepare":
@@ -116,7 +129,7 @@ def main(job):
         commits_s = train(worker, job, model)
 
     digest = xxhash.xxh3_128()
-    for tensor in scheme.state.tensors.values():
+    for tensor in () if job["rank"] else scheme.state.tensors.values():
         digest.update(tensor.detach().view(-1).view(torch.uint8).numpy())
     peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
     say(commits_s=commits_s, digest=digest.hexdigest(), peak_bytes=peak_bytes)

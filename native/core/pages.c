@@ -53,14 +53,10 @@ PyObject *copy_values(PyObject *module, PyObject *args) {
     return release(&to, &from);
 }
 
-/* The write is atomic, so it undoes nothing that another thread stores there meanwhile. Unlike
-   MADV_POPULATE_WRITE, it takes no lock that every new thread of this process would wait for. */
+/* Unlike MADV_POPULATE_WRITE, a write takes no lock that the program's own mappings would wait for. */
 static void map_run(const Sweep *self, size_t start, size_t stop) {
     volatile uint8_t *bytes = self->to->buf, *is_stopped = self->other->buf;
-    for (size_t at = start; at < stop && !*is_stopped; at += PAGE_BYTES) {
-        __builtin_prefetch((uint8_t *)bytes + LESSER(at + 16 * PAGE_BYTES, stop - 1), 1);
-        __atomic_fetch_or(bytes + at, 0, __ATOMIC_RELAXED);
-    }
+    for (size_t at = start; at < stop && !*is_stopped; at += PAGE_BYTES) bytes[at] = 0;
 }
 
 PyObject *map_pages(PyObject *module, PyObject *args) {

@@ -100,7 +100,7 @@ def copy_values(to: memoryview, source: ReadableBuffer, threads: int, /) -> None
     """If `to` is twice as long, bfloat16 values are widened to float32. They must not overlap."""
 
 def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
-    """Maps them for writing, and changes no byte. It ends early once `stop[0]` is set."""
+    """Maps fresh pages by writing zeros. It ends early once `stop[0]` is set."""
 
 def prefault(mapping: ReadableBuffer, /) -> None: ...
 

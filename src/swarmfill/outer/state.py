@@ -32,7 +32,7 @@ from swarmfill.outer.passes import (
 )
 from swarmfill.outer.verdict import Memory, announce, ceiling, judge
 from swarmfill.roots import Seals
-from swarmfill.state import pages
+from swarmfill.state import premapping
 from swarmfill.updates.results import Update
 
 log = logging.getLogger(__name__)
@@ -215,4 +215,4 @@ class OuterState:
 
 
 def _zeros(length: int, dtype: np.dtype[Any]) -> Values:
-    return np.frombuffer(pages.zeroed(2 * length * dtype.itemsize), dtype).reshape(2, length)
+    return np.frombuffer(premapping.lasting(2 * length * dtype.itemsize), dtype).reshape(2, length)

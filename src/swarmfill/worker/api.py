@@ -275,6 +275,8 @@ class Standby(_Peer):
 def prepare(config: Config) -> Preparation:
     """Starts the sidecar and warms streams from the neighbors, without waiting for either.
 
+    If they train by `StreamingDiLoCo`, it also maps the memory that their state will take here.
+
     Call it first, and then import PyTorch and build the model. The next `join`, `standby` or
     `found` with the same `credentials`, `listen` and `advertise` takes over both. A far join then
     takes about half as long, on any host. It gains nothing without a second or so of other work

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 
+import numpy as np
 import pytest
 import torch
 from torch import nn
@@ -11,7 +12,7 @@ import swarmfill
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.transfer.fetch.target import StateTarget
-from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts
+from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
 
 PARTS = 6
 
@@ -191,3 +192,14 @@ def test_a_model_that_has_trained_outlasts_a_join_that_fails(configs, monkeypatc
         assert torch.equal(joiner.live(), before)
         with joiner.replica.join(configs[1]):
             assert torch.equal(joiner.live(), founder.live())
+
+
+def test_prepare_learns_the_states_size_and_the_state_takes_that_memory(configs):
+    founder = Wide(0, width=768)
+    with founder.replica.found(configs[0]), swarmfill.prepare(configs[1]) as prepared:
+        wait_for(lambda: prepared._reserve._mapping)
+        reserved, joiner = np.frombuffer(prepared._reserve._mapping, np.uint8), Wide(1, width=768)
+        assert all(np.may_share_memory(reserved, each) for each in joiner.synced.arrays)
+        with joiner.replica.join(configs[1]):
+            assert_equal_states(founder, joiner)
+            assert joiner.has_the_synced_weights()

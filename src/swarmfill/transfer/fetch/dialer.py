@@ -28,11 +28,14 @@ class Dialer:
         """Those that no pull has asked for yet."""
         self._warming: asyncio.Task[None] | None = None
 
-    def warm(self, addresses: Sequence[str]) -> None:
-        """Does not wait. A link that fails or ends is dialled again when it is needed."""
+    def warm(self, addresses: Sequence[str], on_sized: Callable[[int], object] = bool) -> None:
+        """Does not wait. A link that fails or ends is dialled again when it is needed.
+
+        `on_sized` is told how much memory the library will allocate for the group's state.
+        """
 
         async def begin() -> None:
-            self._warming = asyncio.create_task(self._warm(list(addresses)))
+            self._warming = asyncio.create_task(self._warm(list(addresses), on_sized))
             asyncio.get_running_loop().call_later(WARM_S, self._hang_up)
 
         self.background.run(begin())
@@ -59,13 +62,14 @@ class Dialer:
         if self.on_news:
             self.on_news()
 
-    async def _warm(self, addresses: list[str]) -> None:
+    async def _warm(self, addresses: list[str], on_sized: Callable[[int], object]) -> None:
         """Tries again for those that are not up yet, but warms no address twice."""
         for wait_s in _REDIAL_S:
             for address in addresses:
                 if not (link := self._early.get(address)) or (link.error and not link.name):
                     link = DonorLink(address, self._credentials, self._jumps, self._news, False)
                     self._early[address], link.warms_among = link, len(addresses)
+                    link.on_sized = on_sized
             await asyncio.sleep(wait_s)
             hosts = (each for name in addresses for each in self._early[name].instead or [name])
             addresses = list(dict.fromkeys(hosts))[: wire.MAX_NEIGHBORS]

@@ -55,6 +55,7 @@ class DonorLink:
         self._wanted_at = math.inf
         self.warms_among = 0
         """If set before the link is up, it has its streams warmed, as one of so many donors."""
+        self.on_sized: Callable[[int], object] = bool
         self.warm_rate, self._dialed_at, self._unanswered = 0.0, time.monotonic(), 0
         self._sink: _native.Sink | None = None
         self._inbox: deque[tuple[wire.Answer, bytes]] = deque(maxlen=_MAX_UNREAD)
@@ -157,6 +158,8 @@ class DonorLink:
                     answer = msgspec.structs.replace(answer, tuned=False)  # Ours starts slowly.
                 if isinstance(answer, wire.Warmed):
                     self.warm_rate = answer.rate
+                elif isinstance(answer, wire.Sized):
+                    self.on_sized(answer.own_bytes)
                 elif not isinstance(answer, wire.Ping):
                     self._inbox.append((answer, payload))
                     if not isinstance(answer, wire.Taken):  # These are many, and can await a tick.

@@ -260,6 +260,9 @@ class Donor:
         """Whether a warm-up is under way. None goes on while a joiner is being served."""
         pool, serving = self._server.orders.pool, any(each.outlet for each in self._server.sessions)
         size_bytes = pool.made.state_bytes if pool and not serving else None
+        for each in self._connections:
+            if each.warmup and pool:
+                each.warmup.tell_size(pool.made.own_bytes)
         return True in [
             each.warmup.tick(now, size_bytes) for each in self._connections if each.warmup
         ]

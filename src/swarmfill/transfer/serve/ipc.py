@@ -117,6 +117,8 @@ class PoolMade(Message, frozen=True):
     obstacle: str
     part_bytes: int = 0
     """Of the largest part that a joiner rolls in. 0 if the state is pulled at one step."""
+    own_bytes: int = 0
+    """Of the parts that the library itself allocates. 0 if any of the state is on a device."""
 
 
 class Resized(Message, frozen=True):

@@ -77,7 +77,11 @@ class Layout:
         sizes = sizes.within(shared.spare_addresses())
         self._slot_bytes = each = sizes.slot_bytes
         part_bytes = max(self.parted.shape.part_group_bytes[1:], default=0) if self.parted else 0
-        made = ipc.PoolMade(self.serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes)
+        groups = parted.part_groups if parted and not on_device else ()
+        own_bytes = sum(each.nbytes for each in groups if parts and parts.apart & {*each.parts})
+        made = ipc.PoolMade(
+            self.serial, shape.layout, shape.nbytes, *sizes, obstacle, part_bytes, own_bytes
+        )
         memory, serial = shared.share(channel, made, sizes.most * each), self.serial
         self._memory = memoryview(memory)
         self.pages = shared.Pages(

@@ -29,13 +29,20 @@ class Warmup:
         outlet: _native.Outlet,
         donors: int,
         tuned: bool,
-        say: Callable[[wire.Warmed], None],
+        say: Callable[[wire.Sized | wire.Warmed], None],
         now: float,
     ) -> None:
         self._outlet, self._donors, self._say, self._began = outlet, donors, say, now
         self._pace, self._meter = _RATE * tuned, Meter()
         self._size_bytes, self._done = 0, False
+        self._has_told_size = False
         outlet.pad(WARM_S)
+
+    def tell_size(self, own_bytes: int) -> None:
+        """So that the joiner can map that memory meanwhile."""
+        if own_bytes and not self._has_told_size:
+            self._has_told_size = True
+            self._say(wire.Sized(own_bytes))
 
     def tick(self, now: float, state_bytes: int | None) -> bool:
         """Without the state's size it pauses. Returns whether it should be called again soon."""

@@ -13,6 +13,7 @@ from swarmfill.errors import WorkerClosed
 from swarmfill.net import address as addresses
 from swarmfill.net import forks, tuning
 from swarmfill.net.credentials import Credentials
+from swarmfill.state.premapping import Reserve
 from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.worker.sidecar.launcher import Launcher
 
@@ -24,7 +25,7 @@ _waiting: list[Preparation] = []
 
 
 class Preparation:
-    """A sidecar that waits for its worker, and warm streams from the neighbors."""
+    """A sidecar that waits for its worker, warm streams from the neighbors, and mapped memory."""
 
     def __init__(self, config: Config) -> None:
         self._key, self._owner = _key(config), forks.Owner("preparation")
@@ -34,7 +35,8 @@ class Preparation:
             self._sidecar = stack.enter_context(contextlib.closing(Launcher(config)))
             dialer = dialer_for(config, Credentials.load(config.credentials))
             self._dialer = stack.enter_context(contextlib.closing(dialer))
-            dialer.warm(config.neighbors)
+            self._reserve = stack.enter_context(contextlib.closing(Reserve()))
+            dialer.warm(config.neighbors, self._reserve.fill)
             self._sidecar.prepare(config)
             self._exit = stack.pop_all()
         with _lock:
@@ -59,6 +61,8 @@ class Preparation:
             waiting = self in _waiting
             if waiting:
                 _waiting.remove(self)
+        if waiting:
+            self._reserve.close()
         return waiting
 
 
