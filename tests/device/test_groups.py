@@ -125,6 +125,15 @@ def test_a_checkpoint_of_either_restores_into_the_other(configs, tmp_path, place
     assert restored.digest() == saved.digest()
 
 
+@pytest.mark.parametrize("outer", ["cpu", DEVICE])
+def test_a_streaming_joiners_model_is_written_during_its_pull(configs, outer):
+    founder = streaming.Trainer(streaming.Rotary(0))
+    joiner = streaming.Trainer(streaming.Rotary(1).to(DEVICE), outer_device=outer)
+    joiner.replica._reset = None  # It would write a part afterwards.
+    with founder.replica.found(configs[0]), joiner.replica.join(configs[1]):
+        assert bits(joiner.model.parameters()) == bits(founder.model.parameters())
+
+
 @pytest.mark.parametrize(
     ("places", "outer"), [(PAIRS[0], False), (PAIRS[0], True), (PAIRS[1], True)]
 )

@@ -62,3 +62,14 @@ def test_a_wide_read_makes_few_copies_since_each_may_wait_for_the_gil(monkeypatc
     store.scan([Range((0,), array.nbytes // 2, 1)]).run(1)
     store.scan([Range((0,), 0, array.nbytes)]).run(1)
     assert sum(copied) == array.nbytes and len(copied) < 16 and max(copied) <= 8 << 20
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_copies_in_strips_keep_every_value_in_its_place(seed):
+    rng = np.random.default_rng(seed)
+    shape = [(5000, 3), (301, 257), (40, 1, 33, 21)][seed % 3]
+    array = rng.integers(1 << 15, size=shape).astype(rng.choice(["i2", ">f4", "c16"]))
+    array = array.transpose(rng.permutation(array.ndim))[:: rng.choice([1, -1]), ...]
+    assert bytes(content := arrays.bytes_of(array)) == array.tobytes()
+    arrays.fill(blank := np.zeros_like(array), content)
+    assert np.array_equal(blank, array)

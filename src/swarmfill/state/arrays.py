@@ -31,6 +31,8 @@ _RECORDS = "(numpy.record, "
 _ALIGNMENT_BYTES = 16
 """Numpy's own allocations have no more than this in common."""
 _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
+_STRIP_WIDTH, _STRIP_VALUES = 16, 4096
+"""A strip is wider if it would otherwise have fewer values than are worth a call."""
 
 
 def dtype_name(dtype: np.dtype[Any]) -> str:
@@ -53,13 +55,33 @@ def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
 
 def bytes_of(array: Array | np.generic) -> memoryview:
     """The values in C order. Padding holds whatever was there before, so it is given as zeros."""
-    raw = np.asarray(array).ravel().view(np.uint8)
+    values = np.asarray(array)
+    if values.size > _STRIP_VALUES and not values.flags.c_contiguous:
+        values = _copy(np.empty(values.shape, values.dtype), values)
+    raw = values.ravel().view(np.uint8)
     mask = _value_mask(array.dtype)
     return (raw if mask is None else (raw.reshape(-1, len(mask)) & mask).ravel()).data
 
 
 def fill(array: Array, content: bytes | memoryview) -> None:
-    array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
+    _copy(array, np.frombuffer(content, array.dtype).reshape(array.shape))
+
+
+def _copy(to: Array, source: Array) -> Array:
+    """Transposes in narrow strips. Numpy alone would use one value of each cache line it reads."""
+    if to.size <= _STRIP_VALUES or (axis := _tightest_axis(to)) == _tightest_axis(source):
+        to[...] = source
+        return to
+    width = max(_STRIP_WIDTH, _STRIP_VALUES * to.shape[axis] // to.size)
+    for start in range(0, to.shape[axis], width):
+        strip = (*[slice(None)] * axis, slice(start, start + width))
+        to[strip] = source[strip]
+    return to
+
+
+def _tightest_axis(array: Array) -> int:
+    axes = (axis for axis, size in enumerate(array.shape) if size > 1)
+    return min(axes, key=lambda axis: abs(array.strides[axis]))
 
 
 def has_nan(dtype: str, content: bytes) -> bool:

@@ -107,6 +107,24 @@ def test_workers_of_unequal_rank_counts_make_one_pass_and_end_bit_equal(lab, sch
     assert losses[-3:].mean() < 0.8 * losses[0]
 
 
+def resting(config, kind, seed):
+    job = Job("streaming", kind, seed)
+    if config.neighbors:
+        job.replica._reset = None  # It would write a part after the pull.
+        hear("founded")
+    with job.replica.join(config) if config.neighbors else job.replica.found(config):
+        weights = list(map(whole, job.bare.parameters()))
+        tell("joined" if config.neighbors else "founded")
+        hear("joined")
+    return weights
+
+
+def test_every_ranks_rows_are_written_during_a_streaming_pull(lab):
+    founder = lab.start(1, resting, lab.config("a"), "plain", 0)
+    joiner = lab.start(4, resting, lab.config("b", "a"), "fsdp", None)
+    assert lab.results(joiner) == 4 * lab.results(founder)
+
+
 def saving(config, scheme, kind, path):
     def serve(module, *_):
         """In the middle of a forward pass, where a collective or a reshard would do harm."""

@@ -76,6 +76,7 @@ class StateTarget:
         self._uploader: Uploader | None = None
         self._parts = parts_of(state)
         self._arrivals = arrivals_of(state)
+        self._last_read: tuple[Outline, Description] | None = None
         self._rolls = False
         self._direct: set[int] = set()
         """The part groups that the streams of a pull in parts write where they lie."""
@@ -90,7 +91,7 @@ class StateTarget:
         return division.shape if division and not division.obstacle else None
 
     def open(self, outline: Outline | None, whole: bool) -> Shape:
-        description = _read(outline) if outline else self._state.capture().describe()
+        description = self._read(outline) if outline else self._state.capture().describe()
         division = divided(description.tensors, None if whole else self._parts)
         # Where these are our own, every later comparison finds the same objects.
         description = msgspec.structs.replace(description, tensors=division.tensors)
@@ -192,7 +193,7 @@ class StateTarget:
 
     def is_ruined(self, outline: Outline) -> bool:
         has_nan = getattr(self._state, "has_seeded_nan", None)
-        return bool(has_nan and has_nan(lambda: _read(outline).seeded))
+        return bool(has_nan and has_nan(lambda: self._read(outline).seeded))
 
     def finish(self, outline: Outline) -> None:
         self._flush()
@@ -229,11 +230,12 @@ class StateTarget:
 
     def _described(self, outline: Outline) -> Description:
         """The outline may be another donor's than the one that was opened."""
-        return msgspec.structs.replace(_read(outline), tensors=self.loading.division.tensors)
+        return msgspec.structs.replace(self._read(outline), tensors=self.loading.division.tensors)
 
-
-def _read(outline: Outline) -> Description:
-    try:
-        return wire.unpack_description(outline.description)
-    except ProtocolError as error:
-        raise Restart(str(error), frozenset([outline.describer])) from None
+    def _read(self, outline: Outline) -> Description:
+        if not (self._last_read and self._last_read[0] is outline):
+            try:
+                self._last_read = outline, wire.unpack_description(outline.description)
+            except ProtocolError as error:
+                raise Restart(str(error), frozenset([outline.describer])) from None
+        return self._last_read[1]
