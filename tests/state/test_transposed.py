@@ -70,6 +70,7 @@ def test_copies_in_strips_keep_every_value_in_its_place(seed):
     shape = [(5000, 3), (301, 257), (40, 1, 33, 21)][seed % 3]
     array = rng.integers(1 << 15, size=shape).astype(rng.choice(["i2", ">f4", "c16"]))
     array = array.transpose(rng.permutation(array.ndim))[:: rng.choice([1, -1]), ...]
-    assert bytes(content := arrays.bytes_of(array)) == array.tobytes()
+    content = arrays.bytes_of(array)
+    assert bytes(content) == array.tobytes()
     arrays.fill(blank := np.zeros_like(array), content)
     assert np.array_equal(blank, array)

@@ -1,6 +1,5 @@
 """A streaming joiner's model is written during the pull, and ends equal to the synced weights."""
 
-import contextlib
 import dataclasses
 
 import numpy as np
@@ -171,27 +170,44 @@ def test_a_model_that_moves_during_the_pull_is_written_where_it_ends_up(configs,
         assert joiner.has_the_synced_weights()
 
 
-def test_a_model_that_has_trained_outlasts_a_join_that_fails(configs, monkeypatch):
-    founder, joiner, roots = Wide(0), Wide(1), StateTarget.roots
-    with joiner.replica.found(configs[0]) as worker:
-        joiner.run(worker, 2)
-    before = joiner.live()
+def fail_to_join(joiner, config, monkeypatch):
+    roots = StateTarget.roots
 
-    def fail_once_some_have_landed(target, outline, of):
-        if any(of):
+    def fail_once_a_part_has_landed(target, outline, of):
+        if (target.loading.division.touched(joiner.synced.names) - {0}).intersection(of):
             raise swarmfill.JoinRefused("the group has gone")
         return roots(target, outline, of)
 
+    with monkeypatch.context() as patch, pytest.raises(swarmfill.JoinRefused):
+        patch.setattr(StateTarget, "roots", fail_once_a_part_has_landed)
+        joiner.replica.join(config)
+
+
+def test_a_model_that_has_trained_outlasts_a_join_that_fails(configs, monkeypatch):
+    founder, joiner = Wide(0), Wide(1)
+    with joiner.replica.found(configs[0]) as worker:
+        joiner.run(worker, 2)
+    before = joiner.live()
     with founder.replica.found(configs[0]):
-        with contextlib.ExitStack() as stack:
-            stack.enter_context(monkeypatch.context()).setattr(
-                StateTarget, "roots", fail_once_some_have_landed
-            )
-            stack.enter_context(pytest.raises(swarmfill.JoinRefused))
-            joiner.replica.join(configs[1])
+        fail_to_join(joiner, configs[1], monkeypatch)
         assert torch.equal(joiner.live(), before)
         with joiner.replica.join(configs[1]):
             assert torch.equal(joiner.live(), founder.live())
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float64], ids=str)
+def test_no_run_is_founded_from_a_model_that_a_failed_join_has_written(
+    configs, monkeypatch, tmp_path, dtype
+):
+    founder, joiner = Wide(0, dtype), Wide(1, dtype)
+    with founder.replica.found(configs[0]) as worker:
+        worker.save(tmp_path / "file")
+        fail_to_join(joiner, configs[1], monkeypatch)
+    with pytest.raises(swarmfill.ConfigError, match="a join that failed has overwritten"):
+        joiner.replica.found(configs[0])
+    swarmfill.restore(joiner.replica.state, tmp_path / "file")
+    with joiner.replica.found(configs[0]):
+        assert torch.equal(joiner.live(), founder.live())
 
 
 def test_prepare_learns_the_states_size_and_the_state_takes_that_memory(configs):

@@ -23,6 +23,8 @@ class Landing:
         self._may_write = self._has_entered = False
         self._mirrored: set[int] = set()
         self._equal: set[int] = set()
+        self.is_torn = False
+        """A pull has begun to write the model, and no load has been completed since."""
 
     @contextlib.contextmanager
     def entering(self) -> Iterator[None]:
@@ -52,6 +54,7 @@ class Landing:
             return ()
         if mirrors := self._live.mirrors(part, self._synced.weights(part).dtype):
             self._mirrored.add(part)
+            self.is_torn = True
         return mirrors
 
     def landed(self, tensor: str, mirrored: bool) -> None:
@@ -70,9 +73,10 @@ class Landing:
 
     def take(self) -> set[int]:
         """The parts that need no writing. It says so only once, since training changes them."""
-        equal = self._equal.copy()
+        equal, self.is_torn = self._equal.copy(), False
         self.forget()
         return equal
 
     def _write(self, part: int) -> None:
+        self.is_torn = True
         self._live.write(part, self._synced.weights(part))

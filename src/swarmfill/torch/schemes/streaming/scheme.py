@@ -172,6 +172,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
         """`step` is the group's, as `swarmfill.restore` gives it."""
+        if self._landing.is_torn:
+            raise ConfigError(
+                "Cannot found a run: a join that failed has overwritten some of this model and of "
+                "its outer state. Nothing was started. Join again, restore a checkpoint, or load "
+                "the model's weights again and make a new StreamingDiLoCo."
+            )
         self.state.require_values()
         if not self._synced.is_sound_at_rest():
             raise _damaged("Restore a checkpoint, and found the run from that.")
