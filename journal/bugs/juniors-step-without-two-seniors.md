@@ -19,13 +19,15 @@ A wait in that case failed twenty stories of two faults and the loss of a region
 **Otherwise the wrong guess is undone.**
 
 - An audited update names the root that its gradients came from. A trainer that holds another writes a rescue file before it applies that update. The file is the last state that the other program had no part in.
+- With a large state, the longest-serving juror writes that file at the first spot that differs. It then holds at most one turn of the juniors' gradients, as it would if it had been present.
+- If that juror is too far behind to replay, it pulls, and keeps its old state until its `apply` has matched again. If it never does, it stops with the old state in a rescue file.
 - The log remembers the seniors that it has dropped. Their old states keep their seniority until they are compared again, so the juniors stop, each with a rescue file.
 
 The seniors train on, with the few updates that the juniors gave. Their log names the file from which to undo those. Stopping them too would keep no more than that file does.
 
-**Why it is still open.** The end is not always safe. A large state that is only spot-checked gets no rescue file, and seniors that return train on with the wrong updates unless an operator acts.
+**Why it is still open.** The senior's state is kept, but nothing stops the run: seniors that return train on with the wrong updates unless an operator acts.
 On real workers that were paused at random, both seniors were outvoted in 2 of 17 runs, each with its file, and the juniors kept the run. An independent test, by a model, found that.
-One senior that comes back alone is outvoted, and keeps its file. One that is too far behind to replay pulls, as if it had died, and writes no file.
+One senior that comes back alone is outvoted, and keeps its file. Waiting for the second would stall the run whenever that one has died, and was not built.
 The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail, as 1200020239 does.
 
 **Tests.** `tests/known/test_stories.py::test_juniors_give_no_gradient_while_two_seniors_are_silent` fails. What is mended is in `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_save_their_states_before_the_juniors_gradients_reach_them`.

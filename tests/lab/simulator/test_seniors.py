@@ -141,3 +141,34 @@ def test_a_flipped_senior_that_missed_its_audit_beside_another_does_not_inherit_
         world.leave(name)
     world.timeline.run(30)
     assert spare.training and world.workers["w0"].life.pulls == 1
+
+
+def parting_while_the_seniors_are_away(monkeypatch, pause_s, **job):
+    """The juniors begin to differ just after the two were dropped. Gives what `w0` asked for."""
+    asked, perform = [], Worker._perform
+
+    def note(worker, effect):
+        if worker is senior:
+            asked.append((type(effect), worker.step))
+        return perform(worker, effect)
+
+    world = group([*map(Host, SENIORS), *(Host(n, differs_at=20) for n in JUNIORS)], **job)
+    run_briskly_until(world, lambda: all(each.step == PARTING_STEP for each in world.live()))
+    senior = world.workers["w0"]
+    monkeypatch.setattr(Worker, "_perform", note)
+    for name in SENIORS:
+        world.pause(name, pause_s)
+    world.timeline.run(pause_s + 10)
+    return asked
+
+
+def test_a_senior_with_a_large_state_saves_it_at_the_first_spot_that_differs(monkeypatch):
+    asked = parting_while_the_seniors_are_away(monkeypatch, 15.0, hash_s=0.04)
+    (step,) = (step for kind, step in asked if kind is effects.Rescue)
+    assert 20 <= step <= 26  # One turn of spots takes five or six steps.
+
+
+def test_a_senior_that_has_to_pull_keeps_its_old_state_until_its_apply_has_matched(monkeypatch):
+    asked = parting_while_the_seniors_are_away(monkeypatch, 15.0, log_steps=4, transfer_s=0.05)
+    kinds = [kind for kind, _ in asked]
+    assert effects.Apply in kinds[kinds.index(effects.Pull) : kinds.index(effects.Discard)]

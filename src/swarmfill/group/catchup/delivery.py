@@ -132,6 +132,7 @@ class Delivery:
             audited=view.audited,
             logged=view.logged_root,
             length=view.length,
+            is_senior=self.member and view.senior == name,
             senior_missed=view.senior_missed,
             sole_juror=_sole_juror(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

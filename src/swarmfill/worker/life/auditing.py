@@ -132,7 +132,7 @@ class Auditing:
             life.check.accepted(step)
             life.credence.matched(step, life.has_applied, audit=True)
             if not life.credence.strikes:
-                yield from life.custody.discard()
+                yield from life.discard_old_state()
             credence.name_the_stopped(verdict)
         elif verdict.changed and life.name in verdict.against:
             yield from self._await_successor()
@@ -210,7 +210,7 @@ class Auditing:
             life.credence.strike(UNHEARD)  # It was not outvoted, so a failed pull puts it back.
             raise Reload(UNHEARD)
 
-    def compare_spot(self, root: bytes) -> Flow[None]:
+    def compare_spot(self, stepped: events.Stepped) -> Flow[None]:
         """Whoever differs asks for an audit. A join hashes no more than it must."""
         life = self._life
         own = life.credence
@@ -218,8 +218,10 @@ class Auditing:
             life.spots.skip()
             return
         before = own.proven, own.disputes
-        yield from life.spots.compare(life.step, root, life.has_applied)
+        yield from life.spots.compare(life.step, stepped.spot_root, life.has_applied)
+        if life.was_senior and own.disputes and not before[1]:
+            yield effects.Rescue(_PARTED.format(step=stepped.step))
         if (own.proven, own.disputes) != before:
             yield from self.report_root()
         if own.proven and not own.disputes:
-            yield from life.custody.discard()
+            yield from life.discard_old_state()

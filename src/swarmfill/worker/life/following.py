@@ -65,6 +65,7 @@ class Following:
                     # Another standby was quicker, and would be left as the only right member.
                     life.is_promoted |= life.is_verified and not life.stable
                 life.standing, life.run = news, news.run
+                life.was_senior = life.was_senior if news.rank is None else news.is_senior
                 life.credence.note(news)
             case events.Verdict(step=step, root=None):
                 if life.check.changed:
@@ -118,7 +119,7 @@ class Following:
             raise Reload(f"update {stepped.step} arrived at step {life.step}")
         yield from self._auditing.limit_dispute(stepped)
         if stepped.spot_root:
-            yield from self._auditing.compare_spot(stepped.spot_root)
+            yield from self._auditing.compare_spot(stepped)
         if life.check.is_due:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)

@@ -57,6 +57,8 @@ class LifeState:
         self.wanted_size, self.name, self.stable = wanted_size, name, stable
         self.phase = Phase.NEW
         self.is_promoted = False
+        self.was_senior = False
+        """When it last had a rank, it was the longest-serving juror."""
         self.trains = True
         """False for a holder, which is a standby that nothing can promote."""
         self.news: deque[object] = deque()
@@ -139,6 +141,11 @@ class LifeState:
     @property
     def backlog(self) -> int:
         return sum(isinstance(news, events.Stepped) for news in self.news)
+
+    def discard_old_state(self) -> Flow[None]:
+        has_matched = self.credence.lineage.matched > (self.loaded.step if self.loaded else 0)
+        if not self.custody.awaits_proof or (has_matched and self.credence.confirmed):
+            yield from self.custody.discard()
 
     def listen(self, done: Callable[[], bool], end: float) -> Flow[None]:
         """Gathers news until `end` at the latest, and takes none."""

@@ -54,8 +54,11 @@ class Verifying:
         yield from self._auditing.publish()
         yield effects.Tell(events.Applied(life.step))
         yield from self._auditing.report_root()
-        if (life.custody.kept or not life.credence.strikes) and not doubted:
-            yield from life.custody.discard()
+        if life.custody.kept and life.was_senior and not doubted:
+            # The others may have gone on with another program, which only an update can show.
+            life.custody.keep_until_proven()
+        elif (life.custody.kept or not life.credence.strikes) and not doubted:
+            yield from life.discard_old_state()
         if (doubted or life.is_joining) and life.credence.disputes:
             yield from self._await_verdict()
         yield effects.Clock("verify")

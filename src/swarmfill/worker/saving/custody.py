@@ -25,6 +25,8 @@ class Custody:
         self.kept: Copy | None = None
         """The state from before this repair. One that was outvoted is set aside too, but is not
         named here: it is put back only if the worker stops."""
+        self.awaits_proof = False
+        """The old state is kept after its repair, until this worker's `apply` has matched again."""
         self._keeping = False
 
     def keep(self, trusted: bool) -> _Flow:
@@ -35,7 +37,11 @@ class Custody:
             self._keeping, self.kept = True, self.offered
             yield effects.Keep(self.offered.run if self.offered else None)
 
+    def keep_until_proven(self) -> None:
+        self.kept, self.awaits_proof = None, True
+
     def discard(self) -> _Flow:
+        self.awaits_proof = False
         if self._keeping:
             self._keeping, self.kept = False, None
             yield effects.Discard()
