@@ -177,13 +177,13 @@ class StateTarget:
 
     def roots(self, outline: Outline | None, of: Sequence[int]) -> dict[int, bytes]:
         self._flush()
-        capture = self.loading if outline else self._state.capture()
+        known = {each: found for each in of if (found := self._hashes_on_arrival(each))}
+        rest = [each for each in of if each not in known]
+        capture = self._state.capture() if rest and not outline else self.loading
         division = self.loading.division
         description = self._described(outline) if outline else capture.describe()
         if description.tensors != division.tensors:
             raise Restart("the layout has changed")
-        known = {each: found for each in of if (found := self._hashes_on_arrival(each))}
-        rest = [each for each in of if each not in known]
         hashing = Hashing(division, store_of(capture), description.values, rest)
         self.hashes |= (hashes := known | hashing.hashes())
         return {part_group: hashing.root(part_group, each) for part_group, each in hashes.items()}

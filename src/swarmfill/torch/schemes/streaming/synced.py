@@ -77,9 +77,9 @@ class Synced(OuterState):
     def _on_host(self, part: int, dtype: torch.dtype | None = None) -> torch.Tensor:
         """A copy of the part's weights, in huge pages, which take far less time to map."""
         weights = self.weights(part)
-        return shortage.patiently(
-            lambda: memory.zeros(weights.shape, dtype or weights.dtype).copy_(weights)
-        )
+        copy = shortage.patiently(lambda: memory.zeros(weights.shape, dtype or weights.dtype))
+        shortage.patiently(lambda: memory.copy_values(copy, weights))
+        return copy
 
     # The training thread.
 
@@ -138,9 +138,8 @@ class Synced(OuterState):
             self.missed.pop(part, None)
             weights = self.weights(part)
             if spare is None:
-                copy = shortage.patiently(weights.clone)
-            else:
-                copy = spare.resize_as_(weights).copy_(weights)
+                spare = shortage.patiently(lambda: torch.empty_like(weights))
+            memory.copy_values(copy := spare.resize_as_(weights), weights)
             self.meet()
             return copy
 
