@@ -98,11 +98,11 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
 @each_scheme
 def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, scheme):
     """A round of clipped offers may be a rare sample's, and counts for more. So with several parts,
-    where timing decides which get those, the weights' move is measured from its end."""
+    where timing decides which get those, the weights' move is measured from its end too."""
     models, replicas = with_a_wrong_rate_beside_a_fast_bias(scheme)
-    start, counts = [], [0] * 3
+    first, start, counts = models[0].weight.detach().clone(), [], [0] * 3
     if scheme != "4 parts":
-        start.append((models[0].weight.detach().clone(), 0))
+        start.append((first, 0))
 
     def loop(index, worker):
         while min(counts) < 32:
@@ -118,6 +118,7 @@ def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, s
 
     steps, [(before, since)] = max(together(configs, replicas, loop)), start
     assert (before - groups_weight(replicas[0])).abs().max() < 2e-3 * (steps - since)
+    assert (first - groups_weight(replicas[0])).abs().max() < 2e-3 * steps
     assert held_back(caplog) == {"w2"}
 
 
