@@ -1,5 +1,8 @@
 """Join a running training group from many peers at once, while it keeps training."""
 
+from collections.abc import Generator
+from typing import Any
+
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import (
@@ -42,9 +45,20 @@ __all__ = [
     "Update",
     "Worker",
     "WorkerClosed",
+    "follow",
     "found",
     "join",
     "prepare",
     "restore",
     "standby",
 ]
+
+
+def follow(config: Config) -> Generator[tuple[int, dict[str, Any]], None, None]:
+    """Yields the trainers' step and the state dict of a streaming run's model, again and again.
+
+    Each state dict is a copy of one step, and the latest, so a slow reader skips steps.
+    """
+    from swarmfill.torch import following  # Only this function needs PyTorch.
+
+    return following.follow(config)

@@ -38,6 +38,8 @@ def test_completion():
         ("recover {closed} --credentials workers/a", 1, "No worker listens"),
         ("revoke a {closed} --credentials workers/a --authority authority", 2, "revoke itself"),
         ("pull absent/file {closed} --credentials workers/a", 2, "Cannot write beside"),
+        ("hold {closed} --credentials workers/a --every 5", 2, "needs --checkpoint"),
+        ("hold {closed} --credentials workers/a --checkpoint absent/file", 2, "Cannot write"),
         ("cert issue Oslo/a new --authority authority", 2, "cannot name a lab"),
         ("cert issue a new --authority workers/a", 2, "not an authority"),
         ("cert install authority/run.pem workers/a", 2, "not an answer"),

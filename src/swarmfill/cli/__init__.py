@@ -17,6 +17,7 @@ COMMANDS = {
     "demo": "swarmfill.cli.demo:demo",
     "doctor": "swarmfill.cli.doctor:doctor",
     "export": "swarmfill.cli.export:export",
+    "hold": "swarmfill.cli.hold:hold",
     "lab": "swarmfill.cli.lab:lab",
     "pull": "swarmfill.cli.pull:pull",
     "recover": "swarmfill.cli.recover:recover",

@@ -5,6 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, Protocol, runtime_checkable
 
+import msgspec
+
 from swarmfill.errors import ConfigError
 from swarmfill.state.layout import Description, Load
 
@@ -29,6 +31,17 @@ class Parts:
                     raise ConfigError(f"A part's name and paths are text, not {name!r}: {path!r}.")
                 if (owner := self._owners.setdefault(path, name)) != name:
                     raise ConfigError(f"{path!r} is in two parts, {owner!r} and {name!r}.")
+
+    def encode(self) -> bytes:
+        """For a worker that takes its parts from the group. `decode` is the inverse."""
+        declared: dict[str, list[str]] = {name: [] for name in self.names}
+        for path, name in self._owners.items():
+            declared[name].append(path)
+        return msgspec.msgpack.encode((declared, sorted(self.apart)))
+
+    @classmethod
+    def decode(cls, data: bytes) -> Parts:
+        return cls(*msgspec.msgpack.decode(data, type=tuple[dict[str, list[str]], list[str]]))
 
     def of(self, tensor: str) -> str | None:
         """The part with the longest path that leads to this array."""

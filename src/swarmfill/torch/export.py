@@ -11,7 +11,7 @@ import logging
 import math
 import re
 import warnings
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,7 +23,7 @@ from swarmfill import checkpoint
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.net import files
 from swarmfill.outer import buffers
-from swarmfill.state.layout import Tensor
+from swarmfill.state.layout import Description, Tensor
 from swarmfill.torch.schemes.local import averaged
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.exportable import ADAPTER_CONFIGURATION, CONFIGURATION, GENERATION, NOTE
@@ -85,8 +85,15 @@ def export(path: Path, folder: Path, *, ema: bool = False, replace: bool = False
 
 def model_in(path: Path, ema: bool) -> Model:
     contents, views = checkpoint.read(path, "export")
+    return model_of(contents.description, views, str(path), ema)
+
+
+def model_of(
+    description: Description, views: Sequence[memoryview], path: str, ema: bool = False
+) -> Model:
+    """`path` names the state in errors."""
     try:
-        description = upgraded(contents.description)
+        description = upgraded(description)
         values = values_of(description)
     except SwarmfillError:
         raise ConfigError(f"{path} holds no PyTorch model. Open it with safetensors.") from None
@@ -162,7 +169,7 @@ def _synced(
 
 
 def _averages(
-    values: Mapping[str, Any], saved: Mapping[str, torch.Tensor], path: Path
+    values: Mapping[str, Any], saved: Mapping[str, torch.Tensor], path: str
 ) -> dict[str, torch.Tensor]:
     if "ema_decay" not in values[OWN]["settings"]:
         raise ConfigError(f"{path} holds no moving average: its Replica had no ema_decay.")

@@ -24,7 +24,7 @@ from swarmfill.errors import (
 from swarmfill.group import events
 from swarmfill.net import forks
 from swarmfill.net.credentials import Credentials
-from swarmfill.state.layout import State
+from swarmfill.state.layout import Capture, State
 from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress, Puller, StateReader
@@ -256,6 +256,10 @@ class Engine:
         self.notice.answered = notices
         self.rescue.note_saved()
         return saved
+
+    def read(self, reader: Callable[[Capture], T]) -> T:
+        self._require_open()
+        return self._saver.read(reader)
 
     def write_rescue_file(self, reason: str) -> Path | None:
         """Saves the published state where it stays, and logs `reason` with the path.
@@ -544,7 +548,8 @@ class Engine:
         else:
             self._reseeder.close()
         self._state_reader.publish(step, served, versions=versions)
-        self._saver.publish(step, capture)
+        # A holder has no seeded state of its own to save.
+        self._saver.publish(step, capture if self.life.trains else served)
         self._published_step, self._repairing = step, False
         if self._sealing and not self._sealing.seals.damaged:
             self.rescue.note_repaired()

@@ -14,7 +14,7 @@ from swarmfill.bulk import streams
 from swarmfill.errors import ConfigError, JoinRefused, LayoutMismatch, Misloaded
 from swarmfill.net import address as addresses
 from swarmfill.net.credentials import Credentials
-from swarmfill.state.layout import State
+from swarmfill.state.layout import Description, State
 from swarmfill.transfer import wire
 from swarmfill.transfer.division import root_of
 from swarmfill.transfer.fetch.dialer import Dialer
@@ -31,6 +31,7 @@ from swarmfill.transfer.report import Progress, Pulled
 from swarmfill.transfer.serve.state_reader import StateReader
 from swarmfill.transfer.ticks import Coalesced
 from swarmfill.transfer.versions import Versions
+from swarmfill.transfer.wire import unpack_description
 
 T = TypeVar("T")
 J = TypeVar("J", bound=Join)
@@ -246,6 +247,11 @@ class Puller:
         asking = self._start(Describing, None, Calls(), min_step).join
         asking.describer = describer
         return asking
+
+    def description(self) -> Description:
+        """Waits for a juror's description of its latest step."""
+        drive = self._start(Describing, None, Calls(), 0)
+        return unpack_description(drive.run(drive.join.awaited()).description)
 
     def attachment(self, min_step: int) -> Callable[[int], bytes]:
         """Gives each piece, by its number, of what the first neighbor has attached to its state."""

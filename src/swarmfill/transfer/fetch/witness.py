@@ -81,6 +81,11 @@ class Describing(Join):
     def outline(self) -> Outline | None:
         return self._outline
 
+    def awaited(self) -> Task[Outline]:
+        while not self._outline:
+            yield from self._wait()
+        return self._outline
+
     def tick(self, now: float) -> None:
         if self._outline:
             self.close()

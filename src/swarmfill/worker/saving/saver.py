@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
+from typing import TypeVar
 
 from swarmfill.bulk.blocks import thread_count
 from swarmfill.checkpoint import file_format as form
@@ -25,6 +26,8 @@ from swarmfill.transfer.store import store_of
 from swarmfill.worker.saving.custody import Copy
 
 log = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 _BUFFER_BYTES = 16 << 20
 _WAIT_S = 60.0
@@ -72,6 +75,13 @@ class Saver:
     def state_bytes(self) -> int:
         with self._changed:
             return self._await_whole()[1].describe().nbytes
+
+    def read(self, reader: Callable[[Capture], T]) -> T:
+        """Keeps the state at one step while `reader` copies from it, and then checks it."""
+        with self._changed:
+            result = reader(self._await_whole()[1])
+            self._require_sound()
+        return result
 
     def save(self, path: Path, stalled: bool = False) -> Path:
         """A run that has `stalled` may have been replaced while it still took steps."""

@@ -25,6 +25,7 @@ from swarmfill.errors import ConfigError, NotReproducible, SwarmfillError, Worke
 from swarmfill.net import forks
 from swarmfill.outer.dealer import Dealer
 from swarmfill.outer.header import Header
+from swarmfill.outer.held_state import PARTS_NOTE
 from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.member import Worker, sampler_entries
@@ -185,6 +186,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.padding = self._padding
         self._take_model()
         self._averaged.found()
+        self.state.notes[PARTS_NOTE] = self.state.parts.encode() if self.state.parts else None
         self._synced.carry_buffers(self._averaged.size)
         self._restart()
         self._copied.clear()  # They have yet to be sealed.

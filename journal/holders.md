@@ -1,0 +1,41 @@
+# A holder is a standby whose state comes from the group's description
+
+## The problem
+
+A streaming run's state lived only in trainers, which need a model and PyTorch, and are the processes that crash and are preempted.
+A cheap machine could not keep a copy, vote or write checkpoints. `outer/` already had streaming's `apply` without PyTorch.
+Three things were missing: a state with no model behind it, a standby that is never promoted, and a way to read one step.
+
+## How it learns the layout
+
+A worker's parts must be known before its engine starts, and a holder has no model to derive them from.
+
+| option | outcome |
+| --- | --- |
+| Work the parts out again from the tensors' names and sizes | It needs the adapter's rules for overlapping tensors and buffers, written a second time without PyTorch. A difference would show only as a join that cannot be taken in parts. Not built. |
+| Let the engine take its parts from the first pull | Four classes keep them from their construction. Not built. |
+| **The founder notes its parts in the state, and a holder fetches one description first** | It costs one more dial at the start. The note also declares that the run is a streaming one, so other runs are refused without a guess. |
+
+The plain values are part of the root, so a holder must encode them to the trainers' very bytes. It decodes them with every type of the adapter's left
+opaque, replaces the outer state's and the sampler's entries, and encodes them again. The codec gives one encoding for a value, so that is enough.
+
+## A run that is recovered from a holder
+
+`recover` gave the chosen survivor the new run's only rank, and a holder cannot give a gradient.
+
+| option | outcome |
+| --- | --- |
+| Commit `None` for ever, as a coordinator does | It counts toward the group's size, which sets the outer momentum, and its instant answers shorten the trainers' deadline. Weighed by reading. |
+| Do that until a trainer has joined, and then leave and pull again | If that trainer dies meanwhile, the only copy is in a process that follows no run. Weighed by reading. |
+| **Start the new run with no rank at all** | A run whose only members are stable standbys already works so. It took one event, and one argument of the first view. |
+
+## Frozen weights
+
+A trainer's seals do not take a change of a frozen weight for damage, since its program may have made it. The holder first used the same seals,
+and a test in which a frozen bit flipped then read that bit back. Nothing but the library writes to a holder, so its seals now own every part.
+
+## Checkpoints
+
+`pull` from the holder's own address would need a second copy of a step while the holder moves on. The holder instead stops applying while it writes,
+and its sidecar queues the updates. That queue may grow to the state's size. By arithmetic that is 750 syncs of a 7B model, or five minutes, so the disk
+needs about 90 MB/s. On a slower one the holder falls behind, and pulls the parts that have changed. The file has one witness, as that of `worker.save` has.

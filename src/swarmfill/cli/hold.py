@@ -1,0 +1,72 @@
+"""`swarmfill hold`: keep a live copy of a streaming run's state, with no model and no PyTorch."""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import signal
+import time
+from pathlib import Path
+
+import click
+from rich.filesize import decimal
+
+from swarmfill.checkpoint.draft import Draft
+from swarmfill.cli.options import talks_to_group
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.outer.holder import Holder
+
+log = logging.getLogger(__name__)
+
+EVERY_S = 1800
+_LOOK_EVERY_S = 0.1
+
+
+@click.command()
+@talks_to_group
+@click.option(
+    "--checkpoint",
+    metavar="FILE",
+    type=click.Path(dir_okay=False, readable=False, path_type=Path),
+    help="Save the state here at an interval, and when the holder is stopped.",
+)
+@click.option(
+    "--every",
+    "every_s",
+    metavar="SECONDS",
+    type=click.IntRange(min=1),
+    help=f"The time between two checkpoints.  [default: {EVERY_S}]",
+)
+def hold(config: Config, checkpoint: Path | None, every_s: int | None) -> None:
+    """Keep a copy of a streaming run's state up to date, until SIGTERM or SIGINT.
+
+    It serves joiners, and outlives the workers. With `stable = true` in its settings it also votes.
+    It needs a certificate and a port of its own, but no model, GPU or PyTorch.
+    """
+    if every_s and not checkpoint:
+        raise ConfigError("--every needs --checkpoint.")
+    if checkpoint:  # A folder that cannot be written is refused now, and not after the interval.
+        with contextlib.closing(Draft(checkpoint, resume=False, own=True)):
+            pass
+    with Holder(config) as holder:
+        stops: list[int] = []
+        for number in signal.SIGTERM, signal.SIGINT:
+            signal.signal(number, lambda number, _: stops.append(number))
+        click.echo(f"Holding {decimal(holder.report.state_bytes)} from group step {holder.step}.")
+        saved_step, due_at = None, time.monotonic()
+        while not stops:
+            if checkpoint and time.monotonic() >= due_at and (step := holder.step) != saved_step:
+                try:
+                    _save(holder, checkpoint)
+                    saved_step = step
+                except (SwarmfillError, OSError) as error:  # The copy in memory may be the last.
+                    log.error("No checkpoint was saved, and the holder goes on: %s", error)
+                due_at = time.monotonic() + (every_s or EVERY_S)
+            holder.wait(_LOOK_EVERY_S)
+        if checkpoint and holder.step != saved_step:
+            _save(holder, checkpoint)
+
+
+def _save(holder: Holder, checkpoint: Path) -> None:
+    click.echo(f"Saved {click.format_filename(holder.save(checkpoint))}.")

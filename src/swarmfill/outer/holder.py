@@ -1,0 +1,115 @@
+"""A holder: a standby of a streaming run that has no model, and so can never be promoted."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import logging
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self, TypeVar
+
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError, NoRunFound, SwarmfillError
+from swarmfill.net.credentials import Credentials
+from swarmfill.outer.held_state import HeldState
+from swarmfill.outer.progress import Progress
+from swarmfill.state.layout import Capture, Description
+from swarmfill.transfer import Puller
+from swarmfill.updates.results import JoinReport, Update
+from swarmfill.worker.engine import Engine
+
+log = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+_REPAIR_LOOK_S = 1.0
+
+
+class Holder:
+    """Pulls the state, and then follows the run on a thread of its own until it is closed."""
+
+    def __init__(self, config: Config) -> None:
+        self.state, self._progress = HeldState(_describe(config)), Progress()
+        self._failure: BaseException | None = None
+        # With a wanted size, other standbys would leave a vacancy to this one.
+        config = dataclasses.replace(config, wanted_size=None, reuse_state=False)
+        self._engine = engine = Engine(self.state, self._apply, config)
+        engine.life.trains = False
+        engine.run(engine.life.join(standby=True))
+        engine.finish_join()
+        self._thread = threading.Thread(target=self._follow, name="swarmfill-holder", daemon=True)
+        self._thread.start()
+
+    @property
+    def step(self) -> int:
+        """The group's."""
+        return self._engine.life.step
+
+    @property
+    def report(self) -> JoinReport:
+        assert self._engine.report
+        return self._engine.report
+
+    def wait(self, seconds: float) -> None:
+        """Waits so long, but raises at once whatever has ended the holder."""
+        self._thread.join(seconds)
+        if self._failure:
+            raise self._failure
+
+    def save(self, path: Path) -> Path:
+        """Writes a checkpoint. Updates wait in this holder's sidecar, so nobody else waits."""
+        return self._engine.save(path)
+
+    def read(self, reader: Callable[[Capture], T]) -> T:
+        """Has `reader` copy from one verified step. It waits for any repair that is needed."""
+        while True:
+            repairs = self._engine.life.pulls
+            try:
+                return self._engine.read(reader)
+            except SwarmfillError:
+                life = self._engine.life
+                if life.is_verified and life.pulls == repairs and not self.state.seals.damaged:
+                    self.wait(0)
+                    raise
+            self.wait(_REPAIR_LOOK_S)
+
+    def close(self) -> None:
+        self._engine.sidecar.interrupt()
+        self._thread.join()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _follow(self) -> None:
+        try:
+            self._engine.run(self._engine.life.stand_by())
+        except BaseException as error:  # `wait` raises it on the caller's thread.
+            self._failure = error
+
+    def _apply(self, update: Update) -> None:
+        outcome, held = self.state.apply(update), self.state.outer.memory.held
+        trained, now = bool(outcome.contributors), time.monotonic()
+        trainers = self._progress.heard(now, update.step, trained, outcome.headers, held)
+        self._engine.sidecar.tell(trainers)
+
+
+def _describe(config: Config) -> Description:
+    """Asks the group for its layout. Like a join, it waits for a run that is yet to be founded."""
+    if not config.neighbors:
+        raise ConfigError("Cannot follow a run: `neighbors` is empty. List a member's address.")
+    credentials = Credentials.load(config.credentials)
+    give_up_at = time.monotonic() + config.founder_wait_s
+    while True:
+        try:
+            with contextlib.closing(Puller(credentials, list(config.neighbors))) as puller:
+                return puller.description()
+        except NoRunFound as refusal:
+            if (left_s := give_up_at - time.monotonic()) <= 0:
+                raise
+            log.warning("Waiting %.0f s more for a founder: %s.", left_s, refusal.reason)
