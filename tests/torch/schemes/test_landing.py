@@ -10,6 +10,7 @@ from torch import nn
 import swarmfill
 from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.streaming.landing import Landing
+from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.target import StateTarget
 from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
 
@@ -90,10 +91,11 @@ def test_nor_is_a_part_missed_that_was_there_already_or_came_in_a_whole_pull(
         assert joiner.has_the_synced_weights()
 
 
+@pytest.mark.parametrize("passes_first", [False, True])
 @pytest.mark.parametrize("flips", [False, True])
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float64], ids=str)
 def test_a_part_that_is_replayed_or_fetched_again_is_written_again(
-    configs, monkeypatch, dtype, flips
+    configs, monkeypatch, dtype, flips, passes_first
 ):
     """Every part syncs after it has landed. A bit that flips before that must not stay either."""
     founder, joiner = Wide(0, dtype, overlap=0), Wide(1, dtype, overlap=0)
@@ -107,9 +109,18 @@ def test_a_part_that_is_replayed_or_fetched_again_is_written_again(
             joiner.synced.weights(3).view(torch.int16)[70_000] ^= 0x2000 * flips
             founder.run(founding, PARTS)
 
+    def once_the_roots_have_come(rolling, table, check=Rolling.check):
+        return (yield from check(rolling, table)) if table.parts else None
+
+    if passes_first:
+        monkeypatch.setattr(Rolling, "check", once_the_roots_have_come)
     monkeypatch.setattr(Landing, "landed", train_once_all_have_landed)
     with founder.replica.found(configs[0]) as founding, joiner.replica.join(configs[1]):
         assert joiner.synced.syncs == PARTS
+        if flips:  # If the pull passed before the replay, the part is repaired as any member's is.
+            thread = joiner.replica._sync_thread
+            assert thread.await_sound()
+            joiner.replica._merge(thread)
         assert_equal_states(founder, joiner)
         assert joiner.has_the_synced_weights()
         assert not torch.equal(joiner.live(), first[0])
