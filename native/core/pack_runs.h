@@ -13,15 +13,12 @@ typedef uint16_t Values __attribute__((vector_size(2 * LANES), aligned(1), may_a
 typedef struct __attribute__((packed, may_alias)) { uint8_t bits, patches; uint16_t base; } RunHeader;
 
 /* Each column of a run is packed by itself, so that no bit crosses the lanes of a vector. */
-enum { ROWS = 16, COLUMNS = RUN_VALUES / ROWS, PLACE_BITS = 9 };
+enum { ROWS = 16, COLUMNS = RUN_VALUES / ROWS, PLACE_BITS = 9, NOISE = -1 };
 enum { MOST_PATCHES = RUN_VALUES / 16 }; /* They cost as much as one more bit for each value. */
 
 #define INLINE static inline __attribute__((always_inline)) TARGET
 #define UNROLLED _Pragma("GCC unroll 16") for
 #define AT(values, place) (*(Values *)((values) + (place)))
-
-/* The including file defines this: a bit for each of 64 values, set if it needs more than `bits`. */
-INLINE uint64_t find_outliers(const Value *values, int bits);
 
 INLINE Values sign_last(Values values) { return values << 1 | values >> 15; }
 INLINE Values sign_first(Values values) { return values >> 1 | values << 15; }
@@ -46,40 +43,40 @@ INLINE uint8_t *pack_in(int bits, const Value *values, uint16_t middle, uint8_t 
     uint16_t below = 21 << (bits - 5), base = middle > below ? middle - below : 0;
     Value *words = (Value *)(to + sizeof(RunHeader)), *patches = words + bits * COLUMNS;
     uint16_t distances[RUN_VALUES] __attribute__((aligned(64)));
+    uint64_t outliers[RUN_VALUES / 64] __attribute__((aligned(64))); /* A bit for each value, column by column. */
     for (int column = 0; column < COLUMNS; column += LANES) {
-        Values word = {0};
+        Values word = {0}, rows = {0};
         UNROLLED(int row = 0; row < ROWS; row++) {
             int place = row * COLUMNS + column, shift = row * bits % 16;
             Values distance = AT(distances, place) = sign_last(AT(values, place)) - base;
-            distance &= (uint16_t)((1 << bits) - 1);
-            word |= distance << shift;
-            if (shift + bits >= 16) AT(words, row * bits / 16 * COLUMNS + column) = word, word = distance >> (16 - shift);
+            Values low = distance & (uint16_t)((1 << bits) - 1);
+            rows |= (Values)(low != distance) & (uint16_t)(1 << row);
+            word |= low << shift;
+            if (shift + bits >= 16) AT(words, row * bits / 16 * COLUMNS + column) = word, word = low >> (16 - shift);
         }
+        AT((Value *)outliers, column) = rows;
     }
-    int count = 0;
-    for (int first = 0; first < RUN_VALUES; first += 64) {
-        uint64_t outliers = find_outliers(distances + first, bits);
-        Value *patch = patches + count;
-        if ((count += __builtin_popcountll(outliers)) > MOST_PATCHES) return NULL;
-        do /* A branch for each would be mispredicted, so some are written in vain and overwritten. */
-            UNROLLED(int each = 0; each < 3; each++, outliers &= outliers - 1) {
-                int place = first + __builtin_ctzll(outliers | 1ull << 63);
-                *patch++ = distances[place] >> bits << PLACE_BITS | place;
-            }
-        while (outliers);
+    unsigned count = 0, pending = 0; /* A bit for each word of the outliers that has any left. */
+    UNROLLED(int at = 0; at < RUN_VALUES / 64; at++) count += __builtin_popcountll(outliers[at]), pending |= (outliers[at] != 0) << at;
+    if (count > MOST_PATCHES) return NULL;
+    for (unsigned patch = 0; patch < count; patch++) { /* One loop, since the end of each is mispredicted. */
+        unsigned at = __builtin_ctz(pending), bit = 64 * at + __builtin_ctzll(outliers[at]);
+        unsigned place = bit % ROWS * COLUMNS + bit / ROWS;
+        patches[patch] = distances[place] >> bits << PLACE_BITS | place;
+        outliers[at] &= outliers[at] - 1;
+        pending &= pending - !outliers[at];
     }
     *(RunHeader *)to = (RunHeader){bits, count, base};
     return (uint8_t *)(patches + count);
 }
 
-/* The low halves of 32-bit floats are `noise`, unless the floats were widened from 16 bits. */
-static TARGET uint8_t *pack_run(const Value *values, bool noise, uint8_t *to) {
+/* The low halves of 32-bit floats are NOISE, unless the floats were widened from 16 bits. */
+static TARGET uint8_t *pack_run(const Value *values, int middle, uint8_t *to) {
     if (values[0] == values[RUN_VALUES - 1] && !memcmp(values, values + 1, RUN_BYTES - sizeof *values)) {
         *(RunHeader *)to = (RunHeader){0, 0, values[0]};
         return to + sizeof(RunHeader);
     }
-    if (!noise) { /* 11 bits span eight exponents of bfloat16, and 14 bits eight of float16. */
-        uint16_t middle = find_middle(values);
+    if (middle != NOISE) { /* 11 bits span eight exponents of bfloat16, and 14 bits eight of float16. */
         uint8_t *end = pack_in(11, values, middle, to) ?: pack_in(12, values, middle, to) ?: pack_in(14, values, middle, to);
         if (end) return end;
     }
@@ -120,10 +117,14 @@ static TARGET const uint8_t *unpack_run(const uint8_t *from, const uint8_t *end,
 
 static TARGET uint8_t *pack_stretch(const uint8_t *restrict stretch, bool wide, uint8_t *restrict to) {
     const Value *values = (const Value *)stretch;
-    if (!wide) return pack_run(values + RUN_VALUES, false, pack_run(values, false, to));
+    if (!wide) { /* Finding a middle is a long chain of steps, so two are found side by side. */
+        int first = find_middle(values), second = find_middle(values + RUN_VALUES);
+        return pack_run(values + RUN_VALUES, second, pack_run(values, first, to));
+    }
     uint16_t halves[2][RUN_VALUES] __attribute__((aligned(64)));
     for (size_t at = 0; at < RUN_VALUES; at++) halves[0][at] = values[2 * at], halves[1][at] = values[2 * at + 1];
-    return pack_run(halves[1], false, pack_run(halves[0], true, to));
+    int middle = find_middle(halves[1]);
+    return pack_run(halves[1], middle, pack_run(halves[0], NOISE, to));
 }
 
 static TARGET const uint8_t *unpack_stretch(const uint8_t *restrict from, const uint8_t *end, bool wide, uint8_t *restrict stretch) {
