@@ -63,7 +63,7 @@ static void inlet_serve(End *end, Stream *stream) {
     if (!stream_confirm(stream)) return;
     self->streams++;
     while (!end->crew.stopping && receive_block(self, stream))
-        stream->transport.long_run = !end->hasty && stream->transport.received_bytes > LONG_RUN_BYTES;
+        stream->transport.long_run = is_long_run(end, stream->transport.received_bytes, end->read_bytes);
     self->streams--;
     self->breaks++;
 }

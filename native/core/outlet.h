@@ -5,9 +5,12 @@
 #include <linux/tcp.h>
 
 #define UNSENT_S 0.002 /* A sender wakes within this time. */
-/* A stream that has carried so much is part of a long pull. Waking its threads only so often adds
-   little to that, and takes far less from the trainers' cores. */
+/* A pull is long once one stream has carried so much, or all of a donor's eight times that. Waking its
+   threads only so often then adds little, and takes far less from the trainers' cores. */
 enum { LONG_RUN_BYTES = 8 << 20, LONG_RUN_MS = 16 };
+static inline bool is_long_run(const End *end, uint64_t stream_bytes, uint64_t all_bytes) {
+    return !end->hasty && (stream_bytes > LONG_RUN_BYTES || all_bytes > 8 * LONG_RUN_BYTES);
+}
 
 /* One shard, whose blocks go out in order, on whichever streams have room. */
 typedef struct Shipment {

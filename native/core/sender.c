@@ -21,7 +21,7 @@ typedef struct {
 /* How many blocks a stream sends at a time. On a fast one, several save packets and wake-ups. */
 static size_t batch_blocks(Outlet *self, int fd, Tuning *tuning) {
     double rate = retune(fd, tuning), shared_rate = self->end.hasty ? 0 : pace_rate();
-    if (!self->end.hasty && tuning->sent_bytes > LONG_RUN_BYTES) tuning->turn_s = LONG_RUN_MS * 1e-3;
+    if (is_long_run(&self->end, tuning->sent_bytes, self->sent_bytes)) tuning->turn_s = LONG_RUN_MS * 1e-3;
     if (shared_rate) rate = LESSER(rate, shared_rate / GREATER(self->width, 1));
     return GREATER(LESSER(rate * tuning->turn_s / BLOCK_BYTES, MAX_BATCH_BLOCKS), 1);
 }
@@ -36,8 +36,9 @@ static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
     if (self->end.crew.stopping || !sendable(self)) return false;
     Shipment *each = self->shipments;
     while (each->next == each->blocks) each = each->later;
-    /* The last blocks are spread over all the streams. */
-    most = GREATER(LESSER(most, sendable(self) / GREATER(self->width, 1)), 1);
+    /* The last blocks are spread over all the streams, and so are the first flights. */
+    size_t spread = is_long_run(&self->end, 0, self->sent_bytes) ? self->queued : sendable(self);
+    most = GREATER(LESSER(most, spread / GREATER(self->width, 1)), 1);
     *turn = (Turn){each, each->next, LESSER(most, each->blocks - each->next)};
     for (; each->next < turn->first + turn->count; each->next++)
         if (!has_landed(each, each->next)) self->taken_bytes += block_size(each->data.len, each->next);
