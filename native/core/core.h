@@ -138,6 +138,7 @@ typedef struct {
     size_t waits, sip_bytes; /* How much is worth waking for, if more than is due comes that soon. */
     int sip_ms;              /* How soon that is. */
     bool long_run;
+    _Atomic double behind_since; /* Its socket has had unread bytes from then on; or 0. */
 } Transport;
 struct Stream;
 

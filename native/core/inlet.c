@@ -104,10 +104,23 @@ static PyObject *inlet_forget(Inlet *self, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
+static double unread_s(Crew *crew) {
+    if (!is_own(crew->generation)) return 0;
+    double now = now_s(), earliest = now;
+    pthread_mutex_lock(&crew->hands_lock);
+    for (Hand *hand = crew->hands; hand; hand = hand->next) {
+        double since = ((Stream *)hand)->transport.behind_since;
+        if (since) earliest = LESSER(earliest, since);
+    }
+    pthread_mutex_unlock(&crew->hands_lock);
+    return now - earliest;
+}
+
 static PyObject *inlet_counters(Inlet *self, PyObject *unused) {
-    return Py_BuildValue("iiiiKKKKK", (int)self->end.crew.threads, (int)self->streams, (int)self->breaks,
+    return Py_BuildValue("iiiiKKKKKd", (int)self->end.crew.threads, (int)self->streams, (int)self->breaks,
                          (int)self->bad_blocks, (uint64_t)self->end.read_bytes, (uint64_t)self->wire_bytes,
-                         (uint64_t)self->stored_bytes, (uint64_t)self->kept_bytes, (uint64_t)self->wasted_bytes);
+                         (uint64_t)self->stored_bytes, (uint64_t)self->kept_bytes, (uint64_t)self->wasted_bytes,
+                         unread_s(&self->end.crew));
 }
 
 static PyObject *inlet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {

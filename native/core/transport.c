@@ -72,6 +72,8 @@ static int on_read(BIO *bio, char *data, size_t room, size_t *size) {
         bool drained = in->stop < RECEIVE_BYTES;
         if (drained) await_bytes(stream->hand.fd, &stream->transport, GREATER(room, *due));
         in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
+        if (in->stop < RECEIVE_BYTES) stream->transport.behind_since = 0;
+        else if (drained) stream->transport.behind_since = now_s();
     }
     memcpy(data, in->data + in->start, *size = LESSER(room, in->stop - in->start));
     in->start += *size;

@@ -207,7 +207,7 @@ class Inlet(_End):
     def forget(self) -> None:
         """Lets go of all sinks but the last."""
 
-    def counters(self) -> tuple[int, int, int, int, int, int, int, int, int]:
+    def counters(self) -> tuple[int, int, int, int, int, int, int, int, int, float]:
         """The fields of `bulk.streams.Counters`."""
 
 @final

@@ -316,3 +316,17 @@ def test_a_sink_has_the_hashes_of_just_the_shards_that_have_landed(ends):
     target.sink.expect(0, 1, VERSION + 1)
     target.sink.seal()
     assert (target.sink.hashes(0, 1), target.sink.hashes(1, 2)) == (None, hashes_of(OTHER))
+
+
+def test_an_inlet_tells_while_bytes_lie_unread_in_a_socket():
+    first, second = CONTENT[: 3 * BLOCK_BYTES], OTHER[: 5 * BLOCK_BYTES]
+    with Port() as port:
+        outlet, inlet = port.connect(1)
+        ship(outlet, first, 1, sink=1)
+        ship(outlet, second, 2, sink=2)
+        wait_until(lambda: outlet.counters()[1] == 8 * BLOCK_BYTES and not outlet.unacknowledged())
+        expect(inlet, len(first), number=1)  # The stream reads on until it needs the next sink.
+        wait_until(lambda: counters(inlet).unread_s)
+        target = expect(inlet, len(second), number=2)
+        wait_until(target.is_full)
+        assert not counters(inlet).unread_s

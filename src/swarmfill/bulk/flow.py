@@ -52,6 +52,8 @@ class Reading(NamedTuple):
     """That at which the streams can start, if they were warmed and measured beforehand."""
     wasted_bytes: int = 0
     """Of those received: the receiver had them already, or no longer wanted them."""
+    unread_s: float = 0.0
+    """A block may have waited so long in the receiver's own sockets, if it is short of cores."""
 
 
 class Steering(NamedTuple):

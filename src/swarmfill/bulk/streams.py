@@ -39,6 +39,8 @@ class Counters(NamedTuple):
     kept_bytes: int = 0
     """The receiver had them already, so only their headers came."""
     wasted_bytes: int = 0
+    unread_s: float = 0.0
+    """The longest time for which any stream's socket has now held bytes that are yet to be read."""
 
     @property
     def received_bytes(self) -> int:
