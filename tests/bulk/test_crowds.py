@@ -24,7 +24,7 @@ def test_a_crowd_opens_fewer_streams(rtt_s, tuned, monkeypatch):
 def test_streams_in_slow_start_are_opened_only_while_there_is_time_for_it():
     flow = Flow(Reading(rtt_s := 0.04, 40, 0), Intake())
     flow.window_bytes = 100e6
-    assert streams.streams_for(flow, 10 * rtt_s, True) == streams.streams_for(flow, 5, False) > 40
+    assert streams.streams_for(flow, 5, False) > streams.streams_for(flow, 10 * rtt_s, True) > 40
     assert not streams.streams_for(flow, 10 * rtt_s, False)
     assert streams.streams_for(flow, 5, True, 32_000_000) == 16  # No window exceeds the state.
     assert streams.can_help(rtt_s, 4 * rtt_s, True) > streams.can_help(rtt_s, 4 * rtt_s, False)

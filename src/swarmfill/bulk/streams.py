@@ -21,6 +21,11 @@ _STREAMS_PER_S = 1000
 flights together must fit the queue of a link of 1 Gbps."""
 _WINDOW_BYTES = 2 << 20
 """What one stream keeps in flight with Linux's stock buffers."""
+_TUNED_WINDOW_BYTES = 2.75e6
+"""It leaves a quarter of the buffer free, so that the rate can rise."""
+_HOPED_S, _HOPED_RATE = 4.0, 25e9 / 8
+"""A stream takes two round trips to dial. So while a tuned sender speeds up, it gets those that
+would carry the load in this time, up to this rate."""
 _STREAM_BYTES = 1 << 20
 """A stream is not worth its handshake for less."""
 _REDIALS = 2
@@ -71,9 +76,14 @@ def can_help(rtt_s: float, left_s: float, tuned: bool) -> bool:
 def streams_for(flow: Flow, left_s: float, tuned: bool, size_bytes: float = math.inf) -> int:
     """How many it takes to keep its window in flight. Beside streams that are at speed, one in
     slow start holds its blocks for long, so it is worth adding only far from the end."""
-    rtt_s, window_bytes = flow.reading.rtt_s, flow.window_bytes * (1 + flow.meter.ramping)
-    worth = rtt_s > FAR_S and left_s > (4 if tuned else 20) * rtt_s
-    return min(MAX_STREAMS, math.ceil(min(window_bytes, size_bytes) / _WINDOW_BYTES)) * worth
+    rtt_s, meter = flow.reading.rtt_s, flow.meter
+    if rtt_s <= FAR_S or left_s <= (4 if tuned else 20) * rtt_s:
+        return 0
+    count = min(flow.window_bytes * (1 + meter.ramping), size_bytes) / _WINDOW_BYTES
+    if tuned:  # Each can fill its buffer at once, and more would only cost wake-ups.
+        hoped_rate = max(3 * meter.peak_rate, size_bytes / _HOPED_S) if meter.ramping else 0
+        count = max(meter.peak_rate, min(hoped_rate, _HOPED_RATE)) * rtt_s / _TUNED_WINDOW_BYTES
+    return min(MAX_STREAMS, math.ceil(count))
 
 
 def stream_share(senders: int, tuned: bool = False) -> int:
