@@ -19,6 +19,8 @@ COVER_S = 0.25
 _SLOW_RATE = 20e6
 _SITE_S = 0.0015
 _STUCK_S = 0.03
+_UNREAD_S = 1.0
+"""A joiner that is short of cores still reads all that a socket can hold in this time."""
 _tickets = itertools.count()
 
 
@@ -219,12 +221,13 @@ class Supplier:
         flow, left, sizes = self.flow, self._ledger.left, self._ledger.shape.sizes
         before, self._stuck, come = self._stuck, {}, flow.reading.received_bytes
         turn_bytes, rtt_s = 2 * flow.told.width * BLOCK_BYTES, flow.reading.rtt_s
+        unread_s = min(flow.reading.unread_s, _UNREAD_S)
         for shard in (n for n in self.queue if 0 < left[n] < sizes[n]):
             since, come_then, tries = before.get((shard, left[shard]), (now, come, 0))
             # If all its streams stall, or its link is slow, they are more likely just late.
             passed = come - come_then > turn_bytes + flow.rate * rtt_s or len(self.queue) < 4
             patience_s = _STUCK_S + 1.5 * rtt_s + (turn_bytes + 10 * left[shard]) / flow.rate
-            if passed and now - since > patience_s * 2**tries:
+            if passed and now - since > patience_s * 2**tries + unread_s:
                 self._sends[shard], since, come_then = self.queue[shard], now, come
                 tries += 1
             self._stuck[shard, left[shard]] = since, come_then, tries
