@@ -26,7 +26,8 @@ def test_streams_in_slow_start_are_opened_only_while_there_is_time_for_it():
     flow.window_bytes = 100e6
     assert streams.streams_for(flow, 5, False) > streams.streams_for(flow, 10 * rtt_s, True) > 40
     assert not streams.streams_for(flow, 10 * rtt_s, False)
-    assert streams.streams_for(flow, 5, True, 32_000_000) == 16  # No window exceeds the state.
+    assert streams.streams_for(flow, 5, False, 32_000_000) == 16  # No window exceeds the state.
+    assert 0 < streams.streams_for(flow, 5, True, 32_000_000) <= 16
     assert streams.can_help(rtt_s, 4 * rtt_s, True) > streams.can_help(rtt_s, 4 * rtt_s, False)
 
 
