@@ -34,8 +34,15 @@ A healthy group lost 0.3 to 0.6% in the runs with rests, and 3 to 5% in the run 
 
 In the simulator, with 100 MB in steps of 1 s and one of seven members at 0.4 Gbps, a step takes 4.0 s until that member rests, and 1.0 s after. With the test of its links it pulls once in 150 s, when the link is mended.
 
-On links of 1 to 25 Gbps these cores could not keep the healthy sums at pace, so those runs show little. In them a slow member or three faults used up the overlap, and cost seconds.
-They led to closing a running sum as soon as a link has shown that it cannot carry it in time. Only the simulator shows that rule's gain.
+On links of 1 to 25 Gbps, healthy steps carried six to eight parts on these cores, which already used over half of the overlap. When a member then fell to 0.5 Gbps, no sync ended for 20 s.
+That led to closing a running sum as soon as a link has shown that it cannot carry it in time. With that, the right member was named in the first sum, and the others lost 4.0 s of the next 15.
+
+| a cut link, a death and the leader's death, 7 s apart | training lost |
+| --- | --- |
+| All at 10 Gbps | 0.16, 0.09 and 0.11 s. The 7 s before them lost 0.16 s. |
+| 1 to 25 Gbps | 0.03 s and 3.8 s, and then no sync ended within 7 s. |
+
+No timeout was shortened for these faults. The overlap of 25 steps hides them, and [steps of several parts](several-parts-in-a-step.md) catch up afterwards.
 
 ## Wrong guesses
 
