@@ -20,3 +20,8 @@ With 25, 28 workers shared those cores, so the gap could not be laid to the link
 **Test.**
 `tests/known/test_views.py::test_a_crowd_on_the_same_donors_costs_the_group_under_a_second`, which a
 busy machine fails too.
+
+**Since joiners form a swarm** ([the entry](../swarm.md)), on 32 cores at 11954273: the p95 join takes
+9.7 s and training loses 6.1 s, or 6.8 s and 3.8 s if the state streams. Behind one link, 25 joiners
+all join, but none of 40 did in 18 s, with the machine saturated. One cause is known there: each
+joiner opens 64 streams to each far donor before it hears of the crowd.
