@@ -533,3 +533,44 @@ def test_the_program_says_whether_a_new_setting_reaches_an_added_group(key):
 def test_a_schedulers_list_that_happens_to_be_as_long_as_the_groups_takes_its_new_values():
     run = Run(inheriting, steps=(3, 6)).restore(Run(inheriting).train(5), {"*": "program"})
     assert [group["lr"] for group in run.train(1).optimizer.param_groups] == [0.0025] * 2
+
+
+def added_late(model, lr=0.01, gamma=0.9, in_step=False):
+    """The added group begins at the program's rate or, if `in_step`, at the first group's."""
+    optimizer = torch.optim.AdamW(model.linear.parameters(), lr)
+    scheduler = lr_scheduler.ExponentialLR(optimizer, gamma)
+
+    def add(step):
+        if step == 2:
+            rates = {"lr": optimizer.param_groups[0]["lr"] if in_step else lr, "initial_lr": lr}
+            optimizer.add_param_group({"params": model.norm.parameters(), **rates})
+            scheduler.base_lrs.append(lr)
+
+    return optimizer, Replica(model, optimizer, scheduler, after_step=add)
+
+
+def rates_of(run):
+    return [group["lr"] for group in run.optimizer.param_groups]
+
+
+def test_a_new_rate_is_refused_for_an_added_group_that_did_not_have_the_first_groups():
+    first, run = Run(added_late).train(5), Run(added_late, lr=0.5)
+    before = replicated(run.state)
+    with pytest.raises(ConfigError, match=r"optimizer\.param_groups\.1\.lr"):
+        run.restore(first, {"optimizer": "program"})
+    assert replicated(run.state) == before
+    run.restore(first, {"optimizer.param_groups.1.lr": "checkpoint"})
+    run.optimizer.param_groups[1]["lr"] *= 0.5 / 0.01
+    assert rates_of(run.train(2)) == pytest.approx(rates_of(Run(added_late, lr=0.5).train(7)))
+
+
+def test_a_new_schedule_is_refused_for_an_added_group_if_it_matters_when_that_was_added():
+    first = Run(added_late, gamma=1.0).train(5)
+    with pytest.raises(ConfigError, match=r"optimizer\.param_groups\.1\.lr"):
+        Run(added_late).restore(first, {"optimizer": "program"})
+
+
+def test_an_added_group_that_had_the_first_groups_rate_takes_its_new_one():
+    first, options = Run(added_late, in_step=True).train(5), {"lr": 0.5, "in_step": True}
+    run = Run(added_late, **options).restore(first, {"optimizer": "program"})
+    assert rates_of(run.train(2)) == rates_of(Run(added_late, **options).train(7))
