@@ -10,6 +10,10 @@ Subject: Connectors. Rank 4. Open.
 
 **Lessened.** Such steps are paced, at one a second after the first few. That run now takes 37. See [the design](../callbacks-states.md#steps-with-no-batch-at-all).
 
-**Why it is still open.** The count still gains a step for each second of the stall, and by reading, a plain `Replica` loop is not paced at all. Each such step moves the average of `ema_decay`.
+**Fixed in part.** Each such step used to move the average of `ema_decay`, Lightning's `WeightAveraging`, every schedule that goes by steps, and the loss scale's count of good steps. It now moves none of them, and the optimizer is not called.
+The agreed update shows that everybody sat the step out, since it has no gradient and no weight, so a joiner replays it alike. A batch that a tool's loop skips is used up, and still moves the schedule, as in the tool alone.
 
-**Test.** `tests/torch/integrations/test_hooked.py::test_steps_with_no_batch_are_paced_while_a_stalled_worker_holds_the_last`.
+**Why it is still open.** The count still gains a step for each second of the stall, and by reading, a plain `Replica` loop is not paced at all. `after_step` runs for each such step.
+So a run that is limited by steps trains on that many fewer batches, and ends that far short of its schedule's end. The tools' count is the group's step, by which their checkpoints, tallies and callbacks' states are also ordered, so all of those would have to change with it.
+
+**Tests.** `tests/torch/schemes/test_empty_steps.py`, and `tests/torch/integrations/test_hooked.py::test_steps_with_no_batch_are_paced_while_a_stalled_worker_holds_the_last`.

@@ -1558,3 +1558,18 @@ def test_a_run_that_is_resumed_from_a_tools_checkpoint_continues_the_saved_one(
     train(second := group(), True)
     saved, resumed = (each.worker.core._engine.life.run for each in (first, second))
     assert saved and resumed and saved != resumed and ancestry.are_related(saved, resumed)
+
+
+def test_a_step_without_a_batch_leaves_lightnings_average_alone(group):
+    own, counts = group(), []
+    averaging = callbacks.EMAWeightAveraging(decay=0.5)
+
+    class Waiting(Module):
+        def on_train_batch_end(self, *_):
+            if self.global_step == 2 and not counts:
+                for _ in range(2):
+                    counts.append(int(averaging._average_model.n_averaged))
+                    own.replica.discard(own.worker.core)
+
+    fit(own, Waiting, callback=lambda: averaging)
+    assert counts[0] == counts[1] > 0

@@ -114,6 +114,8 @@ class PlannedReplica(Replica):
         self._sits_out = False
         self.progress_before, self.epoch_step_before = Fraction(0), 0
         """Before the last step."""
+        self.had_no_batch = False
+        """Whether nobody had one in the last step. A batch that the loop has skipped counts."""
 
     @property
     def leader(self) -> str:
@@ -329,11 +331,14 @@ class PlannedReplica(Replica):
                     notes["told"] = tuple(each)
                     self.on_telling(each)
 
-    def _step_schedulers(self, update: Update) -> None:
+    def _step_schedulers(self, update: Update, empty: bool) -> None:
         state, length = self.sampler.state, self.sampler.length
         if -state["next"] % length <= self._plan.dropped:  # They would make a step of their own.
             state["next"] += -state["next"] % length
         before, now = self.progress_before, self.progress
+        self.had_no_batch = empty and now == before
+        if self.had_no_batch:
+            return
         for scheduler, (by_step, pace) in zip(
             self._schedulers.values(), self.state.notes["paces"], strict=True
         ):

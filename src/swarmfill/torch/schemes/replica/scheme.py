@@ -245,7 +245,10 @@ class Replica(Scheme):
         self.loss = vector.loss if update.contributors else math.nan
         self._idle = bool(update.contributors) and not vector.flags.any()
         self._counts.clear()
-        if finite := finite and self._clip(only):
+        finite, empty = finite and self._clip(only), self._is_empty(update)
+        if not finite:
+            self._skipped.add(update.step)
+        elif not empty:
             self._counts.hand_out(vector.sums_in(update))
             self._wake_sleepers()
             with self.division.stepping(update, vector.hand_out(only)):
@@ -255,17 +258,21 @@ class Replica(Scheme):
             self._max_norms.enforce(self.division.names(update, limited))
             if self._average:
                 self._average.step(self.division.names(update, self._average.tensors))
-        else:
-            self._skipped.add(update.step)
-        self._handle_overflow(update, finite)
+        if not empty:
+            self._handle_overflow(update, finite)
         if self.sampler:
             undo_backoffs(self._scaler, self.sampler.advance(update, applied=finite))
-        self._step_schedulers(update)
+        self._step_schedulers(update, empty)
         if self._after_step:
             self._after_step(update.step)
             self._follow_freezing()
         self._counts.clear()
         self._marks = self._mark()
+
+    def _is_empty(self, update: Update) -> bool:
+        """Whether all who committed sat the step out. The sum of their weights is rounded."""
+        weightless = update.weight < 2 * NO_WEIGHT * len(update.contributors)
+        return self._idle and weightless and not update.nonfinite
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
@@ -327,8 +334,8 @@ class Replica(Scheme):
         finally:
             self._applying = False
 
-    def _step_schedulers(self, update: Update) -> None:
-        for scheduler in self._schedulers.values():
+    def _step_schedulers(self, update: Update, empty: bool) -> None:
+        for scheduler in () if empty else self._schedulers.values():
             stepping.step_scheduler(scheduler, self.loss)
 
     def _refuse_own_step(self, *_: object) -> None:
