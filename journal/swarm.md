@@ -24,6 +24,7 @@ A request only ever goes up that order, so none can form a circle, whatever peer
 
 Members name the group's standbys to a joiner, which treats a near one as a peer that holds everything. In the lab a joiner took all of its 100 MB from a standby in its region.
 Its first flight had by then ordered 28 MB from afar, which was wasted. A standby that has settled takes its updates from near members alone.
+In four of eight simulated runs it still took a little from afar 3 s after a near member had come, and in none after 16 s.
 
 ## Measurements
 
