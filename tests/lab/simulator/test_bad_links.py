@@ -50,6 +50,7 @@ def test_a_leader_that_rests_does_not_wait_for_its_hidden_children(monkeypatch):
     world = group([Host("w0"), *(Host(f"w{n}", nat=f"{n}") for n in (1, 2, 3))], striped=True)
     world.timeline.run(10)
     world.fault("w0", "misses a sum's deadline twice")
+    monkeypatch.setattr(SlowLinks, "_may_rest", lambda *_: True)  # A second guard, tested apart.
     with monkeypatch.context() as patch:
         patch.setattr(SlowLinks, "_cut_again", lambda *_: ["w0"])
         run_briskly_until(world, lambda: view(world).resting)
