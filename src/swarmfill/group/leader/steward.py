@@ -288,9 +288,8 @@ class Steward:
     def _clogging(self, round: Round, plan: StripePlan) -> str | None:
         """The member at one end of every stream that holds up an overdue sum."""
         context, view = self._context, self._context.view
-        usual_s = self._usual_s * max(1.0, plan.length / self._usual_length)
         period_s = allowed_period_s(round.collection.total().timings)
-        limit_s = max(_OVERDUE * usual_s, period_s) + _OVERDUE_S
+        limit_s = max(self._overdue_s(plan), period_s) + _OVERDUE_S
         if context.clock.now - self._began <= limit_s + context.clock.allowance_s:
             return None
         culprit = _culprit(edges := self._clogged(round))
@@ -301,6 +300,10 @@ class Steward:
         if culprit in view.hidden and view.ranked.get(culprit, 0) > view.step:
             return None  # It is new, and may be the first from outside the others' NAT.
         return culprit
+
+    def _overdue_s(self, plan: StripePlan) -> float:
+        """A sum that is longer than the last may take that much more time."""
+        return _OVERDUE * self._usual_s * max(1.0, plan.length / self._usual_length)
 
     def _demote(self, names: Iterable[str]) -> None:
         context = self._context
@@ -314,7 +317,8 @@ class Steward:
         """
         context, edges = self._context, self._clogged(round)
         opening_s = SILENCE_S + context.peers.answer_s()  # Its streams may be new.
-        if len(edges) != 1 or context.clock.now - self._began < max(self._usual_s, opening_s):
+        limit_s = max(self._overdue_s(plan), opening_s)
+        if len(edges) != 1 or context.clock.now - self._began < limit_s:
             return False
         ends, owners = edges.pop(), stripes.owners(context.view, plan).keys()
         if owners <= ends or not ends.isdisjoint(context.view.hidden):
