@@ -174,3 +174,13 @@ def test_a_leader_with_nobody_to_hand_over_to_does_not_rest():
     world, _, _ = slowed("w0", 0.5, fleet, **STRIPES, period_s=1.0)
     take_steps(world, 3)
     assert not any("w0" in v.resting for v in world.checker.runs[view(world).run].views.values())
+
+
+def test_a_members_first_sums_do_not_count_against_its_link():
+    """Its new connections are in slow start."""
+    world = group(REGIONS, **STRIPES, period_s=0.4)
+    slow_down(world, "w6", 1.2)
+    take_steps(world, 3)
+    slow_down(world, "w6", 25)
+    take_steps(world, 8)
+    assert not named(world)

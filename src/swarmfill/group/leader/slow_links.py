@@ -20,6 +20,8 @@ _SLOWER, _FAR_SLOWER = 1.5, 3.0
 _SUMS_IN_A_ROW = 3
 """In so many it must be slower. One will do if it is known to be slow, or if it is far slower and
 the overlap would run out meanwhile."""
+_COLD_STEPS, _ROUND_TRIPS = 8, 2
+"""A newcomer's first sums time TCP's slow start. Later ones still need round trips on any link."""
 _LEAST_S = 0.4
 _LEAST_SHARE = 0.25
 """Of a step that trainers wait for, what a link may add. In a group of three it is a third, since
@@ -176,7 +178,10 @@ class SlowLinks:
         ]
         peers = (context.peer(name) for name in names if name != context.me.name)
         times = context.link_times.report(peer.gossip.link_times for peer in peers)
-        return {n: each for n, each in times.items() if n in view.ranked and n not in view.resting}
+        warm = (
+            name for name in times if view.ranked.get(name, view.step) + _COLD_STEPS <= view.step
+        )
+        return {name: times[name] for name in warm if name not in view.resting}
 
     def _rests_s(self, timings: dict[int, Timing], size_bytes: int) -> dict[str, float]:
         """For each member whose link is too slow, how long it should rest."""
@@ -219,7 +224,9 @@ class SlowLinks:
     def _outliers(self, seconds: dict[str, float]) -> _Outliers:
         slowest = sorted(seconds.values(), reverse=True)
         middle = min(len(self._context.view.ranked) // 2, MAX_REPORTED - 1)
-        usual_s = max([NOTABLE_S, *slowest[middle : middle + 1]])
+        peers = self._context.peers.table.values()
+        latency_s = _ROUND_TRIPS * max((peer.least_rtt_s for peer in peers), default=0.0)
+        usual_s = max([NOTABLE_S, latency_s, *slowest[middle : middle + 1]])
         return {
             name: (own_s, usual_s) for name, own_s in seconds.items() if own_s > _SLOWER * usual_s
         }
