@@ -12,7 +12,7 @@ Only a float's exponent is predictable. It holds under 3 bits of information, so
 | --- | --- | --- | --- |
 | Zstandard on planes | 0.674 | 1.1; 2.7 | Three links of 25 Gbps would need 18 cores. |
 | 3 bits for each exponent, of which one code means that a whole byte follows | 0.70 | 8 to 18; 12 to 53, in an earlier prototype | It has one window for a block and knows one type. Its decoder must search for the escapes. |
-| **A patched frame of reference, for each 512 values** | 0.707 | AVX-512: 10 to 14; 36 to 43. AVX2: 8 to 9; 26 to 30. Portable: 4 to 6; 15 to 24. | Chosen. |
+| **A patched frame of reference, for each 512 values** | 0.707 | AVX-512: 10 to 14; 36 to 43. AVX2: 8 to 9; 26 to 30. Portable: 8; 15 to 24. | Chosen. |
 
 The last row is from a busy Zen 5, by the thread's own clock, packing from memory and unpacking in the cache.
 
@@ -49,7 +49,7 @@ with its dependency and the three rules. States of int8, of scattered zeros or o
 | --- | --- |
 | Packing on the way into the donor's pool, so that less is written and read again | In a loop with just those passes, 0.14 to 0.25 core-seconds for a GB, against 0.14 to 0.21 for packing on the streams. The trainer's share, for which a step may wait, nearly doubled. It would pay only for several joiners of one version. |
 | Sending the hashes that the donor already has | A copy took 0.06 to 0.09 core-seconds for a GB with the hash and without, since it waits for memory. That hash is also what finds a bit that flipped at rest. |
-| Finding two runs' bases side by side, finding all outliers before the first patch, and four patches at a time | At most a tenth of the packer's time, which was within the noise. |
+| Six other ways to find the bases and write the patches, which take half of the packer's time | All ran at 10 to 13 GB/s with AVX-512, and 9 to 11 with AVX2. The one that stayed needs no instruction of any one processor, and took the portable build from about 6 to 8. |
 
 ## Checks
 
