@@ -42,7 +42,7 @@ That led to closing a running sum as soon as a link has shown that it cannot car
 | All at 10 Gbps | 0.16, 0.09 and 0.11 s. The 7 s before them lost 0.16 s. |
 | 1 to 25 Gbps | 0.03 s and 3.8 s, and then no sync ended within 7 s. |
 
-No timeout was shortened for these faults. The overlap of 25 steps hides them, and [steps of several parts](several-parts-in-a-step.md) catch up afterwards.
+No timeout was shortened for these faults. The overlap of 25 steps hides them, and steps of several parts catch up afterwards.
 
 ## Wrong guesses
 
@@ -51,6 +51,7 @@ No timeout was shortened for these faults. The overlap of 25 steps hides them, a
 - Payloads that followed each other within 0.2 s were timed as one slow payload. Seed 2200001097 found that.
 - The leader did not watch a resting member that was neither a voter nor its child, so that member never came back. Two of 3,000 seeds found that.
 - A leader that woke beside dead members was at one end of every clogged stream, and rested with nobody to hand over to. That stopped a run under load. No link is now blamed for a small update, and every rest ends when a step is stuck.
+- Healthy members 200 ms away rested after their first three sums, probably because of slow start. A member's first sums are no longer timed, and any link may take three round trips.
 - The test of the links first trusted the learner's lateness, which starts again whenever heartbeats are queued. It now asks for a fresh heartbeat that shows it to be level.
 
 **Not built.** A slow member's offer does not travel in the background, so it counts only in the sums that wait for it. In a group of three it keeps its vote, and if it cannot receive the updates it still pulls again and again.
