@@ -47,6 +47,29 @@ fixed-rate codec, so nearly every byte went on the wire. The host took cores awa
 
 The two changes of the second row were not timed apart. Writing the model accounts for the time after the last byte.
 
+### Variants
+
+One run each with the codec, of 3B on loopback, where plain TCP takes 0.87 to 0.89 s for the 12.4 GB. The LoRA's state is 6.2 GB.
+
+| option | `join` | joiner's core-s/GB | until its work is seen to count | usual step | training lost |
+| --- | --- | --- | --- | --- | --- |
+| none | 1.43 | 1.41 | 1.05 | 0.43 | 0.06 |
+| `--threads 1` | 1.29 | 1.32 | 1.24 | 0.42 | 0.16 |
+| `--parts 25` | 1.35 | 1.32 | 2.46 | 0.43 | 0 |
+| `--bits 2` | 1.33 | 1.36 | 0.90 | 0.43 | 0.08 |
+| `--dtype float32` | 1.45 | 1.58 | 1.09 | 0.43 | 0.14 |
+| `--lora` | 0.72 | 1.23 | 1.00 | 0.42 | 0.03 |
+| `--ranks 4 --threads 1` | 1.80 | 1.56 | 1.18 | 0.42 | 0.15 |
+
+With four ranks, the joining thread hands the parts over one at a time, and was 0.19 s behind at the last byte.
+
+### Where a donor's trainer loses time
+
+Timers in those runs showed that it never waited for a sync. Of a usual `commit` of 22 to 34 ms, the stand-in optimizer took 12 to 24.
+Copying a part out took 2 to 4 ms and adding a shift 4 to 7, with 100 parts. During a join these same passes are slower, since the donor
+and the joiner share the machine's cores and memory. On `dense`, which leaves cores idle, the donors' commits took no longer than usual.
+On `full` before the codec, where four workers and the emulated links used every core, a donor lost 0.7 to 1.2 s.
+
 ## What failed, and wrong guesses
 
 - **Mapping during the pull.** We expected the cores to be idle during the handshakes and slow start. But the first description comes after
