@@ -1,0 +1,51 @@
+# One step of the group carries every part that is due
+
+At 7B a sync of 36 MB is due every 0.4 s. Each sync was a step of the group, and a step takes five crossings between regions besides its bytes.
+Among eight workers on links of 1 to 25 Gbps, 80 ms apart, that came to 0.57 s, and 3bb0b7c lost 31% of its training. Yet the slowest link needs only 0.29 s for the bytes.
+
+| option | result |
+| --- | --- |
+| The user takes fewer parts | What the manual said. With 25 parts 10 to 14% was still lost, and `parts` cannot change during a run, as its links can. |
+| Two or three sums in flight | Not built. The log, the audits and the stripes' plans all go by one open step, and a failed sum would void those behind it. |
+| Each worker sends what is due when it sends | Not built. Workers would differ by a part, and the stripes are planned for one length before anybody has sent. |
+| Each step fixes how many syncs the next one has room for | Chosen. |
+
+## The rule
+
+With each contribution a worker says how many further syncs it expects to be due when that step ends, and the record holds the median.
+A step applies as many as some trainer has reached, so workers that stop in the middle of a step still agree. The count is in no replicated state, so
+stored states are unchanged. A wrong count costs only time.
+
+With `k` syncs in a step, crossings of `L`, a period of `p` and `b` for one sync's bytes, a run keeps pace if `L + k b <= k p`. For the links above
+that is three syncs at the full rate. The 1 Gbps link was about 88% busy during a sum, which makes it four to six.
+
+| choice | why |
+| --- | --- |
+| The expected number is rounded down | At first it was rounded up. A step then waits for its last sync, so every length up to the limit sustains itself: after one stall a simulated run stayed at 5 where 3 would do, and a real one at 6 to 8. |
+| It goes by the quickest of the last three steps | A fault's delay does not recur. The backlog that it leaves is counted apart. |
+| A step has at least three quarters of the last one's syncs, rounded down | A wish acts one step late, so lengths alternated: 8, 2, 8, 4, 8, 5. Shared memory is used again only within a factor of two. Its gain in time was not measured by itself. |
+| At most a third of the overlap, 16 syncs and 512 MB | The first sync of a step waits for the last and then for the sum, which is twice the step's length. Sixteen entries fit a note. |
+| The default overlap is a quarter of a round, and was a tenth | The lag is 10 to 18 steps on those links. Overlap is only a limit, so fast links keep their lag of one or two. A quarter of the model in float32 is the byte for each parameter that `outer_device` already asks for. |
+| Each offer's weight is folded into its scales | The sum takes one weight from a worker, but a joiner's parts hold different numbers of steps. That rounds a scale by 0.4% at most, and not at all in a step of one sync. Weights for ranges would have changed the tree, the stripes and the native sum. |
+| A step stops at a sync that is put off | The verdict on sizes stays a function of one part, and syncs stay in order. |
+
+Without a sampler, an offer that missed its sum used to be dropped. A member on a slow link now misses many, so its work goes out with the part's next sync. Its weight
+is at most a round's, since the work is also older. A trainer that has not reached the sync still takes the group's weights: keeping its work would cost a hung one a copy of the whole model.
+
+## What the lag costs in loss
+
+`benchmarks/adapter/torch_lag.py` trains a transformer of 83,000 parameters on four processes for 1,500 steps, on the default settings with a sampler.
+The rate of 0.01 was the best of 0.003, 0.01 and 0.02 for one worker. The runs shared three busy cores.
+
+| held-out loss | seed 0 | 1 | 2 | mean |
+| --- | --- | --- | --- | --- |
+| 3bb0b7c, with no delay | 1.464 | 1.445 | 1.456 | 1.455 |
+| each step of the group delayed by six inner steps, so 6.3 syncs in each | 1.455 | 1.460 | 1.455 | 1.457 |
+| one worker with plain AdamW, for as many steps | 1.532 | 1.528 | 1.537 | 1.532 |
+
+The last two of the lone worker's runs were printed in the order in which they ended, so their seeds may be swapped.
+
+## Not done
+
+A worker makes its offers, waits for the sum and applies it in turn, so its computing adds to `b`. On one core that is 65 ms or more for each sync at 7B,
+which leaves a 1 Gbps link no room. Making the next step's offers during the sum would hide part of it.
