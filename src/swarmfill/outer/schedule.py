@@ -31,7 +31,7 @@ class Schedule:
         parts = inner_steps if parts is None else parts
         parts = min(require_whole("parts", parts, 1, inner_steps), values)
         if overlap is None:
-            overlap = min(max(inner_steps // 4, 2 * inner_steps // parts), inner_steps // 2)
+            overlap = min(max(inner_steps // 3, 2 * inner_steps // parts), inner_steps // 2)
         return cls(inner_steps, parts, require_whole("overlap", overlap, 0, inner_steps - 1))
 
     @property

@@ -152,4 +152,4 @@ def test_a_run_keeps_pace_if_its_links_carry_the_bytes(crossings_s, gbps):
 @pytest.mark.parametrize("gbps", [1, 10])
 def test_a_stall_of_five_seconds_costs_nothing_and_the_steps_shorten_again(gbps):
     waited_s, carried = play(lambda at, syncs: 0.26 + syncs * 0.288 / gbps + 5 * (at == 50))
-    assert waited_s == 0 and max(carried[50:60]) == 8 and carried[-1] <= carried[49] + 1
+    assert waited_s == 0 and max(carried[50:60]) == 11 and carried[-1] <= carried[49] + 1
