@@ -25,12 +25,23 @@ that is three syncs at the full rate. The 1 Gbps link was about 88% busy during 
 | It goes by the quickest of the last three steps | A fault's delay does not recur. The backlog that it leaves is counted apart. |
 | A step has at least three quarters of the last one's syncs, rounded down | A wish acts one step late, so lengths alternated: 8, 2, 8, 4, 8, 5. Shared memory is used again only within a factor of two. Its gain in time was not measured by itself. |
 | At most a third of the overlap, 16 syncs and 512 MB | The first sync of a step waits for the last and then for the sum, which is twice the step's length. Sixteen entries fit a note. |
-| The default overlap is a quarter of a round, and was a tenth | The lag is 10 to 18 steps on those links. Overlap is only a limit, so fast links keep their lag of one or two. A quarter of the model in float32 is the byte for each parameter that `outer_device` already asks for. |
+| The default overlap is a third of a round, and was a tenth | The lag is 10 to 25 steps on those links. A quarter allowed eight syncs in a step, which was barely enough: see below. Overlap is only a limit, so fast links keep their lag of one or two. A stalled worker holds a third of the model in float32. |
 | Each offer's weight is folded into its scales | The sum takes one weight from a worker, but a joiner's parts hold different numbers of steps. That rounds a scale by 0.4% at most, and not at all in a step of one sync. Weights for ranges would have changed the tree, the stripes and the native sum. |
 | A step stops at a sync that is put off | The verdict on sizes stays a function of one part, and syncs stay in order. |
 
 Without a sampler, an offer that missed its sum used to be dropped. A member on a slow link now misses many, so its work goes out with the part's next sync. Its weight
 is at most a round's, since the work is also older. A trainer that has not reached the sync still takes the group's weights: keeping its work would cost a hung one a copy of the whole model.
+
+## What was measured
+
+The figures are in [the manual](../docs/streaming.md#links-and-a-7b-model). With slowed clocks the loss fell from 31% to under 1%. At real speed only one of three runs met the aim of 3%.
+There a step of eight syncs took 3.3 to 3.6 s for its 3.2, and 8 s in the first run on a fresh machine, which was not traced. The guess of 0.26 s for `L` was wrong: in a trace
+the slow link ran far below its rate for the first half second of a sum. So the limit became 11 syncs, whose gain at real speed has not been measured.
+
+In a further run with slowed clocks, a sum was begun again with no fault and a sound owner lost its stripes, which cost 1 s of training. The leader compared a sum's time with the last one's, whatever their lengths.
+
+With each sample moving one weight of a shared block, a pause of one worker left some weights at 0.10 to 0.15 in place of a third, which looked like lost samples. A ledger of the offers showed each sent
+exactly once. A zero is always rounded to the level above it, so those errors add up with the syncs that the pause covers. Steps of one sync and a longer pause gave the same.
 
 ## What the lag costs in loss
 
@@ -41,6 +52,7 @@ The rate of 0.01 was the best of 0.003, 0.01 and 0.02 for one worker. The runs s
 | --- | --- | --- | --- | --- |
 | 3bb0b7c, with no delay | 1.464 | 1.445 | 1.456 | 1.455 |
 | each step of the group delayed by six inner steps, so 6.3 syncs in each | 1.455 | 1.460 | 1.455 | 1.457 |
+| the same by ten, with the lag at its limit and the cores overloaded | 1.477 | | | |
 | one worker with plain AdamW, for as many steps | 1.532 | 1.528 | 1.537 | 1.532 |
 
 The last two of the lone worker's runs were printed in the order in which they ended, so their seeds may be swapped.

@@ -9,6 +9,7 @@ their real size, and making and applying an offer is free unless `--compute-ms` 
 
 Time lost is what a trainer spends in `commit`. The lag is how many steps a trainer has gone past a
 sync when that is applied. Time is lost once the lag passes `overlap`, so it must not keep growing.
+A wait counts in the spell in which it ends.
 """
 
 import argparse

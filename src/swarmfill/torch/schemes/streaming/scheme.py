@@ -65,7 +65,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
     fresh. Its `scheduler` is wound forward.
 
     With a GPU as `outer_device`, that state is kept, quantized, stepped and hashed there, and only
-    an eighth of a sync's bytes cross the bus. Use it if the GPU has 5 bytes to spare for each
+    an eighth of a sync's bytes cross the bus. Use it if the GPU has 6 bytes to spare for each
     parameter. It is not the default because many have not: see journal/state-on-a-gpu.md.
     """
 
