@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import swarmfill
 from swarmfill import checkpoint
@@ -20,7 +21,7 @@ def test_another_release_is_refused_with_its_state_untouched(run, monkeypatch, n
     state = {"w": np.zeros(4)}
     with swarmfill.found({"w": np.ones(4)}, id, run.config("a")) as a:
         monkeypatch.setattr(wire, "GROUP_PROTOCOL", expected)
-        monkeypatch.setattr(wire, "Open", lambda *fields: opening(*fields[:-1], told))
+        monkeypatch.setattr(wire, "Open", lambda *fields: replace(opening(*fields), protocol=told))
         with pytest.raises(swarmfill.JoinRefused, match="runs another release"):
             swarmfill.standby(state, id, run.config("b", a, *[free_address()] * dead)).close()
         assert not state["w"].any()
