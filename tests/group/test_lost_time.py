@@ -41,14 +41,18 @@ def test_the_report_counts_delays_during_a_join_and_no_others():
 
 
 def test_every_member_counts_what_a_slow_freeze_cost():
-    world = group("aab", freeze_s=1.5, transfer_s=1.0)
-    take_steps(world, 10)
-    since, usual_s = len(world.checker.step_times) - 1, gaps_s(world)[-1]
-    world.join(Host("w3"))
-    take_steps(world, 15)
-    lost_s = sum(gap_s - usual_s for gap_s in gaps_s(world, since))
-    assert lost_s > 1
-    for name in ("w0", "w1", "w2"):
-        status = world.workers[name].sidecar.status
-        assert status.joins_seen == 1
-        assert status.lost_s == status.last_lost_s == pytest.approx(lost_s, abs=0.3)
+    """The cost depends on the busiest donor's share of the shards, which varies by seed."""
+    losses_s = []
+    for seed in range(5):
+        world = group("aab", seed, freeze_s=1.5, transfer_s=1.0)
+        take_steps(world, 10)
+        since, usual_s = len(world.checker.step_times) - 1, gaps_s(world)[-1]
+        world.join(Host("w3"))
+        take_steps(world, 15)
+        lost_s = sum(gap_s - usual_s for gap_s in gaps_s(world, since))
+        losses_s.append(lost_s)
+        for name in ("w0", "w1", "w2"):
+            status = world.workers[name].sidecar.status
+            assert status.joins_seen == 1
+            assert status.lost_s == status.last_lost_s == pytest.approx(lost_s, abs=0.3)
+    assert sorted(losses_s)[2] > 1
