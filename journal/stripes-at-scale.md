@@ -41,7 +41,8 @@ The figures are processor time in `Node.poll` for each step, in the simulator, w
 | Before | 73 ms | 11 ms | 3.1 ms |
 | With the ruling and the layout kept | 38 ms | 8.6 ms | 1.4 ms |
 
-With the cells kept too, the leader makes 13% fewer calls. That run took 49 ms all the same, on a machine so overloaded that the other members also took 40% longer.
+At b681358, which also keeps the cells and the total weight, the leader makes 15% fewer calls. But that run took 44 ms, which misses the aim of 40. The machine was far more loaded, and the next busiest member took a third longer too.
+The leader also had 139 messages in a step, where it had had 118.
 By the profile, the ruling is about 30 of the 35 ms. `python benchmarks/group/growth.py --striped 1000` measures the busiest member in the same way.
 
 The simulator leaves out the decoding of messages, and its updates have four stripes. Working out the duties for 515 real stripes takes 1.7 ms, in a step whose plan has changed.
