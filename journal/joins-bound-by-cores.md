@@ -1,6 +1,6 @@
 # A join that is bound by cores
 
-With [packing](packing.md), a model of 3B should cross `full.json` in about 1.2 s, where plain TCP takes 1.75. It took 2.4. This entry is about the rest.
+With [packing](packing.md), a model of 3B should cross `full.json` in about 1.2 s, where plain TCP takes 1.75. The pull took 2.4 s, and after the changes below 2.1.
 
 Figures are single runs of `python -m benchmarks.real --hosts tuned`, with a trace of each link, on 32 virtual cores of an AMD EPYC without AVX-512.
 One machine holds all the workers and the links. In the runs marked noisy, its host kept those cores waiting for 30 to 130 s in all.
@@ -11,12 +11,13 @@ One machine holds all the workers and the links. In the runs marked noisy, its h
 | --- | --- | --- | --- | --- |
 | `dense`, 3.4 GB | 1.27 s | 1.54 | 1.60; 1.70 | 2.1 to 2.2 |
 | `eighth`, 3.4 GB | 1.37 | 1.72 | 1.89; 2.12 | 2.0 |
-| `full`, 12.4 GB | 0.94 | 1.24 | 2.41; 2.52 | 1.75 |
+| `full`, 12.4 GB | 0.94 | 1.24 | 2.08; 2.23 | 1.75 |
 
 The model is `tests/transfer/links.py`, with packing, send buffers of 4 MB and the dialing of more streams added. On `dense`, each link was full by 0.2, 0.4 and 0.7 s, in the order of their distance.
 
-On `full`, 27 to 31 cores were busy throughout, for about 70 core-seconds. The joiner took 24 and the donors 24. The rest went to the emulated links, the kernel and the trainers' steps.
-To match plain TCP on that machine, the total would have to fall to about 48. Hosts of their own would each need 6 cores as a donor, and 18 as the joiner.
+On `full`, 27 to 31 cores were busy for most of the pull. That made about 70 core-seconds before the changes, and 55 after them, of which the joiner took 18 and the donors 22.
+The rest went to the emulated links, the kernel and the trainers' steps. To match plain TCP on that machine, the total would have to fall to about 43.
+The first join on a fresh machine took 7.1 to 7.3 s, since its host had yet to give it the memory.
 
 | a donor's streams, on a Zen 5 | share of their time |
 | --- | --- |
@@ -31,10 +32,10 @@ To match plain TCP on that machine, the total would have to fall to about 48. Ho
 | cause | change | its own gain |
 | --- | --- | --- |
 | The live weights and the last hashes each took a pass over memory. | A sink stores each block to a second place, and keeps the hashes that it has verified. | Not timed apart from their use in the join. |
-| Streams write neighboring blocks at once. Each thread that faults on a huge page clears 2 MiB, and all but one are thrown away. | One thread maps each page, and those that wait map the next ones. | The joiner's core-seconds for a GB fell from 1.94 to 1.62 (noisy). On five cores it gained little, since few threads ran at once. |
-| A near donor has no window, so its bytes pile up in the sockets of a joiner that is short of cores. Those blocks seemed stuck, and were asked for again. | The joiner's patience grows by the time for which its own sockets have held unread bytes. | Four runs had wasted 870 to 1,090 MB of that donor's. In the model, the waste fell from 15% to none. |
+| Streams write neighboring blocks at once. Each thread that faults on a huge page clears 2 MiB, and all but one are thrown away. | One thread maps each page, and those that wait map the next ones. | The joiner's core-seconds for a GB fell from 1.72 to 1.47, and the join from 2.40 s to 2.23. On five cores it gained little, since few threads ran at once. |
+| A near donor has no window, so its bytes pile up in the sockets of a joiner that is short of cores. Those blocks seemed stuck, and were asked for again. | The joiner's patience grows by the time for which its own sockets have held unread bytes. | Four runs had wasted 870 to 1,090 MB of that donor's (noisy), and three afterwards 0 to 11, on a calmer host. In the model, the waste fell from 15% to none. |
 | Each grant of credit was spread over all the streams, and few carried enough to count as a long run. | The pull as a whole counts as long, and then sends up to eight blocks at a time. | Within the noise by itself. |
-| A tuned link of 25 Gbps and 27 ms had 96 streams. | It gets those that its rate needs, about 40. | With the row above, a donor's streams took 15% less time on five busy cores. On 32, the gain was within the noise. The model's times are unchanged. |
+| A tuned link of 25 Gbps and 27 ms had 96 streams. | It gets those that its rate needs, about 40. | With the row above, a donor's streams took 15% less time on five busy cores. On 32, the last three rows together took the join from 2.52 s to 2.40, on two different machines. The model's times are unchanged. |
 
 ## What did not help
 
