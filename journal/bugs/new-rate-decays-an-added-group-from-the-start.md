@@ -1,6 +1,6 @@
 # A restore with a new rate decayed an added group from the run's first step
 
-Subject: Training. Rank 3. Limit.
+Subject: Training. Rank 3. Open.
 
 **Found by** an independent test, by a model.
 
@@ -14,6 +14,6 @@ If the schedule is new as well, equal rates under the old one prove nothing. So 
 **Why the rate is not worked out.** Recording the step at which each group was added would not be enough. The new `after_step` may give the group a constant, the program's rate or the first group's current one, and it cannot be run again for a past step.
 The price is that a group which was added at the first group's current rate is also refused a new schedule such as `ExponentialLR`, though following would be right for it.
 
-**What is not seen.** A group that was added in the very step of the checkpoint, at the first group's rate, takes a new schedule one step early. A constant that happens to equal the first group's rate follows it, as `prefer` asked.
+**Why it is still open.** Two cases are not seen, and have no test yet. A group that was added in the very step of the checkpoint, at the first group's rate, takes a new schedule one step early. A constant that happens to equal the first group's rate follows it, as `prefer` asked.
 
 **Tests.** In `tests/torch/state/test_restore.py`: `test_a_new_rate_is_refused_for_an_added_group_that_did_not_have_the_first_groups` and the two after it.
