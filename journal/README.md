@@ -29,6 +29,8 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [A crowd on too few cores](crowds-and-cores.md)
 - [What a load keeps of the program's own objects](what-a-load-keeps.md)
 - [A promotion keeps only what was set before `wait`](promotion-seeds.md)
+- [A streaming join writes the model as its bytes arrive](a-join-in-one-pass.md)
+- [A crowd is a swarm](swarm.md)
 
 ## Moving bytes
 
@@ -41,6 +43,8 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Equal values, and how they lie in memory](placement.md)
 - [State on a GPU, on the rolling join](state-on-a-gpu.md)
 - [Forked children](forks.md)
+- [Packing floats as fast as memory is read](packing.md)
+- [A join that is bound by cores](joins-bound-by-cores.md)
 
 ## The group
 
@@ -61,6 +65,8 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [How a trainer learns that its sidecar has failed](lifeline.md)
 - [A shortage is treated as a pause](shortages.md)
 - [Who votes](who-votes.md)
+- [Sums go on without a member whose link is too slow](slow-members.md)
+- [Stripes among 1,000 members](stripes-at-scale.md)
 
 ## Wrong and lost states
 
@@ -76,6 +82,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [A worker checks itself, and the log holds the roots](logged-roots.md)
 - [Where a streaming worker checks its parts](streaming-self-check.md)
 - [The last holder of the state writes a rescue file](rescue-file.md)
+- [Repairing one part from any copy](part-repair.md)
 
 ## Training
 
@@ -108,6 +115,9 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [The tools' checkpoints in a folder that workers share](tools-checkpoints.md)
 - [The best metric and early stopping](tools-decisions.md)
 - [The state of a program's own callbacks](callbacks-states.md)
+- [One step of the group carries every part that is due](several-parts-in-a-step.md)
+- [One sync thread for both DiLoCos, and why their timekeepers stay apart](one-sync-thread.md)
+- [No check runs the program's optimizer](no-optimizer-trials.md)
 
 ## Operating
 
@@ -117,6 +127,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Doctor: measuring without disturbing](doctor.md)
 - [How a notice of preemption reaches `save`](notices.md)
 - [`pull` saves every run that trains](every-run-is-saved.md)
+- [A holder is a standby whose state comes from the group's description](holders.md)
 
 ## Testing and measuring
 
@@ -133,3 +144,7 @@ describes the code of its time. [The manual](../README.md#manual) describes toda
 - [Shortening CI](ci-time.md)
 - [Whether memory stays flat](flat-memory.md)
 - [What the fixes cost a join](cost-of-the-fixes.md)
+- [Cheaper and steadier tests](cheaper-and-steadier-tests.md)
+- [The simulator's layers](simulator-layers.md)
+- [What 88,000 fresh seeds found](fresh-seeds.md)
+- [Folders that show the design](source-layout.md)

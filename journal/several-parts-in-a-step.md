@@ -61,3 +61,20 @@ The last two of the lone worker's runs were printed in the order in which they e
 
 A worker makes its offers, waits for the sum and applies it in turn, so its computing adds to `b`. On one core that is 65 ms or more for each sync at 7B,
 which leaves a 1 Gbps link no room. Making the next step's offers during the sum would hide part of it.
+
+## Longer spells at real speed
+
+A spell of 16 s is about as long as the overlap, so it hides a group that is falling behind. At f325751 two runs on idle cores lost under 1% in such a spell, though they
+applied only 27 and 37 of 40 syncs. Count the syncs too.
+
+These are single runs with spells of 25 s, on links of 1 to 25 Gbit/s. The two commits ran at the same time, on 16 cores each of a shared machine.
+3bb0b7c used up to 87% of its cores, so the machine limits these figures as well as the links.
+
+| share of training lost | 3bb0b7c | f325751 |
+| --- | --- | --- |
+| steady | 59% | 29% |
+| after a cut link | 71% | 29% |
+| after the death of the member at 1 Gbit/s | 43% | 1% |
+| after the leader's death | 80% | 17% |
+
+A step of eleven parts took about 6 s, where 4.4 s were due. Once the slowest member was gone, the group caught up within the spell.

@@ -50,9 +50,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 1 | [With a lab mate first in `neighbors`, a second lab could not join](near-neighbor-drops-the-label.md) | Fixed |
 | 1 | [Workers advertised temporary IPv6 addresses, which lapse](temporary-ipv6-address-ends-run.md) | Fixed |
 | 1 | [Workers in containers with one private address could not train together](containers-share-an-address.md) | Fixed |
+| 2 | [A leader that rests waits for its children for good](resting-leader-waits-for-its-children.md) | Fixed |
 | 2 | [A leader's flipped total replaced everybody else's right one](leaders-total-replaces-the-right-one.md) | Fixed |
+| 2 | [A learner never asks a member that has stalled, although that member waits for it](learner-shuns-a-stalled-leader.md) | Fixed |
 | 2 | [A lone worker that was restarted under its name was never in `departed`](restarted-lone-worker-never-departs.md) | Fixed |
-| 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Open |
+| 2 | [A misbuilt newcomer sets the gradients' length while the founder has yet to give any](misbuilt-newcomer-sets-the-first-length.md) | Limit |
 | 2 | [A paused lone worker took steps beside the run that its standby had begun](paused-lone-worker-splits-from-recovered-standby.md) | Fixed |
 | 2 | [A paused sole voter trained on beside the recovered run](paused-sole-voter-trains-on-unwarned.md) | Fixed |
 | 2 | [Weights of 1e-25 gave a mean that was 40% wrong, or zero](tiny-weights-give-a-wrong-mean.md) | Fixed |
@@ -61,14 +63,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [`used` and `departed` were wrong once every ranked worker had gone](all-workers-gone-is-told-wrongly.md) | Fixed |
 | 3 | [A brief cut during a join is taken for slow links](brief-cut-is-taken-for-slow-links.md) | Fixed |
 | 3 | [A damaged message could make a learner ask for a terabyte](listed-size-is-believed.md) | Fixed |
+| 3 | [A dead peer delays each of a joiner's updates, so that it is never admitted](dead-peer-delays-every-update.md) | Fixed |
 | 3 | [A founder that nobody could dial could vote for a run's first two seconds](hidden-founders-take-seats.md) | Fixed |
 | 3 | [A hidden lab stood still while the woken open member replayed](lab-waits-for-the-woken-members-replay.md) | Fixed |
 | 3 | [A joiner that was cut off stayed stalled beside a neighbor that trained](cut-off-joiner-stays-stalled.md) | Fixed |
+| 3 | [A joiner waits for each dead member in turn to be its third witness](joiner-waits-for-each-dead-witness.md) | Fixed |
 | 3 | [A socket that was made during another thread's fork reached the child](socket-made-during-fork.md) | Fixed |
 | 3 | [A stalled worker dialled a replaced neighbor without pause](stalled-worker-floods-replaced-neighbor.md) | Fixed |
 | 3 | [A standby was never promoted while an older one had no `wanted_size`](standby-waits-behind-another.md) | Fixed |
 | 3 | [A standby whose members had left never asked its neighbors](standby-never-asks-its-neighbors.md) | Fixed |
+| 3 | [A step in which the optimizer does not run counts as proof of a joiner's `apply`](skipped-step-proves-a-joiners-apply.md) | Open |
 | 3 | [A trainer that woke when its members had left never asked its neighbors](woken-trainer-never-asks-neighbors.md) | Fixed |
+| 3 | [A worker that has lost track of the run tries only a member that has left](lost-worker-tries-only-a-member-that-has-left.md) | Fixed |
+| 3 | [A worker that was dropped for hanging is never called back](worker-dropped-for-hanging-is-never-called.md) | Fixed |
 | 3 | [A worker with nobody to ask for a witness used a whole core for 10 s](witness-search-spins.md) | Fixed |
 | 3 | [After a hang and a short cut, a hidden member evicted everybody and locked out the open ones](hidden-member-evicts-both-open-ones.md) | Fixed |
 | 3 | [An evicted worker was never called again once its firewall had refused](one-refusal-ends-the-calls.md) | Fixed |
@@ -89,14 +96,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`recover` started from a member that nobody could dial](recover-starts-from-a-hidden-member.md) | Fixed |
 | 4 | [A founder on IPv6 alone advertised its bare host name](ipv6-founder-is-hidden.md) | Fixed |
 | 4 | [A handshake that was given up logged "Fatal error on SSL protocol"](abandoned-handshake-logs-an-error.md) | Fixed |
-| 4 | [A hidden member gets its roles back although later joiners cannot dial it](hidden-mark-lapses-beside-later-joiners.md) | Open |
+| 4 | [A hidden member gets its roles back although later joiners cannot dial it](hidden-mark-lapses-beside-later-joiners.md) | Fixed |
+| 4 | [A joiner shares the same old copy four times, and is refused](joiner-shares-a-copy-that-is-too-old.md) | Fixed |
 | 4 | [A joiner that fell out of the log was refused for slow links that were never tried](paused-joiner-is-refused-for-slow-links.md) | Fixed |
 | 4 | [A joiner whose `apply` is not separable pulls three times, and is ranked late](inseparable-apply-pulls-three-times.md) | Open |
 | 4 | [A newcomer that only its own lab can dial passes for open](newcomer-is-tried-only-by-voters.md) | Fixed |
+| 4 | [A step that a joiner has just missed costs it a round trip for each donor](missed-step-costs-a-round-trip-for-each-donor.md) | Fixed |
 | 4 | [An overdue step was blamed on the gradients of nobody](overdue-step-names-nobody.md) | Fixed |
 | 4 | [Dead stable standbys held up the promotions for a second after a preemption](dead-standbys-hold-up-promotions.md) | Fixed |
 | 4 | [One of several joiners pulls twice, and is admitted a step late](joiner-waits-a-step-for-admission.md) | Open |
 | 4 | [The first joiner from another hidden lab lost its first gradient, and was blamed for a slow link](first-outsider-is-taken-for-slow.md) | Fixed |
+| 4 | [The first joiner from outside a NAT waits over 10 s for its rank](first-outsider-waits-for-the-marks.md) | Open |
 | 4 | [The note of a late gradient reaches nobody](late-note-is-lost.md) | Open |
 | 4 | [With steps of over two minutes, a member on a slow link had every gradient thrown away](slow-link-is-cut-from-every-long-round.md) | Fixed |
 
@@ -135,26 +145,29 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A load detached an array because the one that it had replaced once had a second path](twin-dropped-detaches-array.md) | Fixed |
 | 2 | [A load detached an array whose second path had been rebound](twin-rebound-detaches-array.md) | Fixed |
 | 2 | [A lone worker's change of several values passed for one flipped bit](many-bits-pass-for-one-flip.md) | Fixed |
+| 2 | [A member that nobody hears says that the group goes on, and vouches for a joiner](unheard-member-says-that-the-group-goes-on.md) | Fixed |
 | 2 | [A new proposer left one step unchecked, however small the state](new-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A new proposer that has just caught up leaves one step unchecked](caught-up-proposer-skips-an-audit.md) | Fixed |
 | 2 | [A newcomer's word let another program's gradients count while the senior juror hung](newcomer-seconds-a-junior-juror.md) | Fixed |
 | 2 | [A promoted standby trained on with the seeded state of the day it joined](promoted-standby-keeps-first-buffers.md) | Fixed |
+| 2 | [A repair under `ulimit -v` ended its worker although the copy would have fitted six times](arenas-take-a-repairs-room.md) | Fixed |
 | 2 | [A restarted voter's copy can be a checkpoint's second witness](restarted-voters-copy-confirms-a-checkpoint.md) | Fixed |
+| 2 | [A right copy is overwritten, because it is credited to a juror that contradicted it](copy-is-credited-to-a-juror-that-contradicted-it.md) | Fixed |
 | 2 | [A sound donor stayed shunned if the third juror was late](sound-donor-is-shunned.md) | Fixed |
 | 2 | [A standby that cannot reach the proposer keeps a flipped bit for a minute](unheard-standby-is-repaired-late.md) | Fixed |
 | 2 | [A standby that could not reach the proposer kept a flipped bit for ever](unheard-standby-keeps-a-flip.md) | Fixed |
 | 2 | [A standby whose `apply` moves a seeded value was promoted with its first buffers](promotion-beside-an-average-keeps-first-buffers.md) | Fixed |
 | 2 | [A state that had flipped since `recover` reached joiners and checkpoints](flip-since-recovery-is-copied.md) | Fixed |
 | 2 | [An array of records was saved, and could not be restored](records-cannot-be-restored.md) | Fixed |
-| 2 | [Another program's gradients count while the two longest-serving jurors are silent](juniors-step-without-two-seniors.md) | Open |
-| 2 | [Four stories in which a wrong state spreads or stalls the run](four-untraced-seeds.md) | Open |
+| 2 | [Juniors of another program take a step although a newcomer contradicts them](juniors-step-although-a-newcomer-contradicts-them.md) | Fixed |
+| 2 | [Juniors of another program took the run while the two longest-serving jurors were silent](juniors-step-without-two-seniors.md) | Open |
 | 2 | [One donor's ruined seeded state reached joiners](seeded-state-is-never-checked.md) | Limit |
 | 2 | [Seeded state that another thread set during `wait` was overwritten at the promotion](seed-set-at-promotion-is-overwritten.md) | Fixed |
 | 2 | [The only juror's bit flips between two steps, and stops every other worker](only-jurors-flip-at-rest-wins.md) | Fixed |
 | 2 | [The only juror's flipped bit beats newcomers and a lone standby](only-jurors-flip-wins.md) | Limit |
 | 2 | [The senior juror copied another program's state, and made it the run's](senior-lends-its-seat-to-a-copy.md) | Fixed |
 | 2 | [The simulator's judge believed the product, and two judges had been weakened](judge-rests-on-the-products-lineage.md) | Fixed |
-| 2 | [Two juniors of another program outvote the senior while a right copy lags](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Open |
+| 2 | [Two juniors of another program outvoted the senior while a right copy lagged](juniors-outvote-the-senior-beside-a-lagging-copy.md) | Fixed |
 | 2 | [Workers that were all damaged stopped with no copy on disk](damaged-workers-stop-with-no-file.md) | Fixed |
 | 2 | [`apply` ran on parts that had never been loaded](reuse-state-applies-to-stale-parts.md) | Fixed |
 | 3 | [A flipped bit beside a hung senior juror stops steps for longer than 3 s](flip-beside-hung-juror-stops-steps.md) | Fixed |
@@ -165,29 +178,36 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A joiner was refused while a slow checkpoint held the donors' pools](join-refused-during-slow-checkpoint.md) | Fixed |
 | 3 | [A joiner whose dispute could not reach the proposer waited for ever](unheard-joiner-waits-for-ever.md) | Fixed |
 | 3 | [A joiner whose neighbors led to two training runs stalled for 20 to 30 s](joiner-mixes-two-live-runs.md) | Fixed |
+| 3 | [A member that was pulling again got a rank, and kept the last right copy out](stateless-member-gets-a-rank.md) | Fixed |
 | 3 | [A pull stalled, since its donor sent blocks down streams that the joiner had closed](closed-streams-swallow-blocks.md) | Fixed |
 | 3 | [A pull waited for steps that its server never published](pull-of-every-fifth-step.md) | Fixed |
 | 3 | [A repair close to `ulimit -v` can abort its worker](repair-near-the-address-limit-aborts.md) | Fixed |
 | 3 | [A repair wrote into arrays that were not in the state](read-only-results-never-repair.md) | Fixed |
 | 3 | [A resumed checkpoint stopped training for its whole length, with memory to spare](resumed-pull-stops-training.md) | Fixed |
+| 3 | [A root vouches for a joiner after its witness was outvoted](withdrawn-root-vouches-for-a-joiner.md) | Fixed |
 | 3 | [A sound joiner was stopped when its witnesses ran another program](sound-joiner-is-stopped-by-misbuilt-witnesses.md) | Fixed |
 | 3 | [A standby that hung through the audit that it had asked for could never be promoted, and did not say so](hung-disputer-is-never-heard.md) | Fixed |
 | 3 | [A state of one's own in parts crashed without `finish`](own-state-in-parts-needs-finish.md) | Fixed |
 | 3 | [An outvoted donor whose trainer hung went on serving its wrong state](outvoted-donor-goes-on-serving.md) | Fixed |
-| 3 | [Flips in different parts of every copy stop a streaming run](flips-in-different-parts-stop-a-pair.md) | Open |
+| 3 | [Flips in different parts of every copy stopped a streaming run](flips-in-different-parts-stop-a-pair.md) | Fixed |
 | 3 | [The last standby's flipped bit stops it, its first copy, or both](last-standbys-stale-root.md) | Fixed |
 | 3 | [Two copies of the only juror do not break its tie with a member that has matched it since](sole-jurors-copies-do-not-second-it.md) | Fixed |
 | 3 | [Two jurors with ended certificates blocked every join and checkpoint](expired-jurors-block-joins.md) | Fixed |
 | 3 | [Under a limit on addresses, a group trained and nobody could join](address-limit-stops-all-joins.md) | Fixed |
 | 3 | [`Puller` did not take what `transfer.pull` takes](puller-takes-no-tree.md) | Fixed |
+| 4 | [A damaged worker is not repaired while every other copy is behind NAT](damaged-worker-cannot-dial-a-copy.md) | Open |
 | 4 | [A join that the donors' budgets cannot hold stops training for its whole pull](join-under-a-budget-stops-training.md) | Open |
 | 4 | [A joiner kept its first arrays until the next garbage collection](load-keeps-arrays-until-a-collection.md) | Fixed |
 | 4 | [A promotion overwrote what a standby's program had put in its seeded state](promotion-overwrites-own-seeded.md) | Fixed |
+| 4 | [A verdict stops a restarted worker of the same name](verdict-stops-a-restarted-namesake.md) | Open |
 | 4 | [A worker whose group had left raised a private kind of error](ended-run-raises-a-private-error.md) | Fixed |
 | 4 | [An outsider's `join` is refused if the one juror that it can dial is repaired meanwhile](outvoted-outsider-is-refused-at-slow-steps.md) | Fixed |
 | 4 | [One second's outage late in a checkpoint threw away all that had come](hiccup-restarts-a-checkpoint.md) | Fixed |
+| 4 | [The judge counts a worker and its copy as two voices](judge-counts-a-chain-of-copies-as-two-voices.md) | Fixed |
 | 4 | [The manual's example of parts took up to twice the state's memory](parts-example-doubles-memory.md) | Fixed |
-| 4 | [The simulator blames the product for its own operator's choice](simulated-operator-picks-the-wrong-state.md) | Open |
+| 4 | [The simulator seals a state anew when it is put back](simulator-reseals-a-state-that-is-put-back.md) | Fixed |
+| 4 | [The simulator takes falling behind for being outvoted](simulator-takes-falling-behind-for-a-verdict.md) | Fixed |
+| 4 | [`recover` asks a question that its operator lacks the facts to answer](simulated-operator-picks-the-wrong-state.md) | Fixed |
 
 ## Operators
 
@@ -237,11 +257,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A disk that does not honor a reservation can kill `pull`](full-disk-kills-a-pull.md) | Fixed |
 | 2 | [A disk that filled during `worker.save` could kill the trainer](full-disk-kills-a-saver.md) | Fixed |
 | 2 | [A member that replays inside `commit` does not hear its notice](replaying-member-never-hears-its-notice.md) | Fixed |
+| 2 | [A notice from another rank did not end the main thread's wait](relayed-notice-misses-the-main-thread.md) | Fixed |
 | 2 | [A notice goes unheard while `batches` waits for the data's storage](notice-during-a-storage-outage.md) | Fixed |
 | 2 | [A notice of preemption did not end `Standby.wait`](notice-does-not-end-a-standbys-wait.md) | Fixed |
 | 2 | [A notice of preemption during a repair was not heard for 36 s](notice-during-repair.md) | Fixed |
 | 2 | [A renewal whose key came a second later was never taken up](renewal-is-tried-only-once.md) | Fixed |
-| 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Open |
+| 2 | [A run founded from a lone file that is older than a revocation accepts that name](lone-older-file-lacks-revocation.md) | Limit |
 | 2 | [A save deleted the whole draft that a failed pull had told the operator to rename](whole-partial-is-deleted.md) | Fixed |
 | 2 | [A save of 2 GB took up to 17 s, against a notice of 30](save-is-slow-against-a-notice.md) | Fixed |
 | 2 | [A save to a slow disk can outlast its notice](save-outlasts-its-notice.md) | Limit |
@@ -287,12 +308,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A join was refused while training waited for a checkpoint](join-during-checkpoint-is-refused.md) | Fixed |
 | 3 | [A joiner was refused during a checkpoint for which only some members stayed](join-refused-while-donors-stay.md) | Fixed |
 | 3 | [A misbuilt newcomer left a rescue file at every restart](misbuilt-newcomer-fills-the-disk.md) | Fixed |
+| 3 | [A redial hid a certificate of another run](redial-hides-a-bad-certificate.md) | Fixed |
+| 3 | [A sidecar outlived a trainer that died during a shortage](sidecar-outlives-its-trainer.md) | Fixed |
 | 3 | [A stall of the credentials' file system stopped the group](stalled-credentials-folder-stops-run.md) | Fixed |
 | 3 | [A trainer that is restarted at once fails on its own port](restart-fails-on-its-own-port.md) | Fixed |
 | 3 | [For a slow checkpoint, each donor on a host took half of the same free memory](donors-on-one-host-each-take-half.md) | Fixed |
 | 3 | [No worker started with its standard input or output closed](closed-stdin-kills-the-sidecar.md) | Fixed |
 | 3 | [One survivor's hung trainer held up `pull` and `recover` for five minutes](hung-trainer-blocks-pull-and-recover.md) | Fixed |
 | 3 | [The units restarted a wrong model for ever, and left too little time to save](units-restart-for-ever.md) | Fixed |
+| 3 | [Two newcomers hear of a stall only from each other, and `recover` calls the run alive](newcomers-hear-of-a-stall-only-from-each-other.md) | Fixed |
 | 3 | [Under DiLoCo, `save` and a repair waited for each other](save-and-repair-wait-for-each-other.md) | Fixed |
 | 3 | [With a standard stream closed, `doctor`, `pull` and a repairing worker aborted](closed-stdin-aborts-in-libuv.md) | Fixed |
 | 3 | [With room for eight, one of several simultaneous saves can fail for lack of room](save-fails-on-the-advised-disk.md) | Fixed |
@@ -370,6 +394,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A reference whose pull had a warm-up moved with the model](late-reference-moves-with-the-model.md) | Fixed |
 | 2 | [A reset of the inner optimizer kept a rate that the optimizer had adapted](reset-keeps-an-adapted-rate.md) | Fixed |
 | 2 | [A restore accepts an `extra` object that leaves out a part of its state](restore-is-not-checked-under-pytorch.md) | Fixed |
+| 2 | [A restore did not compare an `extra` object that had other keys than it saved](restore-skips-object-with-other-keys.md) | Fixed |
+| 2 | [A restore guessed which new settings reach an added parameter group](restore-guesses-for-added-groups.md) | Fixed |
 | 2 | [A restore keeps a new random draw, or garbage, in a non-persistent buffer](restore-guesses-buffer-wrongly.md) | Fixed |
 | 2 | [A restore left sound samples out of some parts, and `skipped` did not count them](spared-after-report-is-lost-uncounted.md) | Fixed |
 | 2 | [A restore set the reference of an optimizer that had stepped before to 0](reset-zeroes-a-used-optimizers-reference.md) | Fixed |
@@ -382,6 +408,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A streaming worker that was paused near the end gave stale synced weights in silence](paused-finisher-has-stale-weights.md) | Fixed |
 | 2 | [A swap of one layer through `.data` reached checkpoints](partial-swap-is-checkpointed.md) | Fixed |
 | 2 | [A worker that trained inside an `except` clause got a sound batch given up when it left](handled-exception-bans-a-sound-batch.md) | Fixed |
+| 2 | [A worker that was held back still moved a quiet part more than all the others](weights-move-too-far-beside-a-held-worker.md) | Fixed |
 | 2 | [A worker whose gradients were wild at the group's rate was not held back](wild-gradients-pass.md) | Fixed |
 | 2 | [A worker with the same program was refused when its schedule restarted](same-program-refused-at-schedules-restart.md) | Fixed |
 | 2 | [A write that was undone made a second `found` train a round twice](evaluation-before-founding-again-repeats-samples.md) | Fixed |
@@ -425,8 +452,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [The reference of an optimizer that no trial can step moves with the model](reference-of-an-optimizer-that-no-trial-can-step.md) | Fixed |
 | 2 | [The sampler took a quarter of a second of each sync among 160 workers](sampler-slows-large-groups.md) | Fixed |
 | 2 | [The trials of an inner optimizer call the program's functions](trial-calls-the-programs-functions.md) | Fixed |
-| 2 | [The weights can move a little too far beside a worker that is held back](weights-move-too-far-beside-a-held-worker.md) | Open |
 | 2 | [Two preemptions on one batch get it given up, in a calm group of three](two-preemptions-ban-a-batch.md) | Fixed |
+| 2 | [Two wild workers of five could count in a run's first round](wild-minority-counts-in-the-first-round.md) | Fixed |
 | 2 | [Under DDP, a layer that was unfrozen later trained on rank 0's samples alone](ddp-unfreeze-drops-samples.md) | Fixed |
 | 2 | [Under DiLoCo, workers with equal weights ended with different models](buffers-differ-under-diloco.md) | Fixed |
 | 2 | [Under FSDP2, what `after_step` did to parameters that were listed beforehand was lost](after-step-on-shards-is-undone.md) | Fixed |
@@ -463,6 +490,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A reset of a third party's inner optimizer deleted numbers that the program had put in its groups](reset-deletes-programs-settings.md) | Fixed |
 | 3 | [A restore into a `SequentialLR` of fewer phases crashed](restore-with-fewer-phases.md) | Fixed |
 | 3 | [A restore refused an unchanged program's rotary table](restore-refuses-an-unchanged-programs-buffers.md) | Fixed |
+| 3 | [A restore with a new rate decayed an added group from the run's first step](new-rate-decays-an-added-group-from-the-start.md) | Open |
 | 3 | [A schedule that is a table crashed a DiLoCo when it was made, or held its trainers up](table-schedule-crashes-or-stalls-diloco.md) | Fixed |
 | 3 | [A sound checkpoint was refused once an `extra` object had a new setting](restore-refuses-an-objects-new-setting.md) | Fixed |
 | 3 | [A sound joiner with a fresh Adagrad was held back for good](fresh-optimizer-is-held-for-good.md) | Fixed |
@@ -471,6 +499,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A streaming trainer that stalled as it merged a sync never counted as hung](hang-in-merge-is-not-seen.md) | Fixed |
 | 3 | [An average in an attribute was refused in bfloat16, over buffers, or over a container's layers](average-in-an-attribute-is-still-refused.md) | Fixed |
 | 3 | [An inner optimizer with a reference or a passive average in an attribute was refused](reference-in-an-attribute-is-refused.md) | Fixed |
+| 3 | [An optimizer that checks the values it loads could never join](validating-load-fails-every-join.md) | Fixed |
 | 3 | [An optimizer with a harmless copy in an attribute is refused if its step fails in miniature](average-that-reads-the-models-settings-is-refused.md) | Fixed |
 | 3 | [On a GPU, the thread that syncs queued behind the trainer's stream](stuck-stream-holds-up-group.md) | Fixed |
 | 3 | [One corrupt sample stopped workers for five minutes if `collate_fn` refused a single sample](pairing-collate-makes-one-bad-sample-an-outage.md) | Fixed |
@@ -478,7 +507,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [Ranks read different epochs from the sampler, and hung](ranks-disagree-on-epoch.md) | Fixed |
 | 3 | [Several bad batches at once take thousands of steps to be given up](bad-batches-make-their-workers-look-broken.md) | Open |
 | 3 | [The adapter's import rests on two private symbols of PyTorch](private-symbols-of-pytorch.md) | Limit |
+| 3 | [Under DiLoCo, a silently fatal sample in short epochs cost 20 workers and more](fatal-samples-copies-excuse-each-other.md) | Fixed |
 | 3 | [Under `DiLoCo`, a joiner or standby on a slow link was refused for a rate that no update needs](diloco-learner-judged-by-roll-calls.md) | Fixed |
+| 3 | [Under streaming, a slow batch was taken from its trainer just as that had finished it](slow-batch-is-taken-as-it-ends.md) | Fixed |
 | 3 | [With a sampler, `join` waited up to two syncs for its first batches](join-waits-for-a-lease.md) | Fixed |
 | 3 | [`ZeroRedundancyOptimizer` failed under `Replica`, with advice that did not help](ddp-with-zero-optimizer.md) | Fixed |
 | 3 | [`outer_device` took the synced weights' memory on every rank](outer-device-on-every-rank.md) | Fixed |
@@ -542,6 +573,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A `zero_grad()` before `accumulate` threw away all but a step's last batch](zero-grad-first-drops-accumulated.md) | Fixed |
 | 2 | [A `zero_grad()` before `backward`, inside `accumulate`, threw away all but a step's last batch](zero-grad-inside-accumulate-drops-samples.md) | Fixed |
 | 2 | [A callback cannot call off a checkpoint that is made up between evaluations](made-up-checkpoint-cannot-be-called-off.md) | Limit |
+| 2 | [A callback's small state lacked a step, and its checkpoints were not marked](short-callback-state-is-unmarked.md) | Fixed |
 | 2 | [A file of a killed save counts as a part of the next checkpoint in that folder](killed-saves-file-joins-the-next-checkpoint.md) | Limit |
 | 2 | [A file that a model's `save_pretrained` appended to beside its folder was replaced](model-replaces-file-beside-checkpoint.md) | Fixed |
 | 2 | [A file that the program had just put in a checkpoint's folder was deleted](file-written-before-the-save-is-deleted.md) | Fixed |
@@ -556,7 +588,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A hook's backup of a large or hidden folder was a link to the live one](renamed-large-folder-is-overwritten.md) | Fixed |
 | 2 | [A joiner can load the callbacks' state of a worker that has left](joiner-loads-a-departed-workers-state.md) | Fixed |
 | 2 | [A joiner ended with its own average under `EMAWeightAveraging`](lightning-ema-on-joiner.md) | Fixed |
-| 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Open |
+| 2 | [A joiner lacks a large state of a program's own callback or registered object](large-hooked-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner lacks the state of a program's own callbacks and registered objects](own-callbacks-state-is-each-workers.md) | Fixed |
 | 2 | [A joiner trained on alone after the others had stopped early](early-stopping-with-joiner.md) | Fixed |
 | 2 | [A kill during a save destroyed a folder that a hook had only renamed](killed-writer-loses-renamed-folder.md) | Fixed |
@@ -569,7 +601,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 2 | [A new run could resume from the spare of a checkpoint that its user had deleted](deleted-checkpoint-comes-back.md) | Fixed |
 | 2 | [A parameter that is not reached through its module is validated without its average](listed-parameter-misses-its-average.md) | Fixed |
 | 2 | [A paused worker counted an evaluation twice, and stopped early](paused-worker-counts-an-evaluation-twice.md) | Fixed |
-| 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Open |
+| 2 | [A program's own callbacks lack what only other workers' hooks have seen](callbacks-miss-steps-sat-out.md) | Fixed |
 | 2 | [A resume loaded a new file of a killed save](new-file-of-a-killed-save-is-loaded.md) | Fixed |
 | 2 | [A resume with a data set of another length trained at a rate of 0](resume-with-other-length-trains-at-zero.md) | Fixed |
 | 2 | [A save could overlook another writer, and stamp a mix or go on with no copy](unseen-writer-mixes-a-checkpoint.md) | Fixed |
@@ -636,7 +668,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [A model on the meta device ended in a bare error](trainer-joiner-on-meta.md) | Fixed |
 | 3 | [A passing loader was refused if its `collate_fn` was a method of its data set](datasets-own-collator-is-refused.md) | Fixed |
 | 3 | [A paused Accelerate worker was refused for the count that it had just been given](shared-count-kills-paused-worker.md) | Fixed |
-| 3 | [A paused writer that wakes, writes and dies at once can spoil another's save](woken-writer-dies-unseen.md) | Open |
+| 3 | [A paused writer that wakes, writes and dies at once can spoil another's save](woken-writer-dies-unseen.md) | Limit |
 | 3 | [A tensor in a model's `generation_config` kept a run from starting](generation-config-stops-founding.md) | Fixed |
 | 3 | [A torchft heal failed while its source's forward pass ran](torchft-heal-fails-with-batchnorm.md) | Fixed |
 | 3 | [A torchft heal fails if a large buffer changes through `.data`](torchft-heal-fails-with-codebook.md) | Fixed |
@@ -661,6 +693,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 3 | [`skip_first_batches` ended in an empty `AssertionError`](accelerate-skips-first-batches.md) | Fixed |
 | 3 | [`trainer.train_dataloader.dataset` was an `AttributeError`](lightning-loader-has-no-dataset.md) | Fixed |
 | 4 | [A loader that keeps a clock in the object that collates is refused](timing-loader-refused.md) | Limit |
+| 4 | [A tool's step count runs on while a stalled worker holds the last batch](empty-steps-beside-a-stalled-worker.md) | Open |
 | 4 | [A writer that is taken for dead just after it has made its claim raises `FileNotFoundError`](writer-taken-for-dead-as-it-claims-raises.md) | Fixed |
 | 4 | [Each save of a `Trainer` subclass makes a link for every file under `output_dir`](stand-in-walks-the-folder.md) | Fixed |
 | 4 | [One differing buffer threw away all that the other replicas had sent](torchft-other-replicas-wasted.md) | Fixed |
@@ -689,14 +722,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix or what 
 | 4 | [25 joiners on the same donors stall training](crowd-stalls-training.md) | Open |
 | 4 | [A join from behind NAT can cost the group over 1 s](joins-behind-nat-are-slow.md) | Open |
 | 4 | [A join of 200,000 small arrays takes over 2 s](many-tensors-slow-join.md) | Open |
+| 4 | [A joiner that is a step ahead of its donors waits out a checkpoint](joiner-outruns-staying-donors.md) | Open |
 | 4 | [A joiner's first gradient is dropped unless it calls `ready`](first-gradient-is-dropped.md) | Open |
 | 4 | [A peer's death printed "SSL connection is closed"](ssl-connection-is-closed.md) | Fixed |
+| 4 | [A proposer whose link crawls holds up a run of small updates, and is not named](slow-proposer-of-small-updates.md) | Open |
 | 4 | [A tuned port stayed untuned after the host's only link had gone for a moment](follower-ends-with-a-link-flap.md) | Fixed |
 | 4 | [An `apply` that begins to replace its arrays after some steps doubles the memory](late-replacement-doubles-memory.md) | Open |
 | 4 | [Arrays in Fortran order make a join slow](transposed-arrays-slow-a-join.md) | Open |
 | 4 | [Arrays in Fortran order stall donors](transposed-arrays-stall-donors.md) | Fixed |
 | 4 | [Joins of 2 GB or more take over 2 s](large-joins-are-slow.md) | Open |
-| 4 | [One member's slow uplink sets the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Open |
+| 4 | [One member's slow uplink set the pace of the whole group](one-slow-uplink-slows-all-unnamed.md) | Fixed |
 | 4 | [One replaced array slowed every later step of a tree with many arrays](one-replacement-slows-every-step.md) | Fixed |
 | 4 | [Some bad values waited for ever, gave a traceback, or passed](bad-values-wait-or-pass.md) | Fixed |
 | 4 | [The error for a wrong address did not say where it came from](address-error-names-no-source.md) | Fixed |

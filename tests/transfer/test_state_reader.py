@@ -100,6 +100,9 @@ def test_changing_waits_for_a_read_under_way(rig):
     ours = blank(STATE)
     pulled = ThreadPoolExecutor(1).submit(rig.pull, ours, [member], min_step=6)
     reading.wait()
+    # The donor publishes no later step, so the pull's order has to be there before this one ends.
+    reads = member.server.state_reader._queue.reads
+    wait_until(lambda: (ipc.Copy, 6) in {(type(r.terms), r.terms.step) for r in [*reads.values()]})
     threading.Timer(0.05, go_on.set).start()
     with member.server.changing():
         order.append("changed")

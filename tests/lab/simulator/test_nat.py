@@ -85,12 +85,17 @@ def test_the_first_outsider_joins_a_lab_that_has_one_open_port():
 
 
 def test_an_outsider_that_pulls_again_waits_only_once_for_the_other_jurors():
-    def story():
-        world = labs("AAA", part_bytes=(1 << 18,) * 4, separable=False, transfer_s=1.5)
+    """It pulls again only if its parts came at different steps, which varies by seed."""
+
+    def pulls(seed):
+        world = labs("AAA", seed=seed, part_bytes=(1 << 18,) * 4, separable=False, transfer_s=1.5)
         joiner = world.join(Host("far", "b", nat="B"), ["w0"])
         world.timeline.run(20)
-        assert joiner.life.pulls == 3
         assert joiner.join_s < 10
+        return joiner.life.pulls
+
+    def story():
+        assert max(map(pulls, range(7))) == 3
 
     assert_needs_its_rule(story, Wall, "begin", lambda self, now: self.__init__())
 
