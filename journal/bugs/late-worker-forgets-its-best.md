@@ -8,7 +8,7 @@ Subject: Connectors. Rank 2. Fixed.
 
 **Cause.** It found the object equal to another worker's at one commit, and loaded at the next, since a state from a later epoch must wait. Its hooks ran in between.
 
-**Fix.** The comparison and the load happen in the same commit, and with [the same teller](../callbacks-states.md#a-step-that-was-missed-by-being-late). A worker that is late over an epoch's end catches up in two stages.
+**Fix.** The comparison and the load happen in the same commit, and with [the same teller](../callbacks-states.md#the-earlier-design-a-step-that-was-missed-by-being-late). A worker that is late over an epoch's end catches up in two stages.
 
 **Options that lost.** To leave out the delayed load keeps the note, but leaves every such worker's count of steps short.
 

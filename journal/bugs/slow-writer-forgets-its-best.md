@@ -9,7 +9,7 @@ Subject: Connectors. Rank 2. Fixed.
 **Cause.** [A worker that had missed steps loaded another's state](own-callbacks-state-is-each-workers.md). The writer is the one
 that misses steps, and only its hooks had noted the best. That rule had caused three other bugs.
 
-**Fix.** The rule is gone. A worker that has joined now loads only [a state that was the same as another's](../callbacks-states.md#a-step-that-was-missed-by-being-late).
+**Fix.** The rule is gone. A worker that has joined now loads only [a state that was the same as another's](../callbacks-states.md#the-earlier-design-a-step-that-was-missed-by-being-late).
 
 **Options that lost.** A merge by entry cannot tell a count that both have raised from a note that one has made, and would add a rule
 where each rule so far had brought a bug. To share nothing would start each joiner's callbacks afresh again.

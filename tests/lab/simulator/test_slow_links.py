@@ -137,9 +137,8 @@ def test_payloads_that_follow_each_other_closely_are_not_taken_for_one_slow_one(
 
 
 def test_a_member_that_the_leader_has_no_link_to_comes_back_from_its_rest():
-    world = group("a" * 14, **TREE | {"step_s": 0.8})
-    take_steps(world, 12)
-    name = next(each for each in view(world).trees["a"][::-1] if each not in view(world).voters)
+    world, _, _ = slowed("w0", 25, "ab" * 8, **TREE | {"step_s": 0.8})
+    name = next(each for each in view(world).trees["b"] if each not in view(world).voters)
     slow_down(world, name, 0.03)
     run_briskly_until(world, lambda: view(world).resting == [name])
     slow_down(world, name, 25)
