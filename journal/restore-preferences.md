@@ -40,6 +40,8 @@ Taking the saved values whenever they are near would undo a small new setting. B
 | Wrap `add_param_group`, and record which keys it was given | It misreads `lr=args.lr`, which is given and should still follow. No stored checkpoint has the record. |
 | **Ask, if the group holds the old value of a changed setting, or if the rate or schedule is new** | An unchanged program is never asked. A value that differs from the old one is the group's own, and stays. |
 
+For a rate, the answer is "checkpoint" or the number of a group to follow. "Program" once meant the first group, [which was a guess](bugs/new-rate-decays-an-added-group-from-the-start.md).
+
 **An object with other keys.** It counted as a later version, and was not compared. Whether it is one is a fact, so the record now holds a digest of the keys with which each object was built. The keys themselves
 would double the plain values of an object with a large dict. A later version may hold further keys. A saved value that is missing or changed always needs the argument. Older checkpoints record only the top level's plain values,
 so beside them a new nested key needs it too.

@@ -6,11 +6,12 @@ A joiner must do as the group does. After a restore there is no group, so the pr
 from __future__ import annotations
 
 import logging
+import re
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
-from typing import Any, Literal, Protocol, runtime_checkable
+from typing import Any, Protocol, runtime_checkable
 
 from xxhash import xxh3_128_digest
 
@@ -22,6 +23,7 @@ from swarmfill.state.store import Range, own_store
 log = logging.getLogger(__name__)
 
 _MOST_NAMED = 4
+_SIDE = re.compile(r"checkpoint|program|group [0-9]{1,9}")
 
 
 class CheckpointMismatch(LayoutMismatch):
@@ -32,29 +34,35 @@ class CheckpointMismatch(LayoutMismatch):
         )
 
 
-Side = Literal["checkpoint", "program"]
-
-
 class Preferences:
     """Whose value wins where the checkpoint and the program differ, and either may be meant.
 
-    A pattern also covers every name below it, and the first that matches counts.
+    A pattern also covers every name below it, and the first that matches counts. The value
+    "group N" applies only to the rate of an added parameter group, which then follows group N's.
     """
 
-    def __init__(self, sides: Mapping[str, Side] | None = None) -> None:
+    def __init__(self, sides: Mapping[str, str] | None = None) -> None:
         sides = {} if sides is None else sides
         if not isinstance(sides, Mapping) or not all(
-            isinstance(pattern, str) and side in ("checkpoint", "program")
+            isinstance(pattern, str) and isinstance(side, str) and _SIDE.fullmatch(side)
             for pattern, side in sides.items()
         ):
-            raise ConfigError(f"prefer maps names to 'checkpoint' or 'program', not {sides!r}")
+            raise ConfigError(
+                f"prefer maps names to 'checkpoint', 'program' or 'group N', not {sides!r}"
+            )
         self._sides = sides
 
-    def winner(self, name: str) -> Side | None:
+    def winner(self, name: str) -> str | None:
+        return next((side for side in self._matching(name) if not side.startswith("group")), None)
+
+    def followed_group(self, name: str) -> int | None:
+        groups = (side for side in self._matching(name) if side.startswith("group"))
+        return next((int(side.removeprefix("group ")) for side in groups), None)
+
+    def _matching(self, name: str) -> Iterator[str]:
         for pattern, side in self._sides.items():
             if fnmatchcase(name, pattern) or fnmatchcase(name, f"{pattern}.*"):
-                return side
-        return None
+                yield side
 
     def require(self, differences: Mapping[str, str]) -> None:
         """Raises unless each name has a winner. Its text says how the two sides differ."""

@@ -370,12 +370,13 @@ def restore(
     path: Path | str,
     seeded: Any = None,
     *,
-    prefer: Mapping[str, restoring.Side] | None = None,
+    prefer: Mapping[str, str] | None = None,
 ) -> int:
     """Loads a checkpoint of `swarmfill pull` into `state`, and returns its step, for `found`.
 
     It raises where a PyTorch program and the file differ and either value may be the one meant.
-    `prefer` settles that, by mapping names or patterns to "checkpoint" or "program".
+    `prefer` settles that, by mapping names or patterns to "checkpoint" or "program". The rate of a
+    parameter group that was added during the run takes "checkpoint", or "group N" to follow that.
     """
     step = checkpoint.restore(
         loaded := _as_state(state, seeded), path, restoring.Preferences(prefer)

@@ -524,14 +524,16 @@ def test_the_program_says_whether_a_new_setting_reaches_an_added_group(key):
     with pytest.raises(ConfigError, match=rf"prefer=\{{'optimizer\.param_groups\.1\.{key}'"):
         run.restore(first)
     assert replicated(run.state) == before
-    for side, options in (("checkpoint", {}), ("program", {key: 0.5})):
+    new = "group 0" if key == "lr" else "program"
+    for side, options in (("checkpoint", {}), (new, {key: 0.5})):
         runs = run.restore(first, {"optimizer": side}).train(1), Run(inheriting, **options).train(6)
         got, wanted = (each.optimizer.param_groups[1][key] for each in runs)
         assert got == wanted
 
 
 def test_a_schedulers_list_that_happens_to_be_as_long_as_the_groups_takes_its_new_values():
-    run = Run(inheriting, steps=(3, 6)).restore(Run(inheriting).train(5), {"*": "program"})
+    prefer = {"*": "program", "*.lr": "group 0"}
+    run = Run(inheriting, steps=(3, 6)).restore(Run(inheriting).train(5), prefer)
     assert [group["lr"] for group in run.train(1).optimizer.param_groups] == [0.0025] * 2
 
 
@@ -553,24 +555,73 @@ def rates_of(run):
     return [group["lr"] for group in run.optimizer.param_groups]
 
 
-def test_a_new_rate_is_refused_for_an_added_group_that_did_not_have_the_first_groups():
-    first, run = Run(added_late).train(5), Run(added_late, lr=0.5)
-    before = replicated(run.state)
+def at_a_constant(model, lr=0.01):
+    optimizer = torch.optim.AdamW(model.linear.parameters(), lr)
+
+    def add(step):
+        if step == 2:
+            optimizer.add_param_group({"params": model.norm.parameters(), "lr": 0.01})
+
+    return optimizer, Replica(model, optimizer, after_step=add)
+
+
+@pytest.mark.parametrize(
+    ("program", "steps", "before", "after"),
+    [
+        pytest.param(added_late, 5, {}, {"lr": 0.5}, id="other rates"),
+        pytest.param(added_late, 5, {"gamma": 1.0}, {}, id="equal under the old schedule"),
+        pytest.param(added_late, 2, {"gamma": 1.0}, {}, id="added in the last step"),
+        pytest.param(at_a_constant, 5, {}, {"lr": 0.5}, id="equal by chance"),
+    ],
+)
+def test_the_program_has_no_new_rate_for_an_added_group(program, steps, before, after):
+    first, run = Run(program, **before).train(steps), Run(program, **after)
+    unloaded = replicated(run.state)
     with pytest.raises(ConfigError, match=r"optimizer\.param_groups\.1\.lr"):
         run.restore(first, {"optimizer": "program"})
-    assert replicated(run.state) == before
+    assert replicated(run.state) == unloaded
+
+
+def test_a_group_that_was_added_in_the_last_step_does_not_take_a_new_schedule_early():
+    with pytest.raises(ConfigError, match=r"optimizer\.param_groups\.1\.lr.*Nothing was loaded"):
+        Run(inheriting, steps=(1, 20)).restore(Run(inheriting).train(2), {"*": "program"})
+
+
+def test_an_added_groups_rate_can_be_set_after_the_restore():
+    first, run = Run(added_late).train(5), Run(added_late, lr=0.5)
     run.restore(first, {"optimizer.param_groups.1.lr": "checkpoint"})
     run.optimizer.param_groups[1]["lr"] *= 0.5 / 0.01
     assert rates_of(run.train(2)) == pytest.approx(rates_of(Run(added_late, lr=0.5).train(7)))
 
 
-def test_a_new_schedule_is_refused_for_an_added_group_if_it_matters_when_that_was_added():
-    first = Run(added_late, gamma=1.0).train(5)
-    with pytest.raises(ConfigError, match=r"optimizer\.param_groups\.1\.lr"):
-        Run(added_late).restore(first, {"optimizer": "program"})
-
-
-def test_an_added_group_that_had_the_first_groups_rate_takes_its_new_one():
+def test_an_added_group_takes_the_new_rate_of_the_group_that_the_program_names():
     first, options = Run(added_late, in_step=True).train(5), {"lr": 0.5, "in_step": True}
-    run = Run(added_late, **options).restore(first, {"optimizer": "program"})
+    run = Run(added_late, **options).restore(first, {"optimizer": "group 0"})
     assert rates_of(run.train(2)) == rates_of(Run(added_late, **options).train(7))
+
+
+def with_two_rates(model, lr=0.01):
+    groups = [{"params": model.linear.weight}, {"params": model.linear.bias, "lr": lr / 2}]
+    optimizer = torch.optim.AdamW(groups, lr)
+    scheduler = lr_scheduler.LambdaLR(optimizer, [lambda _: 1, lambda step: 1 / (1 + step)])
+
+    def add(step):
+        if step == 2:
+            optimizer.add_param_group({"params": model.norm.parameters(), "initial_lr": lr / 2})
+            scheduler.base_lrs.append(lr / 2)
+            scheduler.lr_lambdas.append(scheduler.lr_lambdas[1])
+
+    return optimizer, Replica(model, optimizer, scheduler, after_step=add)
+
+
+def test_an_added_group_can_follow_any_group_that_the_optimizer_is_built_with():
+    first, run = Run(with_two_rates).train(5), Run(with_two_rates, lr=0.5)
+    with pytest.raises(ConfigError, match=r"follow group 2.*Nothing was loaded"):
+        run.restore(first, {"optimizer": "group 2"})
+    run.restore(first, {"optimizer": "group 1"})
+    assert rates_of(run.train(2)) == rates_of(Run(with_two_rates, lr=0.5).train(7))
+
+
+def test_naming_a_group_settles_nothing_but_rates():
+    with pytest.raises(ConfigError, match=r"optimizer\.param_groups\.1\.eps"):
+        Run(inheriting, eps=0.5).restore(Run(inheriting).train(5), {"*": "group 0"})

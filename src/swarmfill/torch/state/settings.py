@@ -164,11 +164,8 @@ class Settings:
         if name in changes.rewound or any(map(_is_rate, changed)):
             for number in added.numbers(saved):
                 title = _title(name, optimizer, f"{number}.lr")
-                doubts[title] = "is an added group's, and the program has a new rate or schedule"
-                if prefer.winner(title) == "program":
-                    _require_first_rates(title, saved[number], saved[0])
-                    changes.following.setdefault(name, set()).add(number)
-                    changes.rewound.add(name)
+                if (followed := added.followed(title, prefer)) is not None:
+                    changes.following.setdefault(name, {})[number] = followed
         return doubts
 
     def log_taken_over(self, began: bytes) -> None:
@@ -208,7 +205,7 @@ class Settings:
                 "otherwise, such as %r.",
                 *(len(changes.trained), next(iter(changes.trained))),
             )
-        for name in sorted(changes.rewound):
+        for name in sorted({*changes.rewound, *changes.following}):
             self._rewind(name, changes, step)
 
     def _replace(self, name: str, values: Mapping[str, tuple[Any, Any]], unknown: Choices) -> None:
@@ -232,41 +229,18 @@ class Settings:
     def _rewind(self, name: str, changes: Changes, step: int) -> None:
         """Most schedules work out each rate from the last, so a new one is played from step 0."""
         optimizer = self._optimizers[name]
-        following = changes.following.get(name, ())
+        following = changes.following.get(name, {})
         with self._added[name].set_aside(following):
-            if following and self._has_new_shape(name, changes):
-                self._require_no_history(name, min(following), changes, step)
-            self._replay(name, changes, step)
-        for number in following:
-            _take_rates(optimizer.param_groups[number], optimizer.param_groups[0])
+            if name in changes.rewound:
+                self._replay(name, changes, step)
+        for number, followed in following.items():
+            _take_rates(optimizer.param_groups[number], optimizer.param_groups[followed])
         rates = ", ".join(
             f"{float(g['lr']):g}" for g in optimizer.param_groups if g.get("lr") is not None
         )
         log.warning("The rate of %r at step %d is now %s.", name, step, rates)
 
-    def _has_new_shape(self, name: str, changes: Changes) -> bool:
-        """Whether the optimizer's schedule has changed in more than the rates that it starts at."""
-        return any(
-            each not in changes.values
-            or not all(path.endswith("base_lrs") for path in changes.values[each])
-            for each in self._schedulers_of(self._optimizers[name])
-        )
-
-    def _require_no_history(self, name: str, number: int, changes: Changes, step: int) -> None:
-        """A group that was added one step ago must get the rate of one that was there all along."""
-        optimizer, rates = self._optimizers[name], []
-        for late in (False, True):
-            self._replay(name, changes, step, late)
-            rates.append(float(optimizer.param_groups[0]["lr"]))
-        if rates[0] != rates[1]:
-            title = _title(name, optimizer, f"{number}.lr")
-            raise ConfigError(
-                f"The weights were restored, but under the new schedule {title} depends on when "
-                f"its group was added, which the checkpoint does not say. {_set_by_hand(title)}"
-            )
-
-    def _replay(self, name: str, changes: Changes, step: int, late: bool = False) -> None:
-        """If `late`, the first group comes to each step with the rate of a group that is new."""
+    def _replay(self, name: str, changes: Changes, step: int) -> None:
         groups, counts = self._optimizers[name].param_groups, {}
         for group, first in zip(groups, self._rates[name], strict=False):
             _take_rates(group, first)
@@ -278,8 +252,6 @@ class Settings:
         try:
             with warnings.catch_warnings(action="ignore"):  # "called before optimizer.step()"
                 for done in range(max(counts.values(), default=0)):
-                    if late:
-                        _set(groups[0], "lr", groups[0].get("initial_lr", groups[0]["lr"]))
                     for scheduler in (each for each, count in counts.items() if done < count):
                         scheduler.step()
         except ValueError as error:
@@ -305,8 +277,8 @@ class Changes:
         self.trained: dict[str, bool] = {}
         self.rewound: set[str] = set()
         """The optimizers whose rate or schedule is new."""
-        self.following: dict[str, set[int]] = {}
-        """For some of those, the added groups that take the first group's rate and schedule."""
+        self.following: dict[str, dict[int, int]] = {}
+        """By optimizer: the added groups that take another's rate and schedule, and whose."""
 
 
 def _state_of(target: Stateful) -> Any:
@@ -384,24 +356,6 @@ def _set(group: dict[str, Any], key: str, value: Any) -> None:
         old = group.get(key)
         value = value.to(old.device if isinstance(old, torch.Tensor) else value.device, copy=True)
     group[key] = value
-
-
-def _require_first_rates(title: str, added: Mapping[str, Any], first: Mapping[str, Any]) -> None:
-    """Only `after_step` knows the new rate of a group that did not share the first group's."""
-    for key in _RATES:
-        if key in added and key in first and not same(added[key], first[key]):
-            raise ConfigError(
-                f"Cannot restore: {title} cannot follow the first group's new rate, since the "
-                f"saved run had {key} = {added[key]!r} in that added group and {first[key]!r} in "
-                f"the first. Nothing was loaded. {_set_by_hand(title)}"
-            )
-
-
-def _set_by_hand(title: str) -> str:
-    return (
-        f"Restore with prefer={{{title!r}: 'checkpoint'}}. To change that rate, set it and its "
-        "entry in the scheduler's base_lrs between restore and found."
-    )
 
 
 def _take_rates(group: dict[str, Any], source: Mapping[str, Any]) -> None:
