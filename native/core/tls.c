@@ -107,7 +107,7 @@ static bool begin(Stream *stream) {
 bool stream_begin(Stream *stream) {
     static const char preamble[] = "SF\003B"; /* Service.BULK. Sending it waits for TCP. */
     return GATED(begin(stream)) && transport_buffer(stream) &&
-           (stream->find_key || send(stream->hand.fd, preamble, 4, MSG_MORE) == 4);
+           (stream->find_key || TEMP_FAILURE_RETRY(send(stream->hand.fd, preamble, 4, MSG_MORE | MSG_NOSIGNAL)) == 4);
 }
 
 bool stream_confirm(Stream *stream) {
