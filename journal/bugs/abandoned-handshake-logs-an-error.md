@@ -10,5 +10,6 @@ Subject: Group. Rank 4. Fixed.
 The slow join, of 200 MB under a tight budget at a load of 55, did not repeat.
 
 **Fix.** That one error is no longer logged. It concerns a connection that nobody wanted.
+The event loop itself drops it. At first the sidecar's handler did, but a sidecar dials before it has loaded that handler, and so still logged the error when it was paused in between.
 
 **Test.** `tests/net/test_link.py::test_a_handshake_that_is_given_up_as_it_ends_logs_no_error`

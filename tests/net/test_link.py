@@ -14,6 +14,7 @@ from swarmfill.errors import ConfigError, CredentialsError
 from swarmfill.net import link as linking
 from swarmfill.net import listener as listening
 from swarmfill.net.link import Service, TurnedAway, connect
+from swarmfill.net.loop import Loop
 from swarmfill.net.revocation import Revocation
 from swarmfill.transfer.background import Background
 from tests.net.keys import TEXT
@@ -224,10 +225,16 @@ def test_a_handshake_that_is_given_up_as_it_ends_logs_no_error(keys, caplog, mon
         assert call.cancelled()
         await assert_echoes(address, keys["b"])
 
+    def on_bare_loop(work):
+        """A sidecar dials before it has loaded its own handler of errors."""
+        with asyncio.Runner(loop_factory=Loop) as runner:
+            runner.run(work)
+
     async def main():
         async with echo_server(keys["a"]) as address:
             with contextlib.closing(Background("swarmfill-puller")) as background:
                 await asyncio.to_thread(background.run, give_up(address))
+            await asyncio.to_thread(on_bare_loop, give_up(address))
 
     asyncio.run(main())
     assert not [each for each in caplog.records if each.levelname == "ERROR"]

@@ -6,7 +6,7 @@ import asyncio
 import logging
 import time
 from collections import deque
-from typing import Any, TypeVar, cast
+from typing import TypeVar, cast
 
 import msgspec
 
@@ -28,15 +28,6 @@ def _is_news(record: logging.LogRecord) -> bool:
 
 
 logging.getLogger("asyncio").addFilter(_is_news)
-
-
-def is_abandoned(context: dict[str, Any]) -> bool:
-    """Whether a loop's error is only that of a handshake that was given up as it ended.
-
-    uvloop still writes its last bytes, to the transport that it has just closed.
-    """
-    closed = str(context.get("exception")).endswith("the handler is closed")
-    return closed and context["message"] == "Fatal error on SSL protocol"
 
 
 class Channel(asyncio.Protocol):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import logging
 import socket
 from collections.abc import Callable
 from typing import Any
@@ -10,6 +11,20 @@ from typing import Any
 import uvloop
 
 from swarmfill import shortage
+
+log = logging.getLogger(__name__)
+
+
+def _is_abandoned(context: dict[str, Any]) -> bool:
+    """Whether an error is only that of a handshake that was given up.
+
+    uvloop still writes the last bytes of one that ends just then, to the transport that it has
+    closed. If the handshake fails instead, nobody is left to collect its error.
+    """
+    error = context.get("exception")
+    if context.get("message") == "Fatal error on SSL protocol":
+        return str(error).endswith("the handler is closed")
+    return isinstance(error, ConnectionError) and "future" in context
 
 
 class Loop(uvloop.Loop):
@@ -34,6 +49,12 @@ class Loop(uvloop.Loop):
             return socket.getaddrinfo(host, port, flags=flags | socket.AI_NUMERICHOST, **hints)
         except socket.gaierror:
             return await asyncio.to_thread(socket.getaddrinfo, host, port, flags=flags, **hints)
+
+    def call_exception_handler(self, context: dict[str, Any]) -> None:
+        if _is_abandoned(context):
+            log.debug("A handshake that was given up has failed too: %r", context["exception"])
+        else:
+            super().call_exception_handler(context)
 
     def close(self) -> None:
         self._pool.shutdown(wait=False)

@@ -11,16 +11,10 @@ from typing import Any, TypeVar
 
 from swarmfill import shortage
 from swarmfill.net import forks
-from swarmfill.net.channel import is_abandoned
 from swarmfill.net.loop import Loop
 
 T = TypeVar("T")
 _EXIT_S = 2.0
-
-
-def _unhandled(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    if not is_abandoned(context):
-        loop.default_exception_handler(context)
 
 
 class Background:
@@ -28,7 +22,6 @@ class Background:
         self.owner = forks.Owner(name.removeprefix("swarmfill-"))
         shortage.patiently(forks.open_standard_streams)
         self._loop = shortage.patiently(Loop)
-        self._loop.set_exception_handler(_unhandled)
         self._closed, self._ending = False, asyncio.Event()
         self._thread = threading.Thread(target=self._serve, name=name, daemon=True)
         shortage.start(self._thread)

@@ -19,7 +19,7 @@ from swarmfill.group.io.dialing import Dials
 from swarmfill.group.io.service import GroupService
 from swarmfill.group.messages import Fingerprints
 from swarmfill.group.node.lifecycle import LEAVE_S
-from swarmfill.net.channel import Channel, is_abandoned
+from swarmfill.net.channel import Channel
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.worker.sidecar import loading, pipe, port
@@ -128,8 +128,6 @@ class Relay:
         in vain by now. It would return with each new connection, and no step would ever arrive."""
         if isinstance(error := context.get("exception"), MemoryError):
             self._commands.put_nowait(error)
-        elif is_abandoned(context) or (isinstance(error, ConnectionError) and "future" in context):
-            log.debug("A handshake that was given up has failed too: %r", error)
         else:
             log.error("%s", context["message"], exc_info=error)
 
