@@ -31,12 +31,22 @@ static inline size_t block_size(size_t bytes, size_t block) {
 void hash_block(const void *data, size_t size, uint8_t *hash);
 PyObject *bind_hash(PyObject *module, PyObject *path);
 
+/* variants.c: the builds of vector code. A processor that runs one also runs those after it. */
+typedef enum { AVX512, AVX2, PORTABLE, VARIANTS } Variant;
+#ifdef __x86_64__
+#define EACH_VARIANT(name) {[AVX512] = &name##_avx512, [AVX2] = &name##_avx2, [PORTABLE] = &name##_portable}
+#else
+#define EACH_VARIANT(name) {[PORTABLE] = &name##_portable}
+#endif
+Variant fastest_variant(void);
+int variant_converter(PyObject *name, void *variant);
+PyObject *list_variants(PyObject *module, PyObject *unused);
+
 /* pack.c: lossless packing of floats. */
 enum { PACKING_ROOM = BLOCK_BYTES + 4096 };
 /* `packed` has that room. Returns the packed size, which is less than `size`, or else 0. */
 size_t pack_block(const uint8_t *block, size_t size, uint8_t *packed);
 bool unpack_block(const uint8_t *packed, size_t packed_size, uint8_t *block, size_t size);
-PyObject *pack_variants(PyObject *module, PyObject *unused);
 PyObject *pack_bytes(PyObject *module, PyObject *args);
 PyObject *unpack_bytes(PyObject *module, PyObject *args);
 
@@ -233,7 +243,6 @@ void span_add(const Span *span, size_t block, const uint8_t *data, float weight)
 void sum_free(struct Sum *sum);
 
 /* sync.c: the passes of a sync under streaming DiLoCo. */
-PyObject *sync_variants(PyObject *module, PyObject *unused);
 PyObject *sync_offer(PyObject *module, PyObject *args);
 PyObject *sync_step(PyObject *module, PyObject *args);
 PyObject *sync_add(PyObject *module, PyObject *args);

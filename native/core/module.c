@@ -9,14 +9,13 @@
 #endif
 
 static PyMethodDef functions[] = {{"bind_hash", bind_hash, METH_O},
-                                  {"pack_variants", pack_variants, METH_NOARGS},
+                                  {"variants", list_variants, METH_NOARGS},
                                   {"pack", pack_bytes, METH_VARARGS},
                                   {"unpack", unpack_bytes, METH_VARARGS},
                                   {"add_up", add_up, METH_VARARGS},
                                   {"copy_floats", copy_floats, METH_VARARGS},
                                   {"copy_values", copy_values, METH_VARARGS},
                                   {"map_pages", map_pages, METH_VARARGS},
-                                  {"sync_variants", sync_variants, METH_NOARGS},
                                   {"sync_offer", sync_offer, METH_VARARGS},
                                   {"sync_step", sync_step, METH_VARARGS},
                                   {"sync_add", sync_add, METH_VARARGS},

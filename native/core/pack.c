@@ -5,24 +5,10 @@
 
 /* A packed block starts with its kind: how many bytes precede its first float, and these flags. */
 enum { LEAD_MASK = 3, WIDE = 4, NOISE = -1 };
-enum { SAMPLES = 32, MAX_PACKERS = 3, AHEAD_BYTES = 4 * STRETCH_BYTES };
+enum { SAMPLES = 32, AHEAD_BYTES = 4 * STRETCH_BYTES };
 _Static_assert(PACKING_ROOM >= BLOCK_BYTES + STRETCH_ROOM, "Packing stops only between stretches.");
 
-static size_t usable_packers(const Packer **packers) {
-    size_t count = 0;
-#ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("bmi")) packers[count++] = &pack_avx512;
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi")) packers[count++] = &pack_avx2;
-#endif
-    packers[count++] = &pack_portable;
-    return count;
-}
-
-static const Packer *fastest_packer(void) {
-    const Packer *packers[MAX_PACKERS];
-    usable_packers(packers);
-    return packers[0];
-}
+static const Packer *const packers[VARIANTS] = EACH_VARIANT(pack);
 
 /* The byte that holds a float's exponent is close to the same byte of the next 32-bit word. */
 static int guess_kind(const uint8_t *block, size_t size) {
@@ -69,50 +55,30 @@ static bool unpack_with(const Packer *packer, const uint8_t *packed, size_t pack
     return from == end;
 }
 
-size_t pack_block(const uint8_t *block, size_t size, uint8_t *packed) { return pack_with(fastest_packer(), block, size, packed); }
+size_t pack_block(const uint8_t *block, size_t size, uint8_t *packed) { return pack_with(packers[fastest_variant()], block, size, packed); }
 
 bool unpack_block(const uint8_t *packed, size_t packed_size, uint8_t *block, size_t size) {
-    return unpack_with(fastest_packer(), packed, packed_size, block, size);
-}
-
-PyObject *pack_variants(PyObject *module, PyObject *unused) {
-    const Packer *packers[MAX_PACKERS];
-    size_t count = usable_packers(packers);
-    PyObject *names = PyTuple_New(count);
-    for (size_t at = 0; names && at < count; at++) {
-        PyObject *name = PyUnicode_FromString(packers[at]->name);
-        if (name) PyTuple_SET_ITEM(names, at, name);
-        else Py_CLEAR(names);
-    }
-    return names;
-}
-
-static int packer_converter(PyObject *name, void *packer) {
-    const Packer *packers[MAX_PACKERS];
-    for (size_t count = usable_packers(packers); PyUnicode_Check(name) && count--;)
-        if (!PyUnicode_CompareWithASCIIString(name, packers[count]->name)) return *(const Packer **)packer = packers[count], 1;
-    PyErr_Format(PyExc_ValueError, "this processor has no variant %R", name);
-    return 0;
+    return unpack_with(packers[fastest_variant()], packed, packed_size, block, size);
 }
 
 PyObject *pack_bytes(PyObject *module, PyObject *args) {
-    const Packer *packer;
+    Variant variant;
     const uint8_t *block;
     Py_ssize_t size;
     uint8_t packed[PACKING_ROOM];
-    if (!PyArg_ParseTuple(args, "O&y#", packer_converter, &packer, &block, &size)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&y#", variant_converter, &variant, &block, &size)) return NULL;
     if (size > BLOCK_BYTES) return PyErr_Format(PyExc_ValueError, "a block has at most %d bytes", BLOCK_BYTES);
-    size = pack_with(packer, block, size, packed);
+    size = pack_with(packers[variant], block, size, packed);
     return Py_BuildValue("y#", size ? packed : NULL, size);
 }
 
 PyObject *unpack_bytes(PyObject *module, PyObject *args) {
-    const Packer *packer;
+    Variant variant;
     const uint8_t *packed;
     Py_ssize_t packed_size, size;
-    if (!PyArg_ParseTuple(args, "O&y#n", packer_converter, &packer, &packed, &packed_size, &size)) return NULL;
+    if (!PyArg_ParseTuple(args, "O&y#n", variant_converter, &variant, &packed, &packed_size, &size)) return NULL;
     if ((size_t)size > BLOCK_BYTES) return PyErr_Format(PyExc_ValueError, "a block has at most %d bytes", BLOCK_BYTES);
     PyObject *block = PyBytes_FromStringAndSize(NULL, size);
-    if (block && !unpack_with(packer, packed, packed_size, (uint8_t *)PyBytes_AS_STRING(block), size)) Py_SETREF(block, Py_NewRef(Py_None));
+    if (block && !unpack_with(packers[variant], packed, packed_size, (uint8_t *)PyBytes_AS_STRING(block), size)) Py_SETREF(block, Py_NewRef(Py_None));
     return block;
 }

@@ -14,7 +14,6 @@ enum { STRETCH_ROOM = 2 * STRETCH_BYTES };
 
 /* One build of pack_runs.h. All write the same bytes. */
 typedef struct {
-    const char *name;
     /* Returns the end of what it has written. */
     uint8_t *(*pack)(const uint8_t *stretch, bool wide, uint8_t *to);
     /* Returns the end of what it has read, or NULL if that is no packed stretch. */

@@ -136,4 +136,4 @@ static TARGET const uint8_t *unpack_stretch(const uint8_t *restrict from, const 
     return from;
 }
 
-#define PACKER(name) const Packer pack_##name = {#name, pack_stretch, unpack_stretch}
+#define PACKER(name) const Packer pack_##name = {pack_stretch, unpack_stretch}

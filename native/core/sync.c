@@ -8,48 +8,18 @@
 #include <fenv.h>
 #include <math.h>
 
-enum { RUN_VALUES = 4096, MAX_THREADS = 16, MAX_VARIANTS = 3 };
+enum { RUN_VALUES = 4096, MAX_THREADS = 16 };
 /* Every scale of an offer is under this bfloat16, about 1e18, so no run of offers can overflow. */
 enum { SCALE_LIMIT = 0x5d5e };
 
-static size_t usable_variants(const Variant **variants) {
-    size_t count = 0;
-#ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512bw") &&
-        __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl"))
-        variants[count++] = &sync_avx512;
-    if (__builtin_cpu_supports("avx2")) variants[count++] = &sync_avx2;
-#endif
-    variants[count++] = &sync_portable;
-    return count;
-}
-
-PyObject *sync_variants(PyObject *module, PyObject *unused) {
-    const Variant *variants[MAX_VARIANTS];
-    size_t count = usable_variants(variants);
-    PyObject *names = PyTuple_New(count);
-    for (size_t at = 0; names && at < count; at++) {
-        PyObject *name = PyUnicode_FromString(variants[at]->name);
-        if (name) PyTuple_SET_ITEM(names, at, name);
-        else Py_CLEAR(names);
-    }
-    return names;
-}
-
-static int variant_converter(PyObject *name, void *variant) {
-    const Variant *variants[MAX_VARIANTS];
-    for (size_t at = 0, count = usable_variants(variants); at < count && PyUnicode_Check(name); at++)
-        if (!PyUnicode_CompareWithASCIIString(name, variants[at]->name)) return *(const Variant **)variant = variants[at], 1;
-    PyErr_Format(PyExc_ValueError, "this processor has no variant %R", name);
-    return 0;
-}
+static const Arithmetic *const builds[VARIANTS] = EACH_VARIANT(sync);
 
 typedef struct { int64_t start, stop; } Range;
 typedef struct { const Range *next, *end; } Ranges;
 
 typedef struct Share Share;
 typedef struct {
-    const Variant *variant;
+    Variant variant;
     size_t values;
     void (*work)(Share *share, size_t start, size_t stop); /* On a run of values. */
     const uint8_t *part;
@@ -73,18 +43,18 @@ struct Share {
 static size_t rows_in(size_t values) { return (values + ROW_VALUES - 1) / ROW_VALUES; }
 
 static void offer_run(Share *share, size_t start, size_t stop) {
-    const Variant *variant = share->pass->variant;
+    const Arithmetic *build = builds[share->pass->variant];
     Offer offer = share->pass->offer;
     size_t rows = (stop - start) / ROW_VALUES, rest = (stop - start) % ROW_VALUES;
     offer.synced += start * offer.synced_width, offer.live += start * offer.live_width;
     offer.rows += start / ROW_VALUES * row_bytes(offer.bits);
-    variant->offer(offer, rows, &share->size);
+    build->offer(offer, rows, &share->size);
     if (!rest) return;
     uint8_t synced[4 * ROW_VALUES] = {0}, live[4 * ROW_VALUES] = {0};
     offer.synced = memcpy(synced, offer.synced + rows * ROW_VALUES * offer.synced_width, rest * offer.synced_width);
     offer.live = memcpy(live, offer.live + rows * ROW_VALUES * offer.live_width, rest * offer.live_width);
     offer.rows += rows * row_bytes(offer.bits);
-    variant->offer(offer, 1, &share->size);
+    build->offer(offer, 1, &share->size);
 }
 
 static Step step_from(Step step, size_t start) {
@@ -113,7 +83,7 @@ static void step_odd_row(Share *share, size_t start, size_t count) {
     copy.synced = memcpy(synced, step.synced, count * step.width);
     copy.momentum = memcpy(momentum, step.momentum, count * step.width);
     copy.shift = shift;
-    share->pass->variant->masked_step(copy, &masks);
+    builds[share->pass->variant]->masked_step(copy, &masks);
     memcpy(step.synced, synced, count * step.width);
     memcpy(step.momentum, momentum, count * step.width);
     if (step.own) memcpy(step.shift, shift, count * sizeof(float));
@@ -123,7 +93,7 @@ static void step_run(Share *share, size_t start, size_t stop) {
     while (start < stop) {
         size_t still = next_within(&share->still, start), own_still = next_within(&share->own_still, start);
         size_t rows = (LESSER(LESSER(still, own_still), stop) - start) / ROW_VALUES;
-        if (rows) share->pass->variant->step(step_from(share->pass->step, start), rows);
+        if (rows) builds[share->pass->variant]->step(step_from(share->pass->step, start), rows);
         else step_odd_row(share, start, LESSER(stop - start, (size_t)ROW_VALUES));
         start += GREATER(rows, 1) * ROW_VALUES;
     }
@@ -132,10 +102,10 @@ static void step_run(Share *share, size_t start, size_t stop) {
 static void add_run(Share *share, size_t start, size_t stop) {
     const Pass *pass = share->pass;
     size_t rest = (stop - start) % ROW_VALUES, end = stop - rest;
-    pass->variant->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES);
+    builds[pass->variant]->add(pass->live + 2 * start, pass->shift + 4 * start, (end - start) / ROW_VALUES);
     if (!rest) return;
     uint8_t live[2 * ROW_VALUES] = {0}, shift[4 * ROW_VALUES] = {0};
-    pass->variant->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1);
+    builds[pass->variant]->add(memcpy(live, pass->live + 2 * end, 2 * rest), memcpy(shift, pass->shift + 4 * end, 4 * rest), 1);
     memcpy(pass->live + 2 * end, live, 2 * rest);
 }
 

@@ -37,11 +37,10 @@ enum { PLACE_STRIDE = 27145, TURN_STRIDE = 40503 };
 
 /* One build of the arithmetic. Each function takes a number of whole rows. */
 typedef struct {
-    const char *name;
     void (*offer)(Offer offer, size_t rows, Size *size);
     void (*step)(Step step, size_t rows);
     void (*masked_step)(Step step, const Masks *masks); /* Of one row. */
     void (*add)(uint8_t *live, const uint8_t *shift, size_t rows); /* float32 onto bfloat16. */
-} Variant;
+} Arithmetic;
 
-extern const Variant sync_avx512, sync_avx2, sync_portable;
+extern const Arithmetic sync_avx512, sync_avx2, sync_portable;

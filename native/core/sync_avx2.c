@@ -25,5 +25,5 @@ INLINE int32_t greatest(Ints values) {
     return _mm_cvtsi128_si32(_mm_max_epi32(most, _mm_shuffle_epi32(most, 1)));
 }
 
-VARIANT(avx2);
+ARITHMETIC(avx2);
 #endif

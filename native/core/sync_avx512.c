@@ -16,5 +16,5 @@ INLINE Ints lesser(Ints a, Ints b) { return (Ints)_mm512_min_epi32((__m512i)a, (
 INLINE Ints greater(Ints a, Ints b) { return (Ints)_mm512_max_epi32((__m512i)a, (__m512i)b); }
 INLINE int32_t greatest(Ints values) { return _mm512_reduce_max_epi32((__m512i)values); }
 
-VARIANT(avx512);
+ARITHMETIC(avx512);
 #endif

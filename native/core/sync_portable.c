@@ -32,4 +32,4 @@ INLINE int32_t greatest(Ints values) {
     return values[0] > values[1] ? values[0] : values[1];
 }
 
-VARIANT(portable);
+ARITHMETIC(portable);

@@ -192,4 +192,4 @@ static TARGET void add(uint8_t *live, const uint8_t *shift, size_t rows) {
     }
 }
 
-#define VARIANT(name) const Variant sync_##name = {#name, offer, step, masked_step, add}
+#define ARITHMETIC(name) const Arithmetic sync_##name = {offer, step, masked_step, add}

@@ -17,8 +17,8 @@ OPENSSL_IS_STATIC: bool
 def bind_hash(library: str, /) -> None:
     """Takes XXH3 from this shared object. Must come before any hashing."""
 
-def pack_variants() -> tuple[str, ...]:
-    """The builds of the next two that this processor can run. The streams use the first."""
+def variants() -> tuple[str, ...]:
+    """The builds of the vector code that this processor can run, the fastest first."""
 
 def pack(variant: str, block: bytes, /) -> bytes | None:
     """A block as the streams send it, or None if packing would not make it shorter."""
@@ -31,9 +31,6 @@ def add_up(out: memoryview, terms: list[tuple[memoryview, float]], bits: int, /)
 
 def copy_floats(to: memoryview, source: memoryview, /) -> float:
     """Returns the largest magnitude among them, or NaN if one is."""
-
-def sync_variants() -> tuple[str, ...]:
-    """The builds of the next three that this processor can run, the fastest first."""
 
 def sync_offer(
     variant: str,

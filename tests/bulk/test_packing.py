@@ -10,7 +10,7 @@ from swarmfill import _native
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from tests.bulk.packing import STRETCH_BYTES, make_packed, unpack
 
-VARIANTS = _native.pack_variants()
+VARIANTS = _native.variants()
 SEEDS = 4
 TURNS = int(os.environ.get("FUZZ_STREAMS", 800)) // SEEDS
 SHARES = {"bf16": 0.71, "fp32": 0.86, "fp16": 0.9, "widened": 0.36, "zeros": 0.005, "ones": 0.005}

@@ -19,7 +19,7 @@ from swarmfill.bulk import blocks
 BLOCK_VALUES = 64
 """So many values share a scale, and make one row of an offer."""
 SCALE_BYTES = 2
-VARIANTS = _native.sync_variants()
+VARIANTS = _native.variants()
 
 Values = NDArray[Any]
 Rows = NDArray[np.uint8]
