@@ -4,7 +4,6 @@ import contextlib
 import dataclasses
 import json
 import os
-import signal
 import subprocess
 import sys
 import threading
@@ -19,6 +18,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import StreamingDiLoCo
 from tests.cli.site import eventually
 from tests.ports import free_address
+from tests.worker.crashes import kill_together
 
 SAMPLES = 10_000
 NAMES = ["w0", "w1", "w2", "h0", "h1", "h2", "operator"]
@@ -126,8 +126,4 @@ class Run:
 
 
 def kill(*trainers):
-    """All freeze before any dies, since a group survives losing them one by one."""
-    pids = [each.pid for each in trainers]
-    for number in signal.SIGSTOP, signal.SIGKILL:
-        for pid in pids:
-            os.kill(pid, number)
+    kill_together([each.pid for each in trainers])

@@ -1,8 +1,6 @@
 """Every copy of a streaming run is damaged. Each worker keeps its own, and the files mend."""
 
 import contextlib
-import os
-import signal
 import threading
 from pathlib import Path
 
@@ -17,6 +15,7 @@ from tests.outer.workers import bystander, entered, finish, keep_files_here, nam
 from tests.torch.conftest import lab, one_thread, parent_of_ranks  # noqa: F401
 from tests.torch.nodes import hear, tell
 from tests.torch.schemes.streaming import wait_for
+from tests.worker.crashes import kill_together, sidecar_pid, voters
 from tests.worker.rescue_files import rescue_files
 
 
@@ -180,13 +179,18 @@ def dying(config):
     trainer, worker = entered(config, LARGE, 3)
     with contextlib.suppress(SwarmfillError), worker:
         trainer.run(worker, 2 * PARTS)
-        tell(config.credentials.name + " is done")
-        hear("b is done", "c is done")
-        os.kill(worker.core._engine.sidecar._process.result().pid, signal.SIGKILL)
+        name = config.credentials.name
+        Path(f"{name}.pid").write_text(str(sidecar_pid(worker.core)))
+        tell(f"{name} is done")
+        hear("killed")
 
 
 def test_damage_that_is_found_in_a_stopped_group_is_kept_at_once(lab):  # noqa: F811
     survivor = lab.start(1, stranded, lab.config("a"))
     others = [lab.start(1, dying, lab.config(name, "a")) for name in "bc"]
+    hear("b is done", "c is done")
+    wait_for(lambda: voters(lab.config("a")) == {*"abc"})
+    kill_together([int(Path(f"{name}.pid").read_text()) for name in "bc"])
+    tell("killed")
     assert lab.results(survivor) == [(True, 1)]
     assert [lab.results(each) for each in others] == [[None]] * 2
