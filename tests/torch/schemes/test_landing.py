@@ -1,6 +1,7 @@
 """A streaming joiner's model is written during the pull, and ends equal to the synced weights."""
 
 import dataclasses
+import itertools
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from swarmfill.torch.schemes.local.live import Live
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.target import StateTarget
+from swarmfill.worker.engine import Engine
 from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
 
 PARTS = 6
@@ -117,13 +119,40 @@ def test_a_part_that_is_replayed_or_fetched_again_is_written_again(
     monkeypatch.setattr(Landing, "landed", train_once_all_have_landed)
     with founder.replica.found(configs[0]) as founding, joiner.replica.join(configs[1]):
         assert joiner.synced.syncs == PARTS
-        if flips:  # If the pull passed before the replay, the part is repaired as any member's is.
-            thread = joiner.replica._sync_thread
-            assert thread.await_sound()
-            joiner.replica._merge(thread)
         assert_equal_states(founder, joiner)
         assert joiner.has_the_synced_weights()
         assert not torch.equal(joiner.live(), first[0])
+
+
+@pytest.mark.parametrize("dealt", [False, True])
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float64], ids=str)
+def test_join_finishes_the_repair_of_a_flip_that_a_replayed_sync_has_found(
+    configs, monkeypatch, dtype, dealt
+):
+    """The bit flips after the pull's check, and no donor can help until the joiner is admitted."""
+    founder, joiner = (
+        Wide(seed, dtype, overlap=0, sampler=swarmfill.Sampler(999, 1) if dealt else None)
+        for seed in range(2)
+    )
+    passed, fetch_part = Rolling._passed, Engine._fetch_part
+
+    def flip_and_train(rolling, *arguments):
+        joiner.synced.weights(3).view(torch.int16)[70_000] ^= 0x2000
+        for _ in itertools.islice(founding.batches(range(999)) if dealt else range(999), PARTS):
+            founder.step(founding)
+        return passed(rolling, *arguments)
+
+    def refuse_a_joiner(engine, fetch):
+        if engine.life.is_joining:
+            raise swarmfill.JoinRefused("the donor is busy")
+        return fetch_part(engine, fetch)
+
+    monkeypatch.setattr(Rolling, "_passed", flip_and_train)
+    monkeypatch.setattr(Engine, "_fetch_part", refuse_a_joiner)
+    with founder.replica.found(configs[0]) as founding, joiner.replica.join(configs[1]):
+        assert joiner.synced.syncs == PARTS
+        assert_equal_states(founder, joiner)
+        assert joiner.has_the_synced_weights()
 
 
 def test_a_part_that_came_wrong_is_written_again(configs, monkeypatch):

@@ -28,7 +28,7 @@ from swarmfill.outer.header import Header
 from swarmfill.outer.held_state import PARTS_NOTE
 from swarmfill.outer.passes import blocks_in
 from swarmfill.outer.schedule import Schedule
-from swarmfill.torch.member import Worker, sampler_entries
+from swarmfill.torch.member import GaveUp, Worker, sampler_entries
 from swarmfill.torch.ranks.team import open_model
 from swarmfill.torch.schemes import padding
 from swarmfill.torch.schemes.local.averaged import Averaged, Room
@@ -335,6 +335,11 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         if self._core.report is None:
             thread.await_lease()
         self._merge(thread)
+        while self._synced.seals.damaged:
+            # A replayed sync has found a flipped bit, which the model may hold too.
+            if not thread.await_sound():
+                raise GaveUp
+            self._merge(thread)
         self._round_began = time.monotonic()
         self._resume(thread)
 
