@@ -88,11 +88,11 @@ void first_touch(const Py_buffer *view, size_t start, size_t size, unsigned owne
 void first_touch_reset(void); /* At the start, and in a forked child. */
 
 /* forks.c: what a forked child must not get. */
-typedef struct Hand {
+typedef struct Socket {
     int fd;
-    struct Hand *next;          /* In its crew. */
-    struct Hand *older, *newer; /* Among all of this process's. */
-} Hand;
+    struct Socket *next;          /* In its thread set. */
+    struct Socket *older, *newer; /* Among all of this process's. */
+} Socket;
 
 extern unsigned generation; /* One more in a forked child than in its parent. */
 static inline bool is_own(unsigned its_generation) { return its_generation == generation; }
@@ -102,19 +102,19 @@ bool watch_forks(void);
 void gate_enter(void);
 void gate_leave(void);
 /* These two need the gate. A forked child closes its copy of every adopted socket. */
-void socket_adopt(Hand *hand);
-void socket_close(Hand *hand);
+void socket_adopt(Socket *sock);
+void socket_close(Socket *sock);
 
-/* crew.c: threads that each own a socket, and are stopped together. */
+/* threads.c: threads that each own a socket, and are stopped together. */
 typedef struct {
     pthread_mutex_t lock;
     pthread_cond_t changed, work; /* Stopping wakes both. */
-    Hand *hands; /* Newest first. Changing it takes both locks, and reading it either. */
-    pthread_mutex_t hands_lock; /* A socket's counters can take long to read, which must hold up no stream. */
-    atomic_int threads; /* Changed under the lock, and read without it. */
+    Socket *sockets; /* Newest first. Changing it takes both locks, and reading it either. */
+    pthread_mutex_t sockets_lock; /* A socket's counters can take long to read, which must hold up no stream. */
+    atomic_int count; /* Changed under the lock, and read without it. */
     atomic_bool stopping;
     unsigned generation;
-} Crew;
+} ThreadSet;
 
 double now_s(void);
 void sleep_s(double seconds);
@@ -127,16 +127,16 @@ PyObject *wait_for_memory(PyObject *module, PyObject *args);
 
 bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable);
 void lower_priority(void);
-void crew_init(Crew *crew);
+void threads_init(ThreadSet *threads);
 /* These two need the lock. */
-void crew_add(Crew *crew, Hand *hand);
-void crew_remove(Crew *crew, Hand *hand);
-/* A thread's last touch of the crew. */
-void crew_leave(Crew *crew, Hand *hand);
-/* These two do nothing to the crew of a process's parent. */
-void crew_stop(Crew *crew);
-/* Stops the crew and waits for its threads, without the GIL. */
-void crew_disband(Crew *crew);
+void threads_add(ThreadSet *threads, Socket *sock);
+void threads_remove(ThreadSet *threads, Socket *sock);
+/* After this call, the thread must not touch the set again. */
+void threads_leave(ThreadSet *threads, Socket *sock);
+/* These two do nothing to a set that was inherited across a fork. */
+void threads_stop(ThreadSet *threads);
+/* Stops the threads and waits for them, without the GIL. */
+void threads_join(ThreadSet *threads);
 
 /* transport.c: a stream's bytes on the wire. A sender buffers what it sends, and a receiver what it gets. */
 enum { MAX_BATCH_BLOCKS = 8 }; /* So many can be written before a flush, without blocking. */
@@ -145,8 +145,8 @@ typedef struct {
     Buffer in, out;
     uint64_t received_bytes;
     size_t due_bytes; /* At least so many more are needed by the read under way. */
-    size_t waits, sip_bytes; /* How much is worth waking for, if more than is due comes that soon. */
-    int sip_ms;              /* How soon that is. */
+    size_t waits, wake_bytes; /* How much is worth waking for, if more than is due comes that soon. */
+    int wake_ms;              /* How soon that is. */
     bool long_run;
     _Atomic double behind_since; /* Its socket has had unread bytes from then on; or 0. */
 } Transport;
@@ -160,7 +160,7 @@ void transport_free(Transport *transport);
 typedef struct { uint8_t identity[IDENTITY_BYTES], secret[KEY_BYTES]; } Key;
 typedef struct { uint64_t delivered_bytes, resent_bytes; uint32_t rtt_us, least_rtt_us; bool flying, recent; } Path;
 typedef struct Stream {
-    Hand hand;
+    Socket sock;
     SSL *ssl;
     Transport transport;
     double deadline_s;                /* Of the handshake; 0 after it. */
@@ -177,8 +177,8 @@ int key_converter(PyObject *bytes, void *key);
 /* After this a server may write, a round trip before the client's last flight confirms it. */
 bool stream_begin(Stream *stream);
 bool stream_confirm(Stream *stream);
-/* The end of a stream's thread: frees it, leaves the crew and closes its socket. */
-void stream_end(Stream *stream, Crew *crew);
+/* The end of a stream's thread: frees it, leaves the set and closes its socket. */
+void stream_end(Stream *stream, ThreadSet *threads);
 bool stream_read(Stream *stream, void *data, size_t size);
 bool stream_write(Stream *stream, const void *data, size_t size);
 bool stream_flush(Stream *stream);
@@ -186,14 +186,14 @@ bool stream_flush(Stream *stream);
 /* end.c: one end of the streams between two workers. Either end may dial, and the other accepts. */
 typedef struct End {
     PyObject_HEAD
-    Crew crew;
+    ThreadSet threads;
     Key key;
     bool sends;
-    atomic_bool hasty; /* It carries steps, which have a digest of their own and keep to no limit. */
+    atomic_bool urgent; /* It carries steps, which have a digest of their own and keep to no limit. */
     void (*serve)(struct End *end, Stream *stream); /* On the stream's thread, until it ends. */
     _Atomic uint64_t read_bytes;
     struct sockaddr_storage address;
-    int undialed;     /* Under the crew's lock, as is the address. */
+    int undialed;     /* Under the threads' lock, as is the address. */
     int seats;        /* The most streams that it accepts. */
     struct End *next; /* In the lobby's list. */
 } End;

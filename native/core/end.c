@@ -11,12 +11,12 @@ static void *call(void *argument);
 /* Each thread starts the next two, so that the caller pays for one only. */
 static void start_threads(End *self, int count) {
     for (; count; count--) {
-        pthread_mutex_lock(&self->crew.lock);
-        bool wanted = self->undialed && !self->crew.stopping;
+        pthread_mutex_lock(&self->threads.lock);
+        bool wanted = self->undialed && !self->threads.stopping;
         self->undialed -= wanted;
-        self->crew.threads += wanted;
-        pthread_mutex_unlock(&self->crew.lock);
-        if (wanted && !start_thread(call, self, NULL)) crew_leave(&self->crew, NULL);
+        self->threads.count += wanted;
+        pthread_mutex_unlock(&self->threads.lock);
+        if (wanted && !start_thread(call, self, NULL)) threads_leave(&self->threads, NULL);
     }
 }
 
@@ -32,22 +32,22 @@ static void open_window(int fd) {
 static void *call(void *argument) {
     End *self = argument;
     Stream stream = {.key = &self->key, .sends = self->sends, .read_bytes = self->sends ? NULL : &self->read_bytes};
-    pthread_mutex_lock(&self->crew.lock);
+    pthread_mutex_lock(&self->threads.lock);
     struct sockaddr_storage address = self->address;
-    pthread_mutex_unlock(&self->crew.lock);
+    pthread_mutex_unlock(&self->threads.lock);
     gate_enter();
-    int fd = stream.hand.fd = socket(address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-    socket_adopt(&stream.hand);
+    int fd = stream.sock.fd = socket(address.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    socket_adopt(&stream.sock);
     gate_leave();
     if (!self->sends) open_window(fd);
     bool dialed = !connect(fd, (struct sockaddr *)&address, sizeof address) || errno == EINPROGRESS;
-    pthread_mutex_lock(&self->crew.lock);
-    crew_add(&self->crew, &stream.hand);
-    pthread_mutex_unlock(&self->crew.lock);
+    pthread_mutex_lock(&self->threads.lock);
+    threads_add(&self->threads, &stream.sock);
+    pthread_mutex_unlock(&self->threads.lock);
     start_threads(self, 2);
     lower_priority();
     if (dialed && stream_begin(&stream) && stream_confirm(&stream)) self->serve(self, &stream);
-    stream_end(&stream, &self->crew);
+    stream_end(&stream, &self->threads);
     return NULL;
 }
 
@@ -56,13 +56,13 @@ PyObject *end_dial(End *self, PyObject *args) {
     const char *host, *port;
     unsigned char count;
     struct addrinfo *found;
-    if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "ssb", &host, &port, &count)) return NULL;
+    if (!require_own(self->threads.generation) || !PyArg_ParseTuple(args, "ssb", &host, &port, &count)) return NULL;
     int error = getaddrinfo(host, port, &numeric, &found);
     if (error) return PyErr_Format(PyExc_OSError, "%s: %s", host, gai_strerror(error));
-    pthread_mutex_lock(&self->crew.lock);
+    pthread_mutex_lock(&self->threads.lock);
     memcpy(&self->address, found->ai_addr, found->ai_addrlen);
     self->undialed += count;
-    pthread_mutex_unlock(&self->crew.lock);
+    pthread_mutex_unlock(&self->threads.lock);
     freeaddrinfo(found);
     start_threads(self, 1);
     Py_RETURN_NONE;
@@ -70,7 +70,7 @@ PyObject *end_dial(End *self, PyObject *args) {
 
 PyObject *end_accept(End *self, PyObject *args) {
     int seats;
-    if (!require_own(self->crew.generation) || !PyArg_ParseTuple(args, "i", &seats)) return NULL;
+    if (!require_own(self->threads.generation) || !PyArg_ParseTuple(args, "i", &seats)) return NULL;
     lobby_unregister(self);
     self->seats = seats;
     lobby_register(self);
@@ -78,22 +78,22 @@ PyObject *end_accept(End *self, PyObject *args) {
 }
 
 PyObject *end_hasten(End *self, PyObject *unused) {
-    self->hasty = true;
+    self->urgent = true;
     Py_RETURN_NONE;
 }
 
 /* The oldest stream stays. It is the likeliest to have got through a limit on connections. */
 PyObject *end_trim(End *self, PyObject *unused) {
-    if (!require_own(self->crew.generation)) return NULL;
-    pthread_mutex_lock(&self->crew.lock);
-    for (Hand *hand = self->crew.hands; hand && hand->next; hand = hand->next) shutdown(hand->fd, SHUT_RDWR);
-    pthread_mutex_unlock(&self->crew.lock);
+    if (!require_own(self->threads.generation)) return NULL;
+    pthread_mutex_lock(&self->threads.lock);
+    for (Socket *sock = self->threads.sockets; sock && sock->next; sock = sock->next) shutdown(sock->fd, SHUT_RDWR);
+    pthread_mutex_unlock(&self->threads.lock);
     Py_RETURN_NONE;
 }
 
 PyObject *end_stop(End *self, PyObject *unused) {
     Py_BEGIN_ALLOW_THREADS
-    crew_stop(&self->crew);
+    threads_stop(&self->threads);
     Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
@@ -101,7 +101,7 @@ PyObject *end_stop(End *self, PyObject *unused) {
 End *end_new(PyTypeObject *type, PyObject *args, bool sends, void (*serve)(End *, Stream *)) {
     End *self = (End *)type->tp_alloc(type, 0);
     if (!self) return NULL;
-    crew_init(&self->crew);
+    threads_init(&self->threads);
     self->sends = sends, self->serve = serve;
     if (!PyArg_ParseTuple(args, "O&", key_converter, &self->key)) Py_CLEAR(self);
     return self;
@@ -109,6 +109,6 @@ End *end_new(PyTypeObject *type, PyObject *args, bool sends, void (*serve)(End *
 
 void end_finish(End *self) {
     lobby_unregister(self);
-    crew_disband(&self->crew);
+    threads_join(&self->threads);
     OPENSSL_cleanse(&self->key, sizeof self->key);
 }

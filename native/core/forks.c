@@ -9,8 +9,8 @@ unsigned generation;
 /* Every fork waits for the threads that are inside, and goes before those that are not yet. */
 static pthread_rwlock_t gate = PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
 static _Thread_local bool inside;
-static pthread_mutex_t sockets_lock = PTHREAD_MUTEX_INITIALIZER; /* Taken inside the gate only. */
-static Hand sockets = {.older = &sockets, .newer = &sockets};
+static pthread_mutex_t adopted_lock = PTHREAD_MUTEX_INITIALIZER; /* Taken inside the gate only. */
+static Socket adopted = {.older = &adopted, .newer = &adopted};
 
 void gate_enter(void) {
     if (!inside) pthread_rwlock_rdlock(&gate);
@@ -22,20 +22,20 @@ void gate_leave(void) {
     inside = false;
 }
 
-void socket_adopt(Hand *hand) {
-    pthread_mutex_lock(&sockets_lock);
-    hand->older = sockets.older, hand->newer = &sockets;
-    hand->older->newer = sockets.older = hand;
-    pthread_mutex_unlock(&sockets_lock);
+void socket_adopt(Socket *sock) {
+    pthread_mutex_lock(&adopted_lock);
+    sock->older = adopted.older, sock->newer = &adopted;
+    sock->older->newer = adopted.older = sock;
+    pthread_mutex_unlock(&adopted_lock);
 }
 
-void socket_close(Hand *hand) {
+void socket_close(Socket *sock) {
     /* A reset drops what is still queued, which nobody wants any more. */
-    setsockopt(hand->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
-    close(hand->fd);
-    pthread_mutex_lock(&sockets_lock);
-    hand->older->newer = hand->newer, hand->newer->older = hand->older;
-    pthread_mutex_unlock(&sockets_lock);
+    setsockopt(sock->fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger));
+    close(sock->fd);
+    pthread_mutex_lock(&adopted_lock);
+    sock->older->newer = sock->newer, sock->newer->older = sock->older;
+    pthread_mutex_unlock(&adopted_lock);
 }
 
 static void before_fork(void) { pthread_rwlock_wrlock(&gate); }
@@ -44,8 +44,8 @@ static void in_parent(void) { pthread_rwlock_unlock(&gate); }
 static void in_child(void) {
     generation++;
     gate = (pthread_rwlock_t)PTHREAD_RWLOCK_WRITER_NONRECURSIVE_INITIALIZER_NP;
-    for (Hand *hand = sockets.newer; hand != &sockets; hand = hand->newer) close(hand->fd);
-    sockets.older = sockets.newer = &sockets;
+    for (Socket *sock = adopted.newer; sock != &adopted; sock = sock->newer) close(sock->fd);
+    adopted.older = adopted.newer = &adopted;
     lobby_reset();
     pace_reset();
     first_touch_reset();

@@ -25,11 +25,11 @@ static bool is_early(Inlet *self, uint32_t number) { return !self->newest || sin
 
 /* The first blocks can come before the receiver knows where they go. */
 static const Expected *await_sink(Inlet *self, uint32_t number) {
-    Crew *crew = &self->end.crew;
+    ThreadSet *threads = &self->end.threads;
     if (is_early(self, number)) {
-        pthread_mutex_lock(&crew->lock);
-        while (is_early(self, number) && !crew->stopping) pthread_cond_wait(&crew->changed, &crew->lock);
-        pthread_mutex_unlock(&crew->lock);
+        pthread_mutex_lock(&threads->lock);
+        while (is_early(self, number) && !threads->stopping) pthread_cond_wait(&threads->changed, &threads->lock);
+        pthread_mutex_unlock(&threads->lock);
     }
     const Expected *found = self->newest;
     while (found && sink_number(found->sink) > number) found = found->earlier;
@@ -46,7 +46,7 @@ static bool receive_block(Inlet *self, Stream *stream) {
     if (good && !stream_read(stream, packed, wire_bytes)) return false;
     const uint8_t *content = !wire_bytes ? NULL : wire_bytes == size ? packed : data;
     if (good && content == data) good = unpack_block(packed, wire_bytes, data, size);
-    if (good && content && !self->end.hasty) hash_block(content, size, hash), good = !memcmp(hash, header.hash, HASH_BYTES);
+    if (good && content && !self->end.urgent) hash_block(content, size, hash), good = !memcmp(hash, header.hash, HASH_BYTES);
     self->bad_blocks += !good;
     if (!good) return false;
     self->wire_bytes += size ? wire_bytes : PADDING_BYTES; /* Or it would pass for a part of a block. */
@@ -62,7 +62,7 @@ static void inlet_serve(End *end, Stream *stream) {
     Inlet *self = (Inlet *)end;
     if (!stream_confirm(stream)) return;
     self->streams++;
-    while (!end->crew.stopping && receive_block(self, stream))
+    while (!end->threads.stopping && receive_block(self, stream))
         stream->transport.long_run = is_long_run(end, stream->transport.received_bytes, end->read_bytes);
     self->streams--;
     self->breaks++;
@@ -71,16 +71,16 @@ static void inlet_serve(End *end, Stream *stream) {
 static PyObject *inlet_expect(Inlet *self, PyObject *args) {
     PyObject *sink;
     uint16_t source;
-    if (!require_own(self->end.crew.generation) || !PyArg_ParseTuple(args, "O!H", &SinkType, &sink, &source)) return NULL;
+    if (!require_own(self->end.threads.generation) || !PyArg_ParseTuple(args, "O!H", &SinkType, &sink, &source)) return NULL;
     if (!source || !is_early(self, sink_number((Sink *)sink)))
         return PyErr_Format(PyExc_ValueError, "sinks come in the order of their numbers, and sources count from 1");
     Expected *expected = zeroed(1, sizeof *expected);
     if (!expected) return PyErr_NoMemory();
     *expected = (Expected){(Sink *)Py_NewRef(sink), source, self->newest};
-    pthread_mutex_lock(&self->end.crew.lock);
+    pthread_mutex_lock(&self->end.threads.lock);
     self->newest = expected;
-    pthread_mutex_unlock(&self->end.crew.lock);
-    pthread_cond_broadcast(&self->end.crew.changed);
+    pthread_mutex_unlock(&self->end.threads.lock);
+    pthread_cond_broadcast(&self->end.threads.changed);
     Py_RETURN_NONE;
 }
 
@@ -93,7 +93,7 @@ static void free_all(Expected *each) {
 }
 
 static PyObject *inlet_forget(Inlet *self, PyObject *unused) {
-    if (!require_own(self->end.crew.generation)) return NULL;
+    if (!require_own(self->end.threads.generation)) return NULL;
     Expected *older = self->newest ? atomic_exchange(&self->newest->earlier, NULL) : NULL, *last = older;
     while (last && last->earlier) last = last->earlier;
     if (last) {
@@ -104,23 +104,23 @@ static PyObject *inlet_forget(Inlet *self, PyObject *unused) {
     Py_RETURN_NONE;
 }
 
-static double unread_s(Crew *crew) {
-    if (!is_own(crew->generation)) return 0;
+static double unread_s(ThreadSet *threads) {
+    if (!is_own(threads->generation)) return 0;
     double now = now_s(), earliest = now;
-    pthread_mutex_lock(&crew->hands_lock);
-    for (Hand *hand = crew->hands; hand; hand = hand->next) {
-        double since = ((Stream *)hand)->transport.behind_since;
+    pthread_mutex_lock(&threads->sockets_lock);
+    for (Socket *sock = threads->sockets; sock; sock = sock->next) {
+        double since = ((Stream *)sock)->transport.behind_since;
         if (since) earliest = LESSER(earliest, since);
     }
-    pthread_mutex_unlock(&crew->hands_lock);
+    pthread_mutex_unlock(&threads->sockets_lock);
     return now - earliest;
 }
 
 static PyObject *inlet_counters(Inlet *self, PyObject *unused) {
-    return Py_BuildValue("iiiiKKKKKd", (int)self->end.crew.threads, (int)self->streams, (int)self->breaks,
+    return Py_BuildValue("iiiiKKKKKd", (int)self->end.threads.count, (int)self->streams, (int)self->breaks,
                          (int)self->bad_blocks, (uint64_t)self->end.read_bytes, (uint64_t)self->wire_bytes,
                          (uint64_t)self->stored_bytes, (uint64_t)self->kept_bytes, (uint64_t)self->wasted_bytes,
-                         unread_s(&self->end.crew));
+                         unread_s(&self->end.threads));
 }
 
 static PyObject *inlet_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {

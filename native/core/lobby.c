@@ -9,11 +9,11 @@ enum { MAX_STRANGERS = 512, KEY_WAIT_S = 2 };
 
 typedef struct { Stream stream; End *end; } Visitor;
 
-static Crew lobby = {.lock = PTHREAD_MUTEX_INITIALIZER, .hands_lock = PTHREAD_MUTEX_INITIALIZER, .changed = PTHREAD_COND_INITIALIZER};
+static ThreadSet lobby = {.lock = PTHREAD_MUTEX_INITIALIZER, .sockets_lock = PTHREAD_MUTEX_INITIALIZER, .changed = PTHREAD_COND_INITIALIZER};
 static End *ends;
 
 void lobby_reset(void) {
-    crew_init(&lobby);
+    threads_init(&lobby);
     ends = NULL;
 }
 
@@ -48,24 +48,24 @@ static const Key *take_seat(Stream *stream, const uint8_t *identity) {
     while (!(end = find_end(identity)) &&
            !pthread_cond_timedwait(&lobby.changed, &lobby.lock, &deadline)) {}
     if (end) {
-        pthread_mutex_lock(&end->crew.lock);
-        if (end->crew.threads < end->seats && !end->crew.stopping) {
-            crew_remove(&lobby, &stream->hand);
-            lobby.threads--;
-            crew_add(&end->crew, &stream->hand);
-            end->crew.threads++;
+        pthread_mutex_lock(&end->threads.lock);
+        if (end->threads.count < end->seats && !end->threads.stopping) {
+            threads_remove(&lobby, &stream->sock);
+            lobby.count--;
+            threads_add(&end->threads, &stream->sock);
+            end->threads.count++;
             visitor->end = end;
             stream->sends = end->sends;
             stream->read_bytes = end->sends ? NULL : &end->read_bytes;
         }
-        pthread_mutex_unlock(&end->crew.lock);
+        pthread_mutex_unlock(&end->threads.lock);
     }
     pthread_mutex_unlock(&lobby.lock);
     return visitor->end ? &end->key : NULL;
 }
 
 static void see_out(Visitor *visitor) {
-    stream_end(&visitor->stream, visitor->end ? &visitor->end->crew : &lobby);
+    stream_end(&visitor->stream, visitor->end ? &visitor->end->threads : &lobby);
     free(visitor);
 }
 
@@ -93,19 +93,19 @@ PyObject *accept_stream(PyObject *module, PyObject *number) {
         close(fd);
         return PyErr_NoMemory();
     }
-    visitor->stream = (Stream){.hand.fd = fd, .find_key = take_seat};
+    visitor->stream = (Stream){.sock.fd = fd, .find_key = take_seat};
     gate_enter();
-    socket_adopt(&visitor->stream.hand);
+    socket_adopt(&visitor->stream.sock);
     gate_leave();
     pthread_mutex_lock(&lobby.lock);
-    int strangers = ++lobby.threads, most = most_strangers();
-    if (strangers > most && lobby.hands) {
-        Hand *oldest = lobby.hands;
+    int strangers = ++lobby.count, most = most_strangers();
+    if (strangers > most && lobby.sockets) {
+        Socket *oldest = lobby.sockets;
         while (oldest->next) oldest = oldest->next;
         shutdown(oldest->fd, SHUT_RDWR);
-        crew_remove(&lobby, oldest);
+        threads_remove(&lobby, oldest);
     }
-    crew_add(&lobby, &visitor->stream.hand);
+    threads_add(&lobby, &visitor->stream.sock);
     pthread_mutex_unlock(&lobby.lock);
     if (strangers > 2 * most || !start_thread(visit, visitor, NULL)) see_out(visitor);
     Py_RETURN_NONE;

@@ -18,16 +18,16 @@ static bool overtakes(const Shipment *made, const Shipment *other) {
 }
 
 static PyObject *outlet_ship(Outlet *self, PyObject *args) {
-    Crew *crew = &self->end.crew;
+    ThreadSet *threads = &self->end.threads;
     unsigned sink, shard, version;
     unsigned long long step;
-    if (!require_own(crew->generation)) return NULL;
+    if (!require_own(threads->generation)) return NULL;
     Shipment *made = zeroed(1, sizeof *made);
     if (!made) return PyErr_NoMemory();
     if (PyArg_ParseTuple(args, "K(IIIK)y*y*y*", &made->serial, &sink, &shard, &version, &step, &made->data, &made->hashes, &made->theirs)) {
         made->header = (BlockHeader){htole64(step), htole32(sink), htole32(shard), htole32(version)};
         made->blocks = block_count(made->data.len);
-        if ((size_t)made->hashes.len != made->blocks * HASH_BYTES && !self->end.hasty) PyErr_SetString(PyExc_ValueError, "each block needs a hash");
+        if ((size_t)made->hashes.len != made->blocks * HASH_BYTES && !self->end.urgent) PyErr_SetString(PyExc_ValueError, "each block needs a hash");
     }
     if (PyErr_Occurred()) {
         shipment_free(made);
@@ -35,44 +35,44 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     }
     bool remainder = false; /* Its shard was due long ago, and may hold the receiver at its step. */
     for (size_t block = 0; block < made->blocks; block++) remainder |= has_landed(made, block);
-    pthread_mutex_lock(&crew->lock);
+    pthread_mutex_lock(&threads->lock);
     Shipment **place = &self->shipments;
     while (*place && !remainder && !overtakes(made, *place)) place = &(*place)->later;
     made->later = *place, *place = made;
     self->queued += made->blocks;
     bool allowed = self->taken_bytes < self->allowed_bytes; /* Or a hundred threads would wake for nothing. */
-    pthread_mutex_unlock(&crew->lock);
-    if (allowed) pthread_cond_broadcast(&crew->work);
+    pthread_mutex_unlock(&threads->lock);
+    if (allowed) pthread_cond_broadcast(&threads->work);
     Py_RETURN_NONE;
 }
 
 static PyObject *outlet_steer(Outlet *self, PyObject *args) {
-    Crew *crew = &self->end.crew;
+    ThreadSet *threads = &self->end.threads;
     unsigned long long allowed_bytes;
     int width;
     double rate;
-    if (!require_own(crew->generation) || !PyArg_ParseTuple(args, "Kid", &allowed_bytes, &width, &rate)) return NULL;
-    pthread_mutex_lock(&crew->lock);
+    if (!require_own(threads->generation) || !PyArg_ParseTuple(args, "Kid", &allowed_bytes, &width, &rate)) return NULL;
+    pthread_mutex_lock(&threads->lock);
     bool wider = width > self->width, more = allowed_bytes > self->allowed_bytes && self->taken_bytes >= self->allowed_bytes;
     self->allowed_bytes = allowed_bytes;
     self->width = width;
     self->rate = rate > 0 && isfinite(rate) ? rate : 0;
-    pthread_mutex_unlock(&crew->lock);
-    if (wider) pthread_cond_broadcast(&crew->changed);
-    if (more) pthread_cond_broadcast(&crew->work);
+    pthread_mutex_unlock(&threads->lock);
+    if (wider) pthread_cond_broadcast(&threads->changed);
+    if (more) pthread_cond_broadcast(&threads->work);
     Py_RETURN_NONE;
 }
 
 static PyObject *outlet_recall(Outlet *self, PyObject *args) {
     unsigned long long serial;
-    if (!require_own(self->end.crew.generation) || !PyArg_ParseTuple(args, "K", &serial)) return NULL;
-    pthread_mutex_lock(&self->end.crew.lock);
+    if (!require_own(self->end.threads.generation) || !PyArg_ParseTuple(args, "K", &serial)) return NULL;
+    pthread_mutex_lock(&self->end.threads.lock);
     for (Shipment *each = self->shipments; each; each = each->later) {
         if (each->serial != serial) continue;
         self->queued -= each->blocks - each->next;
         each->next = each->blocks;
     }
-    pthread_mutex_unlock(&self->end.crew.lock);
+    pthread_mutex_unlock(&self->end.threads.lock);
     Py_RETURN_NONE;
 }
 
@@ -85,16 +85,16 @@ static PyObject *outlet_pad(Outlet *self, PyObject *args) {
 
 /* The serials of the shipments whose memory no stream will read again. Nobody waits for filler. */
 static PyObject *outlet_shipped(Outlet *self, PyObject *unused) {
-    Crew *crew = &self->end.crew;
-    PyObject *serials = require_own(crew->generation) ? PyList_New(0) : NULL;
+    ThreadSet *threads = &self->end.threads;
+    PyObject *serials = require_own(threads->generation) ? PyList_New(0) : NULL;
     Shipment *done = NULL, **link = &self->shipments;
     if (!serials) return NULL;
-    pthread_mutex_lock(&crew->lock);
+    pthread_mutex_lock(&threads->lock);
     for (Shipment *each; (each = *link);) {
-        if (each->senders || (each->next < each->blocks && !crew->stopping)) link = &each->later;
+        if (each->senders || (each->next < each->blocks && !threads->stopping)) link = &each->later;
         else *link = each->later, each->later = done, done = each;
     }
-    pthread_mutex_unlock(&crew->lock);
+    pthread_mutex_unlock(&threads->lock);
     for (Shipment *later; done; done = later) {
         PyObject *serial = serials ? PyLong_FromUnsignedLongLong(done->serial) : NULL;
         if (!serial || (done->header.sink != FILLER_SINK && PyList_Append(serials, serial) < 0)) Py_CLEAR(serials);
@@ -106,35 +106,35 @@ static PyObject *outlet_shipped(Outlet *self, PyObject *unused) {
 }
 
 static PyObject *outlet_counters(Outlet *self, PyObject *unused) {
-    return Py_BuildValue("iK", (int)self->end.crew.threads, (uint64_t)self->sent_bytes);
+    return Py_BuildValue("iK", (int)self->end.threads.count, (uint64_t)self->sent_bytes);
 }
 
 static PyObject *outlet_unacknowledged(Outlet *self, PyObject *unused) {
     unsigned long long total = 0;
-    if (!require_own(self->end.crew.generation)) return NULL;
-    pthread_mutex_lock(&self->end.crew.hands_lock);
-    for (Hand *hand = self->end.crew.hands; hand; hand = hand->next) {
+    if (!require_own(self->end.threads.generation)) return NULL;
+    pthread_mutex_lock(&self->end.threads.sockets_lock);
+    for (Socket *sock = self->end.threads.sockets; sock; sock = sock->next) {
         int bytes = 0;
-        if (!ioctl(hand->fd, SIOCOUTQ, &bytes)) total += bytes;
+        if (!ioctl(sock->fd, SIOCOUTQ, &bytes)) total += bytes;
     }
-    pthread_mutex_unlock(&self->end.crew.hands_lock);
+    pthread_mutex_unlock(&self->end.threads.sockets_lock);
     return PyLong_FromUnsignedLongLong(total);
 }
 
 static PyObject *outlet_path(Outlet *self, PyObject *unused) {
     unsigned long long delivered = 0, resent = 0, rtt_sum_us[2] = {0}, busy[2] = {0}, least_us = UINT32_MAX;
-    if (!require_own(self->end.crew.generation)) return NULL;
-    pthread_mutex_lock(&self->end.crew.hands_lock);
-    for (Hand *hand = self->end.crew.hands; hand; hand = hand->next) {
-        const Stream *stream = (const Stream *)hand;
-        Path path = stream->flushing ? stream->path : read_path(hand->fd);
+    if (!require_own(self->end.threads.generation)) return NULL;
+    pthread_mutex_lock(&self->end.threads.sockets_lock);
+    for (Socket *sock = self->end.threads.sockets; sock; sock = sock->next) {
+        const Stream *stream = (const Stream *)sock;
+        Path path = stream->flushing ? stream->path : read_path(sock->fd);
         delivered += path.delivered_bytes, resent += path.resent_bytes;
         least_us = LESSER(least_us, path.least_rtt_us);
         if (path.flying || path.recent) rtt_sum_us[path.flying] += path.rtt_us, busy[path.flying]++;
     }
     bool fresh = busy[true]; /* A stream that was set aside still shows the queue that it last met. */
-    double least_s = self->end.crew.hands ? least_us * 1e-6 : 0;
-    pthread_mutex_unlock(&self->end.crew.hands_lock);
+    double least_s = self->end.threads.sockets ? least_us * 1e-6 : 0;
+    pthread_mutex_unlock(&self->end.threads.sockets_lock);
     return Py_BuildValue("KKdd", delivered, resent, least_s, busy[fresh] ? rtt_sum_us[fresh] * 1e-6 / busy[fresh] - least_s : 0);
 }
 
@@ -144,7 +144,7 @@ static PyObject *outlet_new(PyTypeObject *type, PyObject *args, PyObject *keywor
 
 static void outlet_dealloc(Outlet *self) {
     end_finish(&self->end);
-    for (Shipment *each = self->shipments, *later; each && is_own(self->end.crew.generation); each = later) {
+    for (Shipment *each = self->shipments, *later; each && is_own(self->end.threads.generation); each = later) {
         later = each->later;
         shipment_free(each);
     }

@@ -9,7 +9,7 @@
    threads only so often then adds little, and takes far less from the trainers' cores. */
 enum { LONG_RUN_BYTES = 8 << 20, LONG_RUN_MS = 16 };
 static inline bool is_long_run(const End *end, uint64_t stream_bytes, uint64_t all_bytes) {
-    return !end->hasty && (stream_bytes > LONG_RUN_BYTES || all_bytes > 8 * LONG_RUN_BYTES);
+    return !end->urgent && (stream_bytes > LONG_RUN_BYTES || all_bytes > 8 * LONG_RUN_BYTES);
 }
 
 /* One shard, whose blocks go out in order, on whichever streams have room. */
@@ -18,7 +18,7 @@ typedef struct Shipment {
     BlockHeader header;
     Py_buffer data, hashes, theirs; /* The receiver's own hashes, if it may have some blocks already. */
     size_t blocks;
-    size_t next;        /* The first block that no stream has taken. Under the crew's lock. */
+    size_t next;        /* The first block that no stream has taken. Under the threads' lock. */
     atomic_int senders; /* The streams that are reading it. */
     struct Shipment *later;
 } Shipment;
@@ -33,7 +33,7 @@ static inline bool has_landed(const Shipment *shipment, size_t block) {
 typedef struct Outlet {
     End end;
     /* Shipments wait here, and not in any one stream, so that a slow stream holds up little and
-       whatever is unsent can be taken back. All that is not atomic is under the crew's lock. */
+       whatever is unsent can be taken back. All that is not atomic is under the threads' lock. */
     Shipment *shipments;         /* Remainders first, and then by step. */
     size_t queued;               /* Blocks. */
     atomic_int width;            /* How many streams are to send. */

@@ -53,10 +53,10 @@ double pace_rate(void) { return rate; }
 void pace_reset(void) { rate = 0; }
 
 void keep_pace(Outlet *outlet, size_t bytes, double own) {
-    const Crew *crew = &outlet->end.crew;
+    const ThreadSet *threads = &outlet->end.threads;
     double shared = rate, wait_s;
     double turn = own ? take_turn(&outlet->free_at, now_s(), bytes / own) : 0;
-    while (own && !crew->stopping && (wait_s = turn - now_s()) > 0) sleep_s(LESSER(wait_s, 0.02));
+    while (own && !threads->stopping && (wait_s = turn - now_s()) > 0) sleep_s(LESSER(wait_s, 0.02));
     turn = shared ? take_turn(&free_at, pace_now(), bytes / shared) : 0;
-    while (shared && rate && !crew->stopping && (wait_s = turn - pace_now()) > 0) sleep_s(LESSER(wait_s, 0.02));
+    while (shared && rate && !threads->stopping && (wait_s = turn - pace_now()) > 0) sleep_s(LESSER(wait_s, 0.02));
 }

@@ -20,7 +20,7 @@ typedef struct {
 
 /* How many blocks a stream sends at a time. On a fast one, several save packets and wake-ups. */
 static size_t batch_blocks(Outlet *self, int fd, Tuning *tuning) {
-    double rate = retune(fd, tuning), shared_rate = self->end.hasty ? 0 : pace_rate();
+    double rate = retune(fd, tuning), shared_rate = self->end.urgent ? 0 : pace_rate();
     if (is_long_run(&self->end, tuning->sent_bytes, self->sent_bytes)) tuning->turn_s = LONG_RUN_MS * 1e-3;
     if (shared_rate) rate = LESSER(rate, shared_rate / GREATER(self->width, 1));
     return GREATER(LESSER(rate * tuning->turn_s / BLOCK_BYTES, MAX_BATCH_BLOCKS), 1);
@@ -33,7 +33,7 @@ static size_t sendable(Outlet *self) {
 }
 
 static bool pop_turn(Outlet *self, size_t most, Turn *turn) {
-    if (self->end.crew.stopping || !sendable(self)) return false;
+    if (self->end.threads.stopping || !sendable(self)) return false;
     Shipment *each = self->shipments;
     while (each->next == each->blocks) each = each->later;
     /* The last blocks are spread over all the streams, and so are the first flights. */
@@ -52,25 +52,25 @@ static bool has_ended(int fd) { return poll(&(struct pollfd){fd, POLLRDHUP}, 1, 
 
 /* Only `width` streams are active, and they stay so, since a stream that sends stays fast. */
 static bool next_turn(Outlet *self, int fd, size_t most, const struct timespec *until, bool *active, Turn *turn) {
-    Crew *crew = &self->end.crew;
+    ThreadSet *threads = &self->end.threads;
     bool found = false;
-    pthread_mutex_lock(&crew->lock);
-    while (!crew->stopping) {
+    pthread_mutex_lock(&threads->lock);
+    while (!threads->stopping) {
         self->active -= *active;
         self->active += *active = self->active < self->width;
         if (*active && sendable(self) && sendable(self) < (size_t)self->width) {
-            pthread_mutex_unlock(&crew->lock); /* There is not a block for every stream. */
+            pthread_mutex_unlock(&threads->lock); /* There is not a block for every stream. */
             double wait_s = handicap_s(fd);
             if (wait_s > 0) sleep_s(wait_s);
-            pthread_mutex_lock(&crew->lock);
+            pthread_mutex_lock(&threads->lock);
         }
         if (*active && (found = pop_turn(self, most, turn))) break;
-        if (!*active && sendable(self)) pthread_cond_signal(&crew->work); /* Pass our turn on. */
-        pthread_cond_t *event = *active ? &crew->work : &crew->changed;
-        if (until ? pthread_cond_timedwait(event, &crew->lock, until) : pthread_cond_wait(event, &crew->lock)) break;
+        if (!*active && sendable(self)) pthread_cond_signal(&threads->work); /* Pass our turn on. */
+        pthread_cond_t *event = *active ? &threads->work : &threads->changed;
+        if (until ? pthread_cond_timedwait(event, &threads->lock, until) : pthread_cond_wait(event, &threads->lock)) break;
         if (sendable(self) && has_ended(fd)) break;
     }
-    pthread_mutex_unlock(&crew->lock);
+    pthread_mutex_unlock(&threads->lock);
     return found;
 }
 
@@ -80,10 +80,10 @@ static bool write_block(Outlet *self, Stream *stream, const Shipment *shipment, 
     size_t size = block_size(shipment->data.len, block), at = block * HASH_BYTES;
     struct { BlockHeader header; uint8_t packed[PACKING_ROOM]; } frame;
     frame.header = shipment->header;
-    if (!self->end.hasty) memcpy(frame.header.hash, (uint8_t *)shipment->hashes.buf + at, HASH_BYTES);
+    if (!self->end.urgent) memcpy(frame.header.hash, (uint8_t *)shipment->hashes.buf + at, HASH_BYTES);
     bool same = at + HASH_BYTES <= (size_t)shipment->theirs.len &&
                 !memcmp(frame.header.hash, (uint8_t *)shipment->theirs.buf + at, HASH_BYTES);
-    bool packs = !same && !self->end.hasty && frame.header.sink != FILLER_SINK;
+    bool packs = !same && !self->end.urgent && frame.header.sink != FILLER_SINK;
     size_t packed = packs ? pack_block(content, size, frame.packed) : 0;
     size_t wire_bytes = same ? 0 : packed ?: size;
     frame.header.block = htole32(block), frame.header.bytes = htole32(size), frame.header.wire_bytes = htole32(wire_bytes);
@@ -97,11 +97,11 @@ static bool take_turn(Outlet *self, Stream *stream, const Turn *turn, double rat
     for (size_t block = turn->first; open && block < turn->first + turn->count; block++)
         open = has_landed(turn->shipment, block) || write_block(self, stream, turn->shipment, block, &wire_bytes);
     turn->shipment->senders--; /* Before the flush, which a dead link holds up. */
-    if (wire_bytes && !self->end.hasty) keep_pace(self, wire_bytes, rate);
+    if (wire_bytes && !self->end.urgent) keep_pace(self, wire_bytes, rate);
     self->sent_bytes += wire_bytes;
     /* A reading would wait for this thread, which may lose its core for long in a large send. The
        steps would wait too, since their loop takes the readings. */
-    if (turn->count > 1 && !self->end.hasty) stream->path = read_path(stream->hand.fd), stream->flushing = true;
+    if (turn->count > 1 && !self->end.urgent) stream->path = read_path(stream->sock.fd), stream->flushing = true;
     open = open && stream_flush(stream);
     stream->flushing = false;
     return open;
@@ -122,13 +122,13 @@ static double follow_pace(Outlet *self, int fd, bool near, double *paced) {
 
 void outlet_serve(End *end, Stream *stream) {
     Outlet *self = (Outlet *)end;
-    struct pollfd events = {stream->hand.fd};
+    struct pollfd events = {stream->sock.fd};
     double rtt_s = read_tcp(events.fd).tcpi_rtt * 1e-6, early_s = LESSER(UNCONFIRMED_RTTS * rtt_s, LONGEST_UNCONFIRMED_S);
     double confirm_at = now_s() + early_s, paced = -1;
     struct timespec until = deadline_in(early_s);
     Tuning tuning = {0};
     bool active = false, closes = closes_when_idle(events.fd), open = stream_flush(stream);
-    for (size_t turns = 0, most = 1; open && !end->crew.stopping; turns++) {
+    for (size_t turns = 0, most = 1; open && !end->threads.stopping; turns++) {
         Turn turn;
         bool early = stream->deadline_s;
         if (turns % RETUNE_TURNS == 0) most = batch_blocks(self, events.fd, &tuning);
@@ -140,10 +140,10 @@ void outlet_serve(End *end, Stream *stream) {
         if (pads) until = deadline_in(rtt_s + PAD_S);
         if (early && (events.revents != POLLOUT || asked_at > confirm_at)) {
             open = stream_confirm(stream);
-        } else if (end->hasty && end->crew.threads > 1 && is_recovering(events.fd)) {
+        } else if (end->urgent && end->threads.count > 1 && is_recovering(events.fd)) {
             sleep_s(RECOVERY_S); /* Every member would wait for the blocks that it took. */
         } else if (next_turn(self, events.fd, most, early || pads ? &until : NULL, &active, &turn)) {
-            if (end->hasty && now_s() - asked_at > PAUSE_S) restart_bbr(events.fd);
+            if (end->urgent && now_s() - asked_at > PAUSE_S) restart_bbr(events.fd);
             double rate = follow_pace(self, events.fd, rtt_s < FAR_S, &paced);
             /* No other stream can take these blocks any more, so the kernel gets them at one go. */
             if (turn.count > 1) limit_unsent(events.fd, tuning.unsent_bytes + turn.count * BLOCK_BYTES);
@@ -154,8 +154,8 @@ void outlet_serve(End *end, Stream *stream) {
             open = stream_write(stream, &(BlockHeader){.sink = FILLER_SINK}, sizeof(BlockHeader)) && stream_flush(stream);
         }
     }
-    pthread_mutex_lock(&end->crew.lock);
+    pthread_mutex_lock(&end->threads.lock);
     self->active -= active;
-    pthread_mutex_unlock(&end->crew.lock);
-    pthread_cond_broadcast(&end->crew.changed); /* Another may take its place. */
+    pthread_mutex_unlock(&end->threads.lock);
+    pthread_cond_broadcast(&end->threads.changed); /* Another may take its place. */
 }

@@ -126,7 +126,7 @@ INLINE Floats masked(Floats values, const uint32_t *mask, int at) {
 }
 
 /* There is no float32 copy of the part. The weights that this worker's offer stands for follow from
-   the offer and the old synced weights, which are both at hand. */
+   the offer and the old synced weights, which are both at sock. */
 INLINE void step_rows(Step step, size_t rows, const Masks *masks, const int width, const int bits, const bool shifts) {
     const bool aligned = (uintptr_t)step.shift % sizeof(Floats) == 0;
     Words dither;

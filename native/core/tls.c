@@ -82,7 +82,7 @@ static void set_timeout(int fd, int seconds) {
 static bool begin(Stream *stream) {
     static pthread_once_t once = PTHREAD_ONCE_INIT;
     pthread_once(&once, make_context);
-    int fd = stream->hand.fd;
+    int fd = stream->sock.fd;
     bool server = stream->find_key;
     stream->deadline_s = now_s() + HANDSHAKE_S;
     fcntl(fd, F_SETFL, fcntl(fd, F_GETFL) & ~O_NONBLOCK);
@@ -107,23 +107,23 @@ static bool begin(Stream *stream) {
 bool stream_begin(Stream *stream) {
     static const char preamble[] = "SF\003B"; /* Service.BULK. Sending it waits for TCP. */
     return GATED(begin(stream)) && transport_buffer(stream) &&
-           (stream->find_key || TEMP_FAILURE_RETRY(send(stream->hand.fd, preamble, 4, MSG_MORE | MSG_NOSIGNAL)) == 4);
+           (stream->find_key || TEMP_FAILURE_RETRY(send(stream->sock.fd, preamble, 4, MSG_MORE | MSG_NOSIGNAL)) == 4);
 }
 
 bool stream_confirm(Stream *stream) {
     if (!GATED(SSL_do_handshake(stream->ssl) == 1)) return false;
     stream->deadline_s = 0;
-    set_timeout(stream->hand.fd, 0);
+    set_timeout(stream->sock.fd, 0);
     return SSL_session_reused(stream->ssl);
 }
 
-void stream_end(Stream *stream, Crew *crew) {
+void stream_end(Stream *stream, ThreadSet *threads) {
     gate_enter();
     SSL_free(stream->ssl);
     transport_free(&stream->transport);
     OPENSSL_thread_stop(); /* Or it would take its locks as the thread exits. */
-    crew_leave(crew, &stream->hand);
-    socket_close(&stream->hand);
+    threads_leave(threads, &stream->sock);
+    socket_close(&stream->sock);
     gate_leave();
 }
 

@@ -10,7 +10,7 @@ enum { FLIGHT_BYTES = 256 }; /* What a server sends in the handshake, or just ov
 enum { FRAME_BYTES = BLOCK_BYTES + 256 }; /* With its header, and those of its records. */
 /* For more than the most, the kernel would resize the receive window. */
 enum { LEAST_AWAITED_BYTES = 4 << 10, MOST_AWAITED_BYTES = 60 << 10, AWAIT_MS = 25 };
-enum { SIP_MS = 8, LEAST_SIP_MS = 5, MOST_SIP_BYTES = 4 * FRAME_BYTES, RESIZE_WAITS = 8 };
+enum { WAKE_MS = 8, LEAST_WAKE_MS = 5, MOST_WAKE_BYTES = 4 * FRAME_BYTES, RESIZE_WAITS = 8 };
 enum { RECEIVE_BYTES = 2 * FRAME_BYTES, SEND_BYTES = MAX_BATCH_BLOCKS * FRAME_BYTES };
 
 /* A thread waits outside the fork gate. Stopping and continuing a process can interrupt a call,
@@ -24,7 +24,7 @@ static size_t receive(Stream *stream, void *data, size_t room) {
     if (stream->deadline_s &&
         (now_s() > stream->deadline_s || (stream->find_key && transport->received_bytes > MAX_HANDSHAKE_BYTES)))
         return 0;
-    ssize_t size = BLOCKING(recv(stream->hand.fd, data, room, 0));
+    ssize_t size = BLOCKING(recv(stream->sock.fd, data, room, 0));
     if (size <= 0) return 0;
     transport->received_bytes += size;
     if (stream->read_bytes && transport->received_bytes > FLIGHT_BYTES) /* A block may come with the flight. */
@@ -34,7 +34,7 @@ static size_t receive(Stream *stream, void *data, size_t room) {
 
 static bool send_all(Stream *stream, const uint8_t *data, size_t size) {
     for (ssize_t sent; size; data += sent, size -= sent)
-        if ((sent = BLOCKING(send(stream->hand.fd, data, size, MSG_NOSIGNAL))) <= 0) return false;
+        if ((sent = BLOCKING(send(stream->sock.fd, data, size, MSG_NOSIGNAL))) <= 0) return false;
     return true;
 }
 
@@ -51,15 +51,15 @@ static void await_bytes(int fd, Transport *transport, size_t due_bytes) {
     if (transport->waits++ % RESIZE_WAITS == 0) {
         struct tcp_info info = read_tcp(fd); /* Its space is what comes in a round trip. */
         double trip_ms = GREATER(info.tcpi_rcv_rtt, 1) * 1e-3, bytes_per_ms = GREATER(info.tcpi_rcv_space, 1) / trip_ms;
-        double sip_ms = transport->long_run ? LESSER(LONG_RUN_MS, trip_ms / 3) : LESSER(SIP_MS, trip_ms / 8);
-        transport->sip_bytes = LESSER(bytes_per_ms * sip_ms, MOST_SIP_BYTES << transport->long_run);
-        transport->sip_ms = GREATER(1.5 * transport->sip_bytes / bytes_per_ms, LEAST_SIP_MS);
+        double wake_ms = transport->long_run ? LESSER(LONG_RUN_MS, trip_ms / 3) : LESSER(WAKE_MS, trip_ms / 8);
+        transport->wake_bytes = LESSER(bytes_per_ms * wake_ms, MOST_WAKE_BYTES << transport->long_run);
+        transport->wake_ms = GREATER(1.5 * transport->wake_bytes / bytes_per_ms, LEAST_WAKE_MS);
     }
-    bool sips = transport->sip_bytes > FRAME_BYTES;
-    if (due_bytes <= LEAST_AWAITED_BYTES && !(sips && transport->long_run)) return;
-    int size = sips ? transport->sip_bytes : LESSER(due_bytes, MOST_AWAITED_BYTES);
+    bool batches = transport->wake_bytes > FRAME_BYTES;
+    if (due_bytes <= LEAST_AWAITED_BYTES && !(batches && transport->long_run)) return;
+    int size = batches ? transport->wake_bytes : LESSER(due_bytes, MOST_AWAITED_BYTES);
     setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &size, sizeof size);
-    (void)BLOCKING(poll(&(struct pollfd){fd, POLLIN}, 1, sips ? transport->sip_ms : AWAIT_MS));
+    (void)BLOCKING(poll(&(struct pollfd){fd, POLLIN}, 1, batches ? transport->wake_ms : AWAIT_MS));
     setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof(int));
 }
 
@@ -70,7 +70,7 @@ static int on_read(BIO *bio, char *data, size_t room, size_t *size) {
     size_t *due = &stream->transport.due_bytes;
     if (in->start == in->stop) {
         bool drained = in->stop < RECEIVE_BYTES;
-        if (drained) await_bytes(stream->hand.fd, &stream->transport, GREATER(room, *due));
+        if (drained) await_bytes(stream->sock.fd, &stream->transport, GREATER(room, *due));
         in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
         if (in->stop < RECEIVE_BYTES) stream->transport.behind_since = 0;
         else if (drained) stream->transport.behind_since = now_s();

@@ -231,7 +231,8 @@ class StateReader:
                     self._layouts.resize(message)
                 with self._lock:
                     reads = self._queue.reads.values()
-                    self._interruptions *= any(isinstance(r.terms, ipc.Watch) for r in reads)
+                    if not any(isinstance(each.terms, ipc.Watch) for each in reads):
+                        self._interruptions = 0
                     self._queue.hear(message)
                     self._lock.notify_all()
         except OSError:
@@ -300,7 +301,10 @@ class StateReader:
         """A trainer that has been asked to stay is not given way to, since it waits anyway."""
         yields = self._interruptions < _INTERRUPTIONS and window.reader.step not in self._queue.stay
         done = window.reader.witness(wanted, yields)
-        self._interruptions = self._interruptions * yields + (not done)
+        if not yields:
+            self._interruptions = 0
+        if not done:
+            self._interruptions += 1
 
 
 def _answering(window: Window, read: ipc.Read) -> _Job:

@@ -43,53 +43,53 @@ bool start_thread(void *(*run)(void *), void *argument, pthread_t *joinable) {
 /* Of this thread alone, on Linux. Steps and heartbeats come before any block. */
 void lower_priority(void) { setpriority(PRIO_PROCESS, 0, GREATER(getpriority(PRIO_PROCESS, 0), BULK_NICENESS)); }
 
-void crew_init(Crew *crew) {
-    *crew = (Crew){.generation = generation};
-    pthread_mutex_init(&crew->lock, NULL);
-    pthread_mutex_init(&crew->hands_lock, NULL);
-    pthread_cond_init(&crew->changed, NULL);
-    pthread_cond_init(&crew->work, NULL);
+void threads_init(ThreadSet *threads) {
+    *threads = (ThreadSet){.generation = generation};
+    pthread_mutex_init(&threads->lock, NULL);
+    pthread_mutex_init(&threads->sockets_lock, NULL);
+    pthread_cond_init(&threads->changed, NULL);
+    pthread_cond_init(&threads->work, NULL);
 }
 
-void crew_add(Crew *crew, Hand *hand) {
-    pthread_mutex_lock(&crew->hands_lock);
-    hand->next = crew->hands;
-    crew->hands = hand;
-    pthread_mutex_unlock(&crew->hands_lock);
-    if (crew->stopping) shutdown(hand->fd, SHUT_RDWR);
+void threads_add(ThreadSet *threads, Socket *sock) {
+    pthread_mutex_lock(&threads->sockets_lock);
+    sock->next = threads->sockets;
+    threads->sockets = sock;
+    pthread_mutex_unlock(&threads->sockets_lock);
+    if (threads->stopping) shutdown(sock->fd, SHUT_RDWR);
 }
 
-void crew_remove(Crew *crew, Hand *hand) {
-    Hand **link = &crew->hands;
-    while (*link && *link != hand) link = &(*link)->next;
-    pthread_mutex_lock(&crew->hands_lock);
-    if (*link) *link = hand->next;
-    pthread_mutex_unlock(&crew->hands_lock);
+void threads_remove(ThreadSet *threads, Socket *sock) {
+    Socket **link = &threads->sockets;
+    while (*link && *link != sock) link = &(*link)->next;
+    pthread_mutex_lock(&threads->sockets_lock);
+    if (*link) *link = sock->next;
+    pthread_mutex_unlock(&threads->sockets_lock);
 }
 
-void crew_leave(Crew *crew, Hand *hand) {
-    pthread_mutex_lock(&crew->lock);
-    crew_remove(crew, hand);
-    if (!--crew->threads || !crew->stopping) pthread_cond_broadcast(&crew->changed);
-    pthread_mutex_unlock(&crew->lock);
+void threads_leave(ThreadSet *threads, Socket *sock) {
+    pthread_mutex_lock(&threads->lock);
+    threads_remove(threads, sock);
+    if (!--threads->count || !threads->stopping) pthread_cond_broadcast(&threads->changed);
+    pthread_mutex_unlock(&threads->lock);
 }
 
-void crew_stop(Crew *crew) {
-    if (!is_own(crew->generation)) return;
-    pthread_mutex_lock(&crew->lock);
-    if (!atomic_exchange(&crew->stopping, true))
-        for (Hand *hand = crew->hands; hand; hand = hand->next) shutdown(hand->fd, SHUT_RDWR);
-    pthread_cond_broadcast(&crew->changed);
-    pthread_cond_broadcast(&crew->work);
-    pthread_mutex_unlock(&crew->lock);
+void threads_stop(ThreadSet *threads) {
+    if (!is_own(threads->generation)) return;
+    pthread_mutex_lock(&threads->lock);
+    if (!atomic_exchange(&threads->stopping, true))
+        for (Socket *sock = threads->sockets; sock; sock = sock->next) shutdown(sock->fd, SHUT_RDWR);
+    pthread_cond_broadcast(&threads->changed);
+    pthread_cond_broadcast(&threads->work);
+    pthread_mutex_unlock(&threads->lock);
 }
 
-void crew_disband(Crew *crew) {
-    if (!is_own(crew->generation)) return;
+void threads_join(ThreadSet *threads) {
+    if (!is_own(threads->generation)) return;
     Py_BEGIN_ALLOW_THREADS
-    crew_stop(crew);
-    pthread_mutex_lock(&crew->lock);
-    while (crew->threads) pthread_cond_wait(&crew->changed, &crew->lock);
-    pthread_mutex_unlock(&crew->lock);
+    threads_stop(threads);
+    pthread_mutex_lock(&threads->lock);
+    while (threads->count) pthread_cond_wait(&threads->changed, &threads->lock);
+    pthread_mutex_unlock(&threads->lock);
     Py_END_ALLOW_THREADS
 }
