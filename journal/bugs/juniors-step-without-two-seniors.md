@@ -1,6 +1,6 @@
 # Juniors of another program took the run while the two longest-serving jurors were silent
 
-Subject: States. Rank 2. Open.
+Subject: States. Rank 2. Limit.
 
 **Found by** runs of fresh seeds, by a model: 910007516 at 01f64e6, and 1100049327 at 8c04624.
 
@@ -16,18 +16,20 @@ A wait in that case failed twenty stories of two faults and the loss of a region
 - The two trainers are late and their sidecars are alive. The step waits until they answer or are dropped, which doubles the usual 2.4 s. Waiting for 30 s, or again in later steps, was tried, and let two busy trainers stall the run.
 - Anybody contradicts the juniors, even a worker whose `apply` has not matched. That was seed 1100049327. It costs a wait only if a misbuilt newcomer meets the senior's death.
 
-**Otherwise the wrong guess is undone.**
+**Otherwise the run ends safely.**
 
 - An audited update names the root that its gradients came from. A trainer that holds another writes a rescue file before it applies that update. The file is the last state that the other program had no part in.
-- With a large state, the longest-serving juror writes that file at the first spot that differs. It then holds at most one turn of the juniors' gradients, as it would if it had been present.
-- If that juror is too far behind to replay, it pulls, and keeps its old state until its `apply` has matched again. If it never does, it stops with the old state in a rescue file.
-- The log remembers the seniors that it has dropped. Their old states keep their seniority until they are compared again, so the juniors stop, each with a rescue file.
+- With a large state, a senior writes that file at the first spot that differs. It then holds at most one turn of the juniors' gradients, as it would if it had been present.
+- It also sends a *dissent*: that step, its own root, and whether it had served longer than all who took the step. The dissent goes into the log, and every member logs it with the names.
+- Two dissents with one step and root cannot be flipped bits. If one is a senior's, every worker stops with `NotReproducible`, keeps its state, and names both sides and the file to restore. It does not matter when each of the two returns.
+- A senior that is too far behind to replay pulls, and keeps its old state until its `apply` has matched again. If it never does, it stops with the old state in a rescue file.
 
-The seniors train on, with the few updates that the juniors gave. Their log names the file from which to undo those. Stopping them too would keep no more than that file does.
+One senior that returns alone cannot be told from a flipped bit. It is repaired, after it has written its file and been named in every log. If its `apply` goes on differing, it stops.
 
-**Why it is still open.** The senior's state is kept, but nothing stops the run: seniors that return train on with the wrong updates unless an operator acts.
-On real workers that were paused at random, both seniors were outvoted in 2 of 17 runs, each with its file, and the juniors kept the run. An independent test, by a model, found that.
-One senior that comes back alone is outvoted, and keeps its file. Waiting for the second would stall the run whenever that one has died, and was not built.
-The simulator's judge still calls the juniors' first step a violation while the seniors are silent and not yet dropped, so a rare random seed can fail, as 1200020239 does.
+**What failed.** The log first remembered the dropped seniors, whose old states kept their seniority, so that they got the run back. They then trained on with the juniors' updates.
+It also needed both in the same audit: on real workers that were paused at random, they were outvoted one by one in 2 of 17 runs. An independent test, by a model, found that. The dissents replaced it.
 
-**Tests.** `tests/known/test_stories.py::test_juniors_give_no_gradient_while_two_seniors_are_silent` fails. What is mended is in `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_save_their_states_before_the_juniors_gradients_reach_them`.
+**The judge.** It used to call the juniors' step a violation until the seniors had been dropped, and to excuse the same step a second later. It now excuses it if every right copy that could speak is cut off or paused,
+gave nothing for the step, and two others have each computed the wrong state. A trainer that only hangs is no excuse. In return, it fails any such senior that applies the update without having saved its state.
+
+**Tests.** `tests/lab/simulator/test_seniors.py`, and `tests/worker/test_self_check.py::test_seniors_save_their_states_before_the_juniors_gradients_reach_them`.

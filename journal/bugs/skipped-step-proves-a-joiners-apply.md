@@ -1,6 +1,6 @@
 # A step in which the optimizer does not run counts as proof of a joiner's `apply`
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
 **Found by** a test of joiners that the hardware probe cannot see, by a model.
 
@@ -9,4 +9,6 @@ was read, it wrote a rescue file, so nothing was lost.
 
 **Cause.** Each tie came just after a skipped step: at steps 26, 31 and 41. By reading, a joiner that matches the root of such a step counts as proven, and then has as much say as the founder.
 
-**Test.** `tests/known/test_skipped_step.py::test_a_skipped_step_gives_a_joiner_with_other_bits_no_say`
+**Fix.** A match is proof only after an update that had contributors, and that `apply` did not report as skipped. Until then an audited copy needs no further audits, so DiLoCo's roll calls cost no hashing.
+
+**Test.** `tests/torch/test_skipped_step.py`

@@ -1,6 +1,6 @@
 # A verdict stops a restarted worker of the same name
 
-Subject: States. Rank 4. Open.
+Subject: States. Rank 4. Fixed.
 
 **Found by** a run of fresh seeds, by a model: 1200500363 at b681358.
 
@@ -9,6 +9,6 @@ It then read the verdict, found its name there, and stopped with a message that 
 
 **Cause.** A verdict names workers, and not their incarnations. A joiner assumes that the audit heard it if it has given a root of that step.
 
-**Tried.** Nothing.
+**Fix.** The verdict holds the incarnation of each worker that it stops, and a sidecar takes its own name out if that was another process.
 
-**Test.** `tests/known/test_stories.py::test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name`
+**Test.** `tests/lab/simulator/test_seniors.py::test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name`

@@ -22,13 +22,3 @@ def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
 @known("Nobody is marked as hidden until its own tries have failed.")
 def test_the_first_joiner_from_outside_a_nat_has_a_rank_in_time():
     play(1200060665)
-
-
-@known("Two silent seniors look like two deaths: journal/bugs/juniors-step-without-two-seniors.md.")
-def test_juniors_give_no_gradient_while_two_seniors_are_silent():
-    play(1200020239)
-
-
-@known("A verdict names workers, and not their incarnations.")
-def test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name():
-    play(1200500363)

@@ -151,7 +151,7 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
         states[name]["w"] -= update.mean
 
     def train(name):
-        with pytest.raises(swarmfill.SwarmfillError) as end, workers[name] as worker:
+        with pytest.raises(swarmfill.NotReproducible) as end, workers[name] as worker:
             while True:
                 time.sleep(0.02)
                 commit = worker.commit((states[name]["w"] - 0.5) / 8)
@@ -166,20 +166,12 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
         enter = swarmfill.join if near else swarmfill.found
         workers[name] = enter(states[name], functools.partial(apply, name), config)
         thread.start()
-    while len(paths := re.findall(r"taken without this .* saved in (\S+)\. ", caplog.text)) < 2:
-        if not all(thread.is_alive() for thread in threads[:2]) and not paths:
-            break
-        time.sleep(0.05)
-    for thread in threads[2:]:
-        thread.join(7)
-    stopped = {name: "another program" in error for name, error in errors.copy().items()}
-    for worker in workers.values():
-        worker.interrupt()
     for thread in threads:
         thread.join()
+    paths = re.findall(r"taken without this .* saved in (\S+)\. ", caplog.text)
     assert len(paths) >= 2
     for path in paths[:2]:
         assert swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, path) == parting[0]
         assert (state["w"] == 0.5).all()
-    if stopped != dict.fromkeys("xyz", True):
-        pytest.xfail("The juniors kept the run: journal/bugs/juniors-step-without-two-seniors.md")
+    assert all("another program" in errors[name] for name in "xyz")
+    assert re.search(rf"a held another state at step {parting[0]} than [xyz], ", caplog.text)

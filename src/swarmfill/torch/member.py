@@ -25,7 +25,7 @@ from swarmfill.torch.data.loader import Loader, Seen, Unreadable
 from swarmfill.torch.state.division import Division
 from swarmfill.torch.state.finite import SeededGuard
 from swarmfill.torch.state.torch_state import TorchState
-from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
+from swarmfill.updates.results import SKIPPED, Commit, JoinReport, Statistics, Update
 from swarmfill.worker import api, handled
 from swarmfill.worker.joining.promotion import AfterPromotion
 
@@ -57,14 +57,18 @@ class Training(ABC):
     _before_last_word: dict[str, Any] | None = None
     note = b""
     """For the sampler: the batches of this worker's share that its gradient leaves out."""
+    skipped = False
+    """Set by an `apply` that leaves the weights alone, and so proves nothing of a joiner's."""
     gave_up = False
     """A notice has ended the latest worker's wait for its first batches, so it can only save."""
 
-    def _apply_any(self, update: Update) -> None:
+    def _apply_any(self, update: Update) -> object:
         update, departs = last_word.heard(update)
         if self.sampler and departs:
             self._before_last_word = self.sampler.state_dict()
+        self.skipped = False
         self.apply(update)
+        return SKIPPED if self.skipped else None
 
     def say(self, core: api.Worker, note: bytes) -> dict[str, Any] | None:
         """Commits the `last_word`. Gives the sampler's state before it, if the group took it."""

@@ -21,6 +21,9 @@ from swarmfill.transfer import Source
 from swarmfill.updates import quantized
 from swarmfill.updates.gradients import in_pieces
 
+SKIPPED = object()
+"""What the library's own `apply` returns if an update has contributors, and still steps nothing."""
+
 
 class Means:
     """Gives a large mean memory that has been used before, unless the program has a view of it.

@@ -125,7 +125,7 @@ class Checked:
 
 @dataclass(frozen=True)
 class Apply:
-    """Runs the user's `apply`."""
+    """Runs the user's `apply`. Whether that says that it has skipped the update."""
 
     stepped: Stepped
     scope: tuple[str, ...] | None = None

@@ -32,7 +32,7 @@ from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.part import Fetched
 from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.versions import UNVERSIONED
-from swarmfill.updates.results import Commit, JoinReport, Means, Statistics, Update
+from swarmfill.updates.results import SKIPPED, Commit, JoinReport, Means, Statistics, Update
 from swarmfill.worker import effects, handled, notice
 from swarmfill.worker.checking.differences import Differences
 from swarmfill.worker.checking.hasher import Hasher
@@ -334,8 +334,9 @@ class Engine:
                 return news
             case effects.Apply(stepped=stepped, scope=scope):
                 began = time.monotonic()
-                self._step(stepped, scope)
+                skipped = self._step(stepped, scope)
                 self._cadence.applied(len(stepped.payload), began, time.monotonic())
+                return skipped
             case effects.Fetch() | effects.Scope() | effects.Check():
                 return self._roll(effect)
             case effects.Publish(step=step, spot=spot):
@@ -523,7 +524,7 @@ class Engine:
                 self._saver.publish(self._kept_step, self._state.capture())
                 rescue.write(self._saver, _DISPUTED, self._series)
 
-    def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> None:
+    def _step(self, stepped: events.Stepped, scope: tuple[str, ...] | None) -> bool:
         names = self._parts.names if self._parts else ()
         partial = scope is not None and len(scope) < len(names)
         self.rescue.note_step(stepped)
@@ -536,9 +537,10 @@ class Engine:
             self._sealing.before_apply(touched)
         with self._state_reader.changing(self.notice.presses, touched):
             torn, self._torn = self._torn, True
-            self._apply(update)
+            result = self._apply(update)
             self._torn = torn
         self._versioning.applied(stepped.step, touched)
+        return result is SKIPPED
 
     def _publish(self, step: int, spot: events.Spot) -> bool:
         capture = self._state.capture()

@@ -1,12 +1,15 @@
 """Junior members whose `apply` begins to differ while the longest-serving cannot be heard."""
 
+import re
+
 import pytest
 
 from swarmfill.group import events
+from swarmfill.group.catchup.delivery import Delivery
 from swarmfill.group.leader import jury
 from swarmfill.group.leader.hearing import Hearing
+from swarmfill.group.log.records import View
 from swarmfill.lab.simulator.model import Host
-from swarmfill.lab.simulator.truth import Truth
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.worker import effects
 from swarmfill.worker.checking.credence import Credence
@@ -15,6 +18,7 @@ from tests.lab.simulator.staging import (
     contributors,
     flip,
     group,
+    is_clean,
     next_step,
     run_briskly_until,
     take_steps,
@@ -42,33 +46,37 @@ def juniors_wait_for_two_seniors_that_hang():
     assert not world.checker.truth.excuses
 
 
-def silent_seniors_get_the_run_back(pause_s=6.0):
-    """The juniors cannot tell this from two deaths, and take some steps. Only that is excused."""
-    saved, perform = {}, Worker._perform
+def ends_safely(world, silence):
+    """Every worker stops and names the juniors, and each senior has first saved its own state."""
+    saved, errors, perform = {}, {}, Worker._perform
 
     def note_rescues(worker, effect):
         if isinstance(effect, effects.Rescue):
-            assert worker.name not in saved
-            saved[worker.name] = worker.step, worker.state
+            saved.setdefault(worker.name, (worker.step, worker.state))
         return perform(worker, effect)
 
-    def has_spoken(truth, view, worker):
-        return not world.troubled(worker.name) and strictly(truth, view, worker)
+    def fail_for_good(worker, error):
+        world.checker.stopped(worker, error)
+        errors[worker.name] = str(error)
+        worker.terminate()
 
-    world, strictly = parted(), Truth.has_spoken
-    seniors, juniors = ([world.workers[n] for n in names] for names in (SENIORS, JUNIORS))
-    right = seniors[0].state
+    right = world.workers["w0"].state
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(Worker, "_perform", note_rescues)
-        patch.setattr(Truth, "has_spoken", has_spoken)
-        for name in SENIORS:
-            world.pause(name, pause_s)
-        world.run_until(lambda: all(each.lane.dead for each in juniors), "the juniors train on")
-        world.settle()
-    assert contributors(world, PARTING_STEP + 1) == {*JUNIORS}
+        patch.setattr(world, "failed", fail_for_good)
+        silence()
+        world.run_until(lambda: not world.live(), "somebody trains on")
     assert saved == dict.fromkeys(SENIORS, (PARTING_STEP, right))
-    assert [(each.training, each.life.pulls) for each in seniors] == [(True, 0), (True, 1)]
-    assert not world.checker.recoveries
+    assert all("another program" in errors[name] for name in JUNIORS)
+    named = f"At step {PARTING_STEP}, .*j0.* ran another program than w. and w."
+    assert any(re.search(named, errors[name]) for name in SENIORS)
+
+
+def silent_seniors_stop_the_run(pauses_s=(6.0, 6.0)):
+    """The juniors cannot tell this from two deaths, and take some steps."""
+    world = parted()
+    ends_safely(world, lambda: [*map(world.pause, SENIORS, pauses_s)])
+    assert contributors(world, PARTING_STEP + 1) == {*JUNIORS}
 
 
 def an_audit_waits_for_a_copy_that_is_catching_up():
@@ -84,29 +92,53 @@ def an_audit_waits_for_a_copy_that_is_catching_up():
     assert not world.checker.truth.excuses and not world.workers["w0"].life.pulls
 
 
-@pytest.mark.parametrize("pause_s", [1.9, 3.0, 20.0])
-def test_silent_seniors_get_the_run_back_whether_or_not_they_were_dropped(pause_s):
-    silent_seniors_get_the_run_back(pause_s)
+@pytest.mark.parametrize("pauses_s", [(1.9, 1.9), (3, 3), (20, 20), (1.9, 20), (20, 3)])
+def test_silent_seniors_stop_the_run_whenever_each_of_them_returns(pauses_s):
+    silent_seniors_stop_the_run(pauses_s)
 
 
 @pytest.mark.parametrize("patience_s", [0.0, 3.0])
-def test_seniors_that_hang_until_they_are_dropped_get_the_run_back(patience_s):
+def test_seniors_that_hang_until_they_are_dropped_stop_the_run(patience_s):
     """With patience, the second is dropped by a later record than the first."""
     world = parted()
     world.workers["w1"].tell(events.Patience(patience_s))
-    seniors, juniors = ([world.workers[n] for n in names] for names in (SENIORS, JUNIORS))
+    hang_s = 6.0 + 3 * patience_s
+    ends_safely(world, lambda: [world.pause(name, hang_s, trainer_only=True) for name in SENIORS])
+
+
+def test_a_senior_that_returns_alone_is_named_in_every_log(caplog):
+    """Its state cannot be told from a flipped bit, so it stops nobody. The judge wants its file."""
+    world = parted()
+    juniors = [world.workers[name] for name in JUNIORS]
     for name in SENIORS:
-        world.pause(name, 6.0 + patience_s, trainer_only=True)
-    world.timeline.run(10 + patience_s)
-    assert all(each.lane.dead for each in juniors) and all(each.training for each in seniors)
+        world.pause(name, 6.0)
+    world.timeline.run(5)
+    world.kill("w1")
+    world.timeline.run(10)
+    assert caplog.text.count(f"w0 held another state at step {PARTING_STEP} than j") >= len(JUNIORS)
+    assert all(each.training for each in juniors)
+
+
+def test_two_silent_seniors_whose_bits_flip_apart_are_repaired():
+    world = group("aaaaa", **unsealed())
+    take_steps(world, 8)
+    seniors = [world.workers[name] for name in view(world).jurors[:2]]
+    for place, senior in enumerate(seniors):
+        senior.flip_in_apply(place)
+    run_briskly_until(world, lambda: all(each.flips for each in seniors))
+    for senior in seniors:
+        world.pause(senior.name, 6.0)
+    world.timeline.run(15)
+    assert len(view(world).dissents) == 2 and all(each.training for each in seniors)
+    assert is_clean(world)
 
 
 @pytest.mark.parametrize(
     ("story", "owner", "name", "mutant"),
     [
         (juniors_wait_for_two_seniors_that_hang, jury, "_has_two_seniors", lambda *_: False),
-        (silent_seniors_get_the_run_back, jury, "_former_place", lambda *_: float("inf")),
-        (silent_seniors_get_the_run_back, Credence, "parts_from", lambda *_: False),
+        (silent_seniors_stop_the_run, View, "split", ()),
+        (silent_seniors_stop_the_run, Credence, "parts_from", lambda *_: False),
         (an_audit_waits_for_a_copy_that_is_catching_up, Hearing, "_still_s", lambda _: 1e9),
     ],
 )
@@ -159,16 +191,43 @@ def parting_while_the_seniors_are_away(monkeypatch, pause_s, **job):
     for name in SENIORS:
         world.pause(name, pause_s)
     world.timeline.run(pause_s + 10)
-    return asked
+    return asked, view(world)
 
 
 def test_a_senior_with_a_large_state_saves_it_at_the_first_spot_that_differs(monkeypatch):
-    asked = parting_while_the_seniors_are_away(monkeypatch, 15.0, hash_s=0.04)
+    asked, last = parting_while_the_seniors_are_away(monkeypatch, 15.0, hash_s=0.04)
     (step,) = (step for kind, step in asked if kind is effects.Rescue)
     assert 20 <= step <= 26  # One turn of spots takes five or six steps.
+    assert {each.name for each in last.split} == {*SENIORS} and not last.members
 
 
 def test_a_senior_that_has_to_pull_keeps_its_old_state_until_its_apply_has_matched(monkeypatch):
-    asked = parting_while_the_seniors_are_away(monkeypatch, 15.0, log_steps=4, transfer_s=0.05)
+    asked, _ = parting_while_the_seniors_are_away(monkeypatch, 15.0, log_steps=4, transfer_s=0.05)
     kinds = [kind for kind, _ in asked]
     assert effects.Apply in kinds[kinds.index(effects.Pull) : kinds.index(effects.Discard)]
+
+
+def a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor():
+    """It follows from that step, as it would after a pull from juniors that lag."""
+    world = parted()
+    world.timeline.run(0.05)
+    verdicts, noticed = [], Worker._noticed
+
+    def note(worker, notice):
+        if worker.serial > 5 and isinstance(notice, events.Verdict) and notice.against:
+            verdicts.append(notice)
+        noticed(worker, notice)
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Worker, "_noticed", note)
+        next_step(world)
+        restarted = world.join(Host("j0"), ["w0"])
+        restarted.tell(events.Follow(view(world).run, PARTING_STEP, ("w0",), 1 << 20))
+        restarted.lane.stop(1.0)
+        world.timeline.run(0.9)
+    assert [{*each.against} for each in verdicts] == [{"j1", "j2"}]
+
+
+def test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name():
+    story = a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor
+    assert_needs_its_rule(story, Delivery, "_without_namesake", lambda _, verdict: verdict)

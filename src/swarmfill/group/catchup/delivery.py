@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import math
 from collections import deque
 from typing import cast
@@ -10,7 +11,16 @@ import msgspec
 
 from swarmfill.group import bits
 from swarmfill.group.context import Context
-from swarmfill.group.events import LATEST, ROW_VALUES, Rejected, Roots, Standing, Stepped
+from swarmfill.group.events import (
+    LATEST,
+    MAX_NAMED,
+    ROW_VALUES,
+    Rejected,
+    Roots,
+    Standing,
+    Stepped,
+    Verdict,
+)
 from swarmfill.group.log.records import Update, View
 from swarmfill.group.log.store import Entry
 from swarmfill.net.frames import MAX_PAYLOAD_BYTES
@@ -91,9 +101,17 @@ class Delivery:
         self.member = entry.member
         self._announce(entry.view)
         if entry.record.verdict:
-            outputs.append(entry.record.verdict)
+            outputs.append(self._without_namesake(entry.record.verdict))
         if update:
             outputs.append(_stepped(before, update, entry))
+
+    def _without_namesake(self, verdict: Verdict) -> Verdict:
+        """A verdict against an earlier process of this name must not stop this one."""
+        me, first = self._context.me, self._context.first_incarnation
+        if first <= verdict.incarnations.get(me.name, first) <= me.incarnation:
+            return verdict
+        against = tuple(name for name in verdict.against if name != me.name)
+        return msgspec.structs.replace(verdict, against=against)
 
     def _check_rejection(self, before: View, update: Update) -> None:
         rank = self._standing.rank if self._standing else None
@@ -132,7 +150,8 @@ class Delivery:
             audited=view.audited,
             logged=view.logged_root,
             length=view.length,
-            is_senior=self.member and view.senior == name,
+            elders=_elders(view, name) if self.member and seated else None,
+            split=view.split,
             senior_missed=view.senior_missed,
             sole_juror=_sole_juror(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),
@@ -143,6 +162,12 @@ class Delivery:
         ):
             self._context.outputs.append(standing)
         self._standing = standing
+
+
+def _elders(view: View, name: str) -> tuple[str, ...] | None:
+    jurors = (each for each in view.members if each not in view.unproven)
+    first = tuple(itertools.islice(jurors, MAX_NAMED))
+    return first[: first.index(name)] if name in first else None
 
 
 def _sole_juror(view: View, name: str, seated: bool) -> str:

@@ -190,23 +190,12 @@ def _weigh(view: View, claims: Sequence[Claim]) -> Finding:
     seated = [
         each._replace(
             proven=each.proven or each.name in places,
-            seniority=min(places.get(each.name, math.inf), _former_place(view, each)),
+            seniority=places.get(each.name, math.inf),
             member=each.name in view.members,
         )
         for each in claims
     ]
     return roots.weigh(view.step, seated, view.logged_root)
-
-
-def _former_place(view: View, claim: Claim) -> float:
-    """A dropped senior ranks before every juror, until its own state has been compared again.
-
-    Otherwise a few seconds of silence would hand the run to whatever program the others have.
-    """
-    lineage, dropped = claim.lineage, view.dropped_seniors
-    if lineage.borrowed or not claim.proven or lineage.matched >= dropped.get(claim.name, 0):
-        return math.inf
-    return [*dropped].index(claim.name) - len(dropped)
 
 
 def _verdict(step: int, finding: Finding) -> Verdict:

@@ -7,10 +7,12 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmfill.group import bits
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context, Proposal
-from swarmfill.group.events import Verdict
+from swarmfill.group.events import MAX_NAMED, Dissent, Verdict
 from swarmfill.group.leader import jury, voters
 from swarmfill.group.leader.eviction import Inquiry
 from swarmfill.group.leader.hearing import Hearing
@@ -80,6 +82,8 @@ class Leader:
         self._slow_links = SlowLinks(context, self.inquiry)
         self._steward = Steward(context, self._slow_links)
         self._requests: dict[str, _Request] = {}
+        self.dissents: dict[str, Dissent] = {}
+        """Those that have yet to be logged, by name."""
         self._patrol = Patrol(context)
         self._quorate_since: float | None = -math.inf
         self._ruled: tuple[object, jury.Ruling | jury.Undecided] | None = None
@@ -127,7 +131,8 @@ class Leader:
         verdict = ruling.verdict if ruling else self._early_verdict(round)
         urgent |= hidden != view.hidden or lift is not None or (bool(verdict) and not stepping)
         links = self._next_slow_links(round, ruling, is_ruled)
-        urgent |= links != view.slow_links
+        self.dissents = {n: each for n, each in self.dissents.items() if each not in view.dissents}
+        urgent |= links != view.slow_links or bool(self.dissents)
         # Such a record could pass only once the missing are back, and it would then be wrong.
         self._quorate_since = self._quorate_since or now if context.quorate() else None
         settled = now - (self._quorate_since or now) > _REGAINED_S
@@ -183,7 +188,7 @@ class Leader:
             ranked=ranked,
             slow=slow,
             survey=survey and len(next_voters) > 1,
-            verdict=verdict,
+            verdict=self._with_incarnations(verdict) if verdict and verdict.against else verdict,
             unproven=unproven,
             joining=self._joining(members) if stepping else (),
             acting=acting,
@@ -193,8 +198,20 @@ class Leader:
             hidden=hidden,
             farewells=self._farewells(removed),
             slow_links=None if links == view.slow_links else links,
+            dissents=tuple(self.dissents.values())[:MAX_NAMED],
         )
+        self.dissents = {}  # If the record is not chosen, they are sent again.
         return record, payload
+
+    def _with_incarnations(self, verdict: Verdict) -> Verdict:
+        context, view = self._context, self._context.view
+        heard = filter(context.peers.hears, context.peers.table.values())
+        known = {peer.name: peer.incarnation for peer in heard}
+        known |= {
+            each.name: each.incarnation
+            for each in (context.me, *map(view.members.__getitem__, view.ranked))
+        }
+        return replace(verdict, incarnations={n: known[n] for n in verdict.against if n in known})
 
     def _next_slow_links(
         self, round: Round, ruling: jury.Ruling | None, is_ruled: bool

@@ -12,6 +12,10 @@ _LEFT_OUT = "The others go on without it, and it takes part only now and then un
 _WAITED_FOR = (
     "The group cannot spare its gradients, so it sets the pace: mend the link, or stop it."
 )
+_DISSENT = (
+    "%s held another state at step %d than %s, who went on without it. Either a bit had flipped "
+    "there, or they run different programs. Its log names any rescue file that it has written."
+)
 
 
 def tell(record: Record, before: View, after: View, me: str) -> None:
@@ -24,6 +28,8 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
     for each in record.admitted:
         where = f"{each.address} in {each.region}"
         log.info("%s joined at step %d, from %s. %s", each.name, after.step, where, size)
+    for dissent in record.dissents:
+        log.warning(_DISSENT, dissent.name, dissent.step, ", ".join(dissent.rivals))
     for name in sorted(after.slow_links.keys() - before.slow_links.keys()):
         effect = _LEFT_OUT if after.slow_links[name] else _WAITED_FOR
         log.warning(

@@ -29,7 +29,7 @@ from swarmfill.group.members import chronicle, seconds
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Disconnect, Envelope, Knocked, Moved, Petition
+from swarmfill.group.messages import Disconnect, Dissented, Envelope, Knocked, Moved, Petition
 from swarmfill.group.node.heartbeats import Beats
 from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
 from swarmfill.group.paxos import asides, recovery
@@ -76,6 +76,8 @@ class Node:
         """What the neighbors that were dialled before a `Follow` call themselves."""
         self._was_member = False
         self._displacements = 0
+        self._dissent: tuple[bytes, events.Dissent] | None = None
+        """Its trainer's, with the run, until a record holds it."""
         self._told_view: View | None = None
         self.succession = recovery.Succession(context)
         self.join_costs = JoinCosts()
@@ -161,6 +163,9 @@ class Node:
                 context.testimony = self._with_new_roots(command)
             case events.AskSecond() if self.replica:
                 seconds.ask(context, command)
+            case events.Dissent():
+                self._dissent = context.run, command
+                self._send_dissent()
             case events.Stranded():
                 self._strand(command)
             case events.Alive(proven=proven):
@@ -497,20 +502,31 @@ class Node:
                 self._petitioner.pass_on(replica, body)
         elif isinstance(body, messages.Inquire | messages.Attest):
             seconds.receive(self.context, peer, body)
-        elif isinstance(body, Knocked):
+        elif isinstance(body, Knocked | Dissented):
             self._report(replica, body)
         elif isinstance(body, messages.Ballots):
             replica.agreement.receive(peer, body, payload)
 
-    def _report(self, replica: Replica, report: Knocked) -> None:
+    def _send_dissent(self) -> None:
+        if self._dissent and self.replica:
+            run, dissent = self._dissent
+            if run != self.context.run or dissent in self.context.view.dissents:
+                self._dissent = None
+            else:
+                self._report(self.replica, Dissented(dissent, PETITION_HOPS))
+
+    def _report(self, replica: Replica, report: Knocked | Dissented) -> None:
         """It may be the leader that cannot be reached, so any member passes it on."""
         context, upstream = self.context, replica.upstream()
         if office := replica.office:
-            office.reports.take(report, office.inquiry.suspects)
+            if isinstance(report, Dissented):
+                office.dissents[report.dissent.name] = report.dissent
+            else:
+                office.reports.take(report, office.inquiry.suspects)
         elif report.hops:
             heard = (p for p in self._follower.ahead_of(-1) if context.is_member(p))
             for peer in [context.peer(upstream)] if upstream else [*heard][:_RELAYS]:
-                context.send(peer, Knocked(report.member, report.reached, report.hops - 1))
+                context.send(peer, msgspec.structs.replace(report, hops=report.hops - 1))
 
     def _appended(self, entry: Entry) -> None:
         self._follower.progressed(len(entry.payload) if entry.record.update else None)
@@ -664,5 +680,6 @@ class Node:
         self._swept_at = context.clock.now
         context.outputs += map(Disconnect, context.peers.sweep())
         self.succession.call()
+        self._send_dissent()
         if self.replica and (context.member or self._petitioner.admitting):
             self._knocker.poll()

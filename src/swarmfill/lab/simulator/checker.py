@@ -52,6 +52,10 @@ class Checker:
         """They have copied another program's state, and given no root since."""
         self._on_one_word: dict[Process, str] = {}
         """Wrong copies that have yet to be compared with a second juror's."""
+        self._silent: dict[Process, tuple[bytes, int, model.Blocks]] = {}
+        """The right state of each silent juror from which another program has gone on."""
+        self._dissents: dict[events.Dissent, tuple[int, model.Blocks]] = {}
+        """The step and the state from which each was made."""
         self._verified: set[str] = set()
         self._next = Run(world.job, {0: world.job.first_state})
 
@@ -74,7 +78,9 @@ class Checker:
             self._check_second(worker, self._on_one_word.pop(worker), command.disputes)
         if isinstance(command, events.Contribute | events.Testimony) and command.root:
             self.truth.pedigrees.gave(worker, command.step, command.root)
-        if isinstance(command, events.Admit):
+        if isinstance(command, events.Dissent):
+            self._dissents[command] = worker.step, worker.state
+        elif isinstance(command, events.Admit):
             self._check_state(worker, worker.life.run, worker.life.step, "1: asked for admission")
             self._verified.add(worker.name)
         elif isinstance(command, events.Testimony) and command.root:
@@ -94,6 +100,9 @@ class Checker:
             if command.root:
                 self._misled.discard(worker)
 
+    def rescued(self, worker: Process) -> None:
+        self._silent.pop(worker, None)
+
     def published(self, worker: Process) -> None:
         if worker.corrupt:
             self._offerers.setdefault((worker.step, worker.state), set()).add(worker.name)
@@ -104,6 +113,7 @@ class Checker:
         """Promise 3: a pull ends with every block of one step, or not at all."""
         run = self.runs[run_id]
         self._on_one_word.pop(worker, None)
+        self._silent.pop(worker, None)
         self.truth.pedigrees.loaded(worker, step)
         if not (worker.corrupt or run.knows(step, worker.state)):
             what = f"promise 3: {worker.name} copied a wrong step {step}"
@@ -236,6 +246,8 @@ class Checker:
             self._check_sum(stepped)
         if run.updates[stepped.step] != (stepped.contributors, stepped.payload):
             raise Violation(f"promise 6: {worker.name} applied another update {stepped.step}")
+        if self._silent.get(worker) == (worker.life.run, stepped.step - 1, worker.state):
+            raise Violation(f"{worker.name} applies another program's update, and saves nothing")
         if scope is None:
             self._check_state(worker, worker.life.run, stepped.step - 1, "2: went on training")
         else:
@@ -295,6 +307,8 @@ class Checker:
         if view.proposer != before.proposer:
             self.truth.led_since = self._world.timeline.now
         self._check_jury(run, before, record)
+        if view.split and not run.tied:
+            self.truth.split(run, [self._dissents[each] for each in view.split])
         if view.step > before.step:
             run.extend(view.step, payload)
             self.step_times.append(self._world.timeline.now)
@@ -346,7 +360,11 @@ class Checker:
             roots = self._offered.get((before.run, name, step), {b""})
             states = [model.state_of(root) for root in roots if root]
             if before.audited and not any(run.is_right(step, each) for each in states):
-                truth.excuse(what, run, before, (step, states[0]), truth.has_spoken)
+                if silent := truth.seem_dead(run, before, record, (step, states[0])):
+                    truth.concede(what, Doubt.SILENT)
+                    self._expect_rescues(run, step, silent)
+                else:
+                    truth.excuse(what, run, before, (step, states[0]), truth.has_spoken)
             if why := self._unchecked.get((before.run, name, step)):
                 raise Violation(f"{what}, though {why}")
             if before.audited:  # If it counts from a checked state, it is the new usual.
@@ -359,6 +377,12 @@ class Checker:
                 raise Violation(what)
             truth.concede(what, Doubt.GONE)
             self._world.rebuild()
+
+    def _expect_rescues(self, run: Run, step: int, silent: list[Process]) -> None:
+        """Of the first such step. A spot may show them an earlier one."""
+        for worker in {*silent} - run.warned:
+            self._silent[worker] = run.view.run, step, run.states[step]
+        run.warned.update(silent)
 
     def _check_attendance(self, stepped: events.Stepped) -> None:
         """Promise 2: serving a join, like being slow, costs nobody its place in a step."""

@@ -21,6 +21,7 @@ class Doubt(enum.Enum):
     UNPROVEN = "no right copy's `apply` had ever matched"
     PROGRAM = "two others agreed, and no right juror had served longer"
     UNHEARD = "the second right copy could not be heard in time"
+    SILENT = "two others agreed, and every right juror was as silent as a dead one"
 
 
 def doubt(view: View, right: Side, heard: Side, wrong: Side, program: bool) -> Doubt | None:

@@ -11,8 +11,9 @@ from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from swarmfill.group import bits
 from swarmfill.group.events import Verdict
-from swarmfill.group.log.records import View
+from swarmfill.group.log.records import Record, View
 from swarmfill.lab.simulator import model
 from swarmfill.lab.simulator.doubts import Doubt, doubt, voices
 from swarmfill.lab.simulator.observed import Process, Scene
@@ -40,6 +41,8 @@ class Run:
     """Those that a verdict has heard and ruled against."""
     outvoted: set[tuple[int, model.Blocks]] = field(default_factory=set)
     """What they held then, with its step."""
+    warned: set[Process] = field(default_factory=set)
+    """The silent jurors without which another program has taken a step."""
 
     @property
     def view(self) -> View:
@@ -159,6 +162,29 @@ class Truth:
             self._winners.append((step, state))
         self.adopt(run, step, state)
         self.pedigrees.ruled(view.run, step, verdict.root)
+
+    def seem_dead(
+        self, run: Run, view: View, record: Record, wrong: tuple[int, model.Blocks]
+    ) -> list[Process]:
+        """The right jurors, if the leader saw just what it would have seen had they died.
+
+        That is so only if every right copy is cut off or paused, no right juror has given anything
+        for the step, and two others have each computed the `wrong` state.
+        """
+        if record.verdict or not record.update or len(self._authors(run, wrong)) < 2:
+            return []
+        absent = {view.slots[rank] for rank in bits.ranks(record.update.absent(len(view.slots)))}
+        right = [each for each in self.copies(run) if self.has_spoken(view, each)]
+        unheard = all(each.name in absent and self._world.silenced(each.name) for each in right)
+        return right if unheard and len(right) > 1 else []
+
+    def split(self, run: Run, states: list[tuple[int, model.Blocks]]) -> None:
+        """Dissents stop the run only for a fault in others, or for two programs."""
+        if any(len(self._authors(run, state)) == 1 for state in states) and not self.excuses:
+            raise Violation("one worker's flipped bit has stopped the run")
+        if not self.flips:
+            raise Violation("dissents have stopped a run in which no state was ever wrong")
+        run.tied = True
 
     def confirmed(self, run: Run, pulled: Pulled, state: model.Blocks) -> None:
         """Several have vouched for a checkpoint, which must then not be one worker's flipped bit.

@@ -299,6 +299,8 @@ class Worker:
                 return self._revert()
             case effects.Discard():
                 self._kept = None
+            case effects.Rescue():
+                self._world.checker.rescued(self)
             case effects.Hash(fresh=fresh, spot=spot):
                 hashed, self._hashed = {} if fresh else self._hashed, {}
                 return model.root_of(hashed.get(spot, self.state), spot)

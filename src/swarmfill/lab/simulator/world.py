@@ -48,6 +48,7 @@ class World:
         self.roots: dict[bytes, bytes] = {}
         """The model's root, which shows the state, for each that a donor has given a pull."""
         self._troubled_until: dict[str, float] = {}
+        self._silenced_until: dict[str, float] = {}
 
     def trace(self, who: str, what: object) -> None:
         if self._tracer:
@@ -98,7 +99,7 @@ class World:
     def pause(self, name: str, for_s: float, trainer_only: bool = False) -> None:
         self.fault(name, f"{'hangs' if trainer_only else 'is paused'} for {for_s:.2f} s")
         self.workers[name].lane.stop(for_s)
-        self._trouble([name], for_s)
+        self._trouble([name], for_s, silences=not trainer_only)
         if not trainer_only:
             self.workers[name].sidecar.lane.stop(for_s)
 
@@ -118,6 +119,10 @@ class World:
         """It is paused or cut off, or has only just been."""
         return self._cut_off(name) or self.timeline.now < self._troubled_until.get(name, 0.0)
 
+    def silenced(self, name: str) -> bool:
+        """As `troubled`, but not for a trainer that hangs, whose sidecar still speaks for it."""
+        return self._cut_off(name) or self.timeline.now < self._silenced_until.get(name, 0.0)
+
     def rebuild(self) -> None:
         """The run has become a misbuilt worker's, so that all are built alike from now on."""
         for worker in self.workers.values():
@@ -126,10 +131,12 @@ class World:
     def _cut_off(self, name: str) -> bool:
         return bool(self.network.weather) or any(name in pair for pair in self.network.cuts)
 
-    def _trouble(self, names: Iterable[str], for_s: float = 0.0) -> None:
+    def _trouble(self, names: Iterable[str], for_s: float = 0.0, silences: bool = True) -> None:
         until = self.timeline.now + for_s + _RECOVERY_S
         for name in names:
             self._troubled_until[name] = max(until, self._troubled_until.get(name, 0.0))
+            if silences:
+                self._silenced_until[name] = max(until, self._silenced_until.get(name, 0.0))
 
     def fault(self, who: str, what: str) -> None:
         self.trace(who, what)

@@ -7,7 +7,7 @@ import logging
 from collections.abc import Sequence
 
 from swarmfill.errors import NotReproducible
-from swarmfill.group.events import Standing, Verdict
+from swarmfill.group.events import Dissent, Standing, Verdict
 from swarmfill.roots import Lineage
 from swarmfill.worker.checking.self_check import SelfCheck
 
@@ -50,6 +50,8 @@ class Credence:
         self._overruled = False
         self._parted = False
         """It has differed from the group's state since it last matched it."""
+        self.owes_dissent = False
+        """It has yet to tell the group so."""
 
     @property
     def lineage(self) -> Lineage:
@@ -58,10 +60,10 @@ class Credence:
         copied = Lineage(self._since, self._matched, donor, compared, not self.confirmed)
         return self._check.described(copied)
 
-    @property
-    def unchecked(self) -> bool:
+    def is_unchecked(self, has_trained: bool = True) -> bool:
         """Its gradients may count only on an audited step."""
-        return self.disputes or self._check.changed or not (self.confirmed and self.proven)
+        is_sure = self.confirmed and (self.proven or not has_trained)
+        return self.disputes or self._check.changed or not is_sure
 
     @property
     def is_overruled(self) -> bool:
@@ -102,18 +104,19 @@ class Credence:
         return sole_juror
 
     def matched(self, step: int, applied: bool, audit: bool = False) -> None:
-        """A mere copy proves nothing of `apply`."""
-        self.disputes = self._parted = self._overruled = False
+        """A mere copy proves nothing of `apply`, and nor does a step that was skipped."""
+        self.disputes = self._parted = self.owes_dissent = self._overruled = False
         self._matched = step
         if audit:  # Unlike one juror's word, a verdict is the same for everybody.
             self._since, self.confirmed = min(self._since, step), True
         if applied:
             self.strikes, self.proven = 0, True
 
-    def patrolled(self, step: int) -> None:
+    def patrolled(self, step: int, is_proof: bool) -> None:
         """From `step` on, spots of what its own `apply` made have matched and covered the state."""
-        self.strikes, self._matched = 0, max(self._matched, step)
-        self.proven = self.confirmed = True
+        self.confirmed, self._matched = True, max(self._matched, step)
+        if is_proof:
+            self.strikes, self.proven = 0, True
 
     @property
     def on_last_copy(self) -> bool:
@@ -142,7 +145,7 @@ class Credence:
         """Whether a state that may be right has just been found not to have the group's `root`."""
         if self._parted or self._check.changed or self._check.root == root:
             return False
-        self._parted = True
+        self._parted = self.owes_dissent = True
         return True
 
     def strike(self, what: str, inherited: bool = False) -> None:
@@ -172,6 +175,16 @@ def name_the_stopped(verdict: Verdict) -> None:
 def tie(step: int) -> NotReproducible:
     return NotReproducible(
         f"The members' states differ at step {step}, and none has a majority. " + _REPRODUCIBLE
+    )
+
+
+def split(dissents: Sequence[Dissent]) -> NotReproducible:
+    first, seniors = dissents[0], " and ".join(each.name for each in dissents)
+    return NotReproducible(
+        f"At step {first.step}, {', '.join(first.rivals)} ran another program than {seniors}, and "
+        "trained on while those were silent. The run has their gradients, so every worker stops "
+        f"and keeps its state. To undo them, restore the rescue file of step {first.step} that "
+        f"{next(each.name for each in dissents if each.is_senior)} has written. " + _REPRODUCIBLE
     )
 
 

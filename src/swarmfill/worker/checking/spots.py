@@ -19,6 +19,8 @@ class Spots:
         self._root = b""
         self._since = self._covered = 0
         """The step from which every spot has matched, and their widths together."""
+        self._is_proof = False
+        """At that step, the state had been through an update that was not skipped."""
 
     def stepped(self, stepped: Stepped) -> None:
         self.spot, self.peak_limit, self._root = stepped.spot, stepped.peak_limit, b""
@@ -32,7 +34,7 @@ class Spots:
         self._covered = 0
 
     def compare(
-        self, step: int, root: bytes, applied: bool
+        self, step: int, root: bytes, applied: bool, trained: bool
     ) -> Generator[effects.Effect, Any, None]:
         """Spots that cover the state are as good as an audit of the first one's step."""
         if self.spot.width and (yield from self.root()) != root:
@@ -40,8 +42,9 @@ class Spots:
         if self._credence.disputes or not (self.spot.width and applied):
             self.skip()
             return
-        self._since = self._since if self._covered else step
+        if not self._covered:
+            self._since, self._is_proof = step, trained
         self._covered += self.spot.width
         if self._covered >= TURN:
             self._covered = 0
-            self._credence.patrolled(self._since)
+            self._credence.patrolled(self._since, self._is_proof)

@@ -21,7 +21,7 @@ UNHEARD = (
     "its state differs from a juror's, and the group trains on without hearing of that, as when "
     "the proposer cannot be reached from here"
 )
-_PARTED = "Step {step} was taken without this worker, from another state than the one it holds"
+_PARTED = "Step {step} was taken without this worker by {names}, from another state than its own"
 _DAMAGED = (
     "At step %d, this worker found that %s had changed with no update: a bit has flipped in its "
     "memory. It gives no gradient until another worker's copy has repaired that."
@@ -130,7 +130,7 @@ class Auditing:
             return
         if life.check.root == verdict.root:
             life.check.accepted(step)
-            life.credence.matched(step, life.has_applied, audit=True)
+            life.credence.matched(step, life.has_trained, audit=True)
             if not life.credence.strikes:
                 yield from life.discard_old_state()
             credence.name_the_stopped(verdict)
@@ -192,7 +192,24 @@ class Auditing:
         if root and trains and own.proven and own.confirmed and not stepped.used:
             yield from life.check.hash()
             if own.parts_from(root):
-                yield effects.Rescue(_PARTED.format(step=stepped.step))
+                yield from self._rescue(stepped)
+            if own.owes_dissent and len(stepped.contributors) > 1:
+                own.owes_dissent = False
+                yield from self._dissent(stepped, life.check.root)
+
+    def _is_senior_to(self, stepped: events.Stepped) -> bool:
+        elders = self._life.elders
+        return elders is not None and {*elders}.isdisjoint(stepped.contributors)
+
+    def _rescue(self, stepped: events.Stepped) -> Flow[None]:
+        names = ", ".join(stepped.contributors[: events.MAX_NAMED]) or "others"
+        yield effects.Rescue(_PARTED.format(step=stepped.step, names=names))
+
+    def _dissent(self, stepped: events.Stepped, root: bytes) -> Flow[None]:
+        """Only from several: one worker's other state is a flipped bit, which an audit repairs."""
+        life, named = self._life, stepped.contributors[: events.MAX_NAMED]
+        is_senior = self._is_senior_to(stepped)
+        yield effects.Tell(events.Dissent(life.name, life.step, root, named, is_senior))
 
     def limit_dispute(self, stepped: events.Stepped) -> Flow[None]:
         """A standby that no audit hears must not keep a state that differs while steps go on.
@@ -218,9 +235,14 @@ class Auditing:
             life.spots.skip()
             return
         before = own.proven, own.disputes
-        yield from life.spots.compare(life.step, stepped.spot_root, life.has_applied)
-        if life.was_senior and own.disputes and not before[1]:
-            yield effects.Rescue(_PARTED.format(step=stepped.step))
+        yield from life.spots.compare(
+            life.step, stepped.spot_root, life.has_applied, life.has_trained
+        )
+        if own.disputes and not before[1] and own.proven and own.confirmed and not life.standing_by:
+            if self._is_senior_to(stepped):
+                yield from self._rescue(stepped)
+            if len(stepped.contributors) > 1:
+                yield from self._dissent(stepped, (yield from life.spots.root()))
         if (own.proven, own.disputes) != before:
             yield from self.report_root()
         if own.proven and not own.disputes:

@@ -65,8 +65,10 @@ class Following:
                     # Another standby was quicker, and would be left as the only right member.
                     life.is_promoted |= life.is_verified and not life.stable
                 life.standing, life.run = news, news.run
-                life.was_senior = life.was_senior if news.rank is None else news.is_senior
+                life.elders = life.elders if news.rank is None else news.elders
                 life.credence.note(news)
+                if news.split:
+                    raise credence.split(news.split)
             case events.Verdict(step=step, root=None):
                 if life.check.changed:
                     raise credence.changed_at_rest(step, life.check.broken)
@@ -123,7 +125,9 @@ class Following:
         if life.check.is_due:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
-        yield effects.Apply(stepped, scope)
+        skipped = yield effects.Apply(stepped, scope)
+        if stepped.contributors and not skipped:
+            life.trained_step = stepped.step
         if life.step == life.fate.step and not life.fate.outcome:
             life.fate.outcome = stepped
         life.step = stepped.step

@@ -95,6 +95,7 @@ class Joining:
         life.pulls += 1
         self._require_going(loaded)
         life.loaded, life.run, life.step = loaded, loaded.run, loaded.step
+        life.trained_step = 0
         life.credence.copied(life.step, loaded.witnesses)
         life.has_one_witness = len(loaded.witnesses) == 1
         if loaded.root is None:
@@ -132,7 +133,8 @@ class Joining:
         witnesses = life.table.by if checked.logged else checked.witnesses
         life.credence.copied(life.step, witnesses, backed=not (checked.alone or checked.logged))
         life.credence.note(life.standing)
-        life.credence.matched(life.step, checked.applied, audit=checked.logged)
+        is_proof = checked.applied and life.trained_step == life.step
+        life.credence.matched(life.step, is_proof, audit=checked.logged)
         life.has_one_witness = checked.alone and len(witnesses) == 1 and not checked.logged
         yield from self._verifying.accept_copy()
 

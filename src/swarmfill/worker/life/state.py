@@ -57,8 +57,10 @@ class LifeState:
         self.wanted_size, self.name, self.stable = wanted_size, name, stable
         self.phase = Phase.NEW
         self.is_promoted = False
-        self.was_senior = False
-        """When it last had a rank, it was the longest-serving juror."""
+        self.elders: tuple[str, ...] | None = None
+        """As `Standing` had them when it last had a rank."""
+        self.trained_step = 0
+        """The last step whose update was not skipped here."""
         self.trains = True
         """False for a holder, which is a standby that nothing can promote."""
         self.news: deque[object] = deque()
@@ -123,6 +125,15 @@ class LifeState:
     @property
     def has_applied(self) -> bool:
         return not self.loaded or self.loaded.step < self.step
+
+    @property
+    def has_trained(self) -> bool:
+        """An update since its load has run all of `apply`, so a match now proves that too."""
+        return not self.loaded or self.loaded.step < self.trained_step
+
+    @property
+    def was_senior(self) -> bool:
+        return self.elders == ()
 
     @property
     def is_audited(self) -> bool:

@@ -131,7 +131,7 @@ class Training:
         spot_root = b"" if life.is_audited else (yield from life.spots.root())
         # A sealed state is hashed anyway, so an audit costs it nothing more.
         hash_s, setup_s = (0.0, 0.0) if check.is_sealed else (yield effects.Cost())
-        unchecked = life.credence.unchecked and not life.is_audited
+        unchecked = life.credence.is_unchecked(life.has_trained) and not life.is_audited
         yield effects.Tell(
             msgspec.structs.replace(
                 contribution,
@@ -142,7 +142,7 @@ class Training:
                 hash_s=hash_s,
                 setup_s=setup_s,
                 run=life.run,
-                applied=life.has_applied,
+                applied=life.has_trained,
                 lineage=life.credence.lineage,
                 parts=check.parts,
             )
@@ -162,7 +162,7 @@ class Training:
         yield from self._following.drain()
 
     def _ask_for_rank(self) -> Flow[None]:
-        yield effects.Tell(events.Alive(not self._life.credence.unchecked))
+        yield effects.Tell(events.Alive(not self._life.credence.is_unchecked()))
 
     def _result(self, pulls: int) -> Commit:
         life = self._life

@@ -88,7 +88,7 @@ class Verifying:
         while life.step < second.step:
             yield from self._following.take(life.news.popleft())
         if (yield from life.check.whole_root(again=False)) == second.root:
-            life.credence.seconded(life.step, life.has_applied)
+            life.credence.seconded(life.step, life.has_trained)
         else:
             life.credence.disputes = True
         return not life.credence.disputes
@@ -131,7 +131,7 @@ class Verifying:
             step, roots = witnessed
             yield from self._following.reach(step)
             if life.step == step and (yield from life.check.whole_root()) in roots:
-                life.credence.matched(step, life.has_applied)
+                life.credence.matched(step, life.has_trained)
                 return
         last = life.is_joining and life.credence.on_last_copy
         if (life.has_one_witness or last) and not self._has_one_juror:

@@ -198,6 +198,7 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         announce(verdict, f"Round {self._tally.rounds + 1}")
         self._memory = verdict.memory.among(staying(update))
         trained = bool(update.contributors) and not (verdict.put_off or verdict.void)
+        self.skipped = not trained
         self._tell_progress(update.step, trained, answers, self._memory.held)
         if verdict.put_off:
             self._put_off(update, answers, verdict)

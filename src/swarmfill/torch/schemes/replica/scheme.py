@@ -246,6 +246,7 @@ class Replica(Scheme):
         self._idle = bool(update.contributors) and not vector.flags.any()
         self._counts.clear()
         finite, empty = finite and self._clip(only), self._is_empty(update)
+        self.skipped = empty or not finite
         if not finite:
             self._skipped.add(update.step)
         elif not empty:

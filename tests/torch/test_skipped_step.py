@@ -1,4 +1,4 @@
-"""See journal/bugs/skipped-step-proves-a-joiners-apply.md."""
+"""A step in which the optimizer does not run proves nothing of a joiner's."""
 
 import math
 
@@ -8,12 +8,10 @@ torch = pytest.importorskip("torch")
 
 from swarmfill import NotReproducible  # noqa: E402
 from swarmfill.torch import Replica  # noqa: E402
-from tests.torch.conftest import configs as configs  # noqa: E402
 from tests.torch.optimizers import Momentum  # noqa: E402
 from tests.torch.support import together  # noqa: E402
 
 
-@pytest.mark.xfail(strict=False, reason="journal/bugs/skipped-step-proves-a-joiners-apply.md")
 def test_a_skipped_step_gives_a_joiner_with_other_bits_no_say(configs):
     models = [torch.nn.Linear(2, 2) for _ in range(2)]
     optimizers = [Momentum(model.parameters()) for model in models]
