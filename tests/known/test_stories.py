@@ -17,8 +17,3 @@ def test_a_join_among_several_is_quick_although_steps_are_slow():
 @known("It rolls twice before it pulls at one step, and spots must then cover its state.")
 def test_a_joiner_whose_apply_is_not_separable_has_a_rank_in_time():
     play(772001772)
-
-
-@known("Nobody is marked as hidden until its own tries have failed.")
-def test_the_first_joiner_from_outside_a_nat_has_a_rank_in_time():
-    play(1200060665)

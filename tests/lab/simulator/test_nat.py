@@ -84,6 +84,19 @@ def test_the_first_outsider_joins_a_lab_that_has_one_open_port():
     assert_needs_its_rule(story, Roster, "_seems_walled", lambda self: False)
 
 
+def test_the_first_outsider_has_every_hidden_member_marked_in_one_round_of_knocks():
+    def story():
+        world = labs("AAAAAAAA")
+        joiner = world.join(Host("far", "b", nat="B"), ["w0"])
+        run_briskly_until(world, lambda: "far" in view(world).members)
+        world.timeline.run(3)
+        assert {*view(world).members} - {*view(world).hidden} <= {"w0", "far"}
+        world.timeline.run(2.5)
+        assert joiner.training
+
+    assert_needs_its_rule(story, Knocker, "walled", lambda self: None)
+
+
 def test_an_outsider_that_pulls_again_waits_only_once_for_the_other_jurors():
     """It pulls again only if its parts came at different steps, which varies by seed."""
 

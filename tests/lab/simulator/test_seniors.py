@@ -210,7 +210,7 @@ def test_a_senior_that_has_to_pull_keeps_its_old_state_until_its_apply_has_match
 def a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor():
     """It follows from that step, as it would after a pull from juniors that lag."""
     world = parted()
-    world.timeline.run(0.05)
+    world.fault("juniors", "run another program")
     verdicts, noticed = [], Worker._noticed
 
     def note(worker, notice):

@@ -143,7 +143,7 @@ def without_comparing(monkeypatch):
 
 def with_one_spot_for_a_turn(monkeypatch):
     monkeypatch.setattr(spots, "TURN", 1)
-    monkeypatch.setattr(Credence, "unchecked", False)
+    monkeypatch.setattr(Credence, "is_unchecked", lambda *_: False)
 
 
 RULES = {

@@ -21,7 +21,7 @@ _FIRST_S = 0.5
 _AGAIN_S = 1.0
 _RENEW_S, _LEASE_S = 10.0, 30.0
 """A member stays hidden only while somebody goes on finding it so."""
-_AT_ONCE = 4
+_AT_ONCE, _WALLED = 4, 32
 _RENEWERS = 8
 """So many hidden members of each region try all other hidden members."""
 _VERDICT_S, _TRIAL_S = 2.5, 4.0
@@ -42,6 +42,19 @@ class Knocker:
         self._context = context
         self._doors: dict[Member, _Door] = {}
         self._known: Mapping[str, Member] = {}
+        self._at_once = _AT_ONCE
+
+    def walled(self) -> None:
+        """Its pull could dial only one juror. That counts as a first failed knock at the others.
+
+        All are tried at once, or the votes would pass from one hidden member to the next.
+        """
+        context, view = self._context, self._context.view
+        names = (n for n in dict.fromkeys((*view.voters, *view.members)) if n not in view.hidden)
+        for name in itertools.islice(names, _WALLED):
+            if name != context.me.name and view.members[name] not in self._doors:
+                self._doors[view.members[name]] = _Door(-math.inf, failed=True)
+                self._at_once = _WALLED
 
     def poll(self) -> None:
         context, view, now = self._context, self._context.view, self._context.clock.now
@@ -65,9 +78,10 @@ class Knocker:
                 and (member.name not in hidden or healed_at > door.knocked_at)
             )
         ]
-        for member, door in due[:_AT_ONCE]:
+        for member, door in due[: self._at_once]:
             door.since, door.knocked_at = math.inf, now
             context.outputs.append(Knock(member))
+        self._at_once = _AT_ONCE
 
     def _newcomers(self) -> list[str]:
         """A hidden member tries them too, since the voters may all be behind a newcomer's NAT."""

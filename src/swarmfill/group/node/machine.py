@@ -163,6 +163,8 @@ class Node:
                 context.testimony = self._with_new_roots(command)
             case events.AskSecond() if self.replica:
                 seconds.ask(context, command)
+                if not context.member:
+                    self._knocker.walled()
             case events.Dissent():
                 self._dissent = context.run, command
                 self._send_dissent()
