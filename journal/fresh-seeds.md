@@ -13,9 +13,9 @@ The aim was then 50,000 fresh seeds that pass on one commit. **It was not reache
 Old faults surfaced at about one in 3,500 seeds, nearly each with a cause of its own. The two new features raised that rate for a short while.
 Three failures were the simulator's own false alarms. Each cause has its entry in [bugs](bugs/README.md). These still fail a rare seed:
 
-- [Juniors step while two seniors are silent](bugs/juniors-step-without-two-seniors.md): 1200020239. The judge was left as strict as it was, since a longer wait could avoid that step.
-- [A verdict stops a restarted namesake](bugs/verdict-stops-a-restarted-namesake.md): 1200500363.
-- [The first joiner from outside a NAT is ranked late](bugs/first-outsider-waits-for-the-marks.md): 1200057781 and 1200060665.
+- [Juniors step while two seniors are silent](bugs/juniors-step-without-two-seniors.md): 1200020239. That entry says how the run now ends, and what the judge excuses.
+- [A verdict stops a restarted namesake](bugs/verdict-stops-a-restarted-namesake.md): 1200500363, since fixed.
+- [The first joiner from outside a NAT is ranked late](bugs/first-outsider-waits-for-the-marks.md): 1200057781 and 1200060665, since fixed.
 - A joiner whose `apply` is not separable is ranked late: 1200003138.
 
 ## What the judge still excuses
