@@ -125,9 +125,13 @@ static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t s
     for (int at = 0; at < ROW_VALUES; at++) largest = GREATER(largest, magnitude(total[at]));
     Word scale = {.value = (Word){largest}.value * (2.0f / top)};
     scale.bits = (scale.bits + 0x7fff + (scale.bits >> 16 & 1)) & 0xffff0000;
+    uint32_t hash = 0;
+    for (uint32_t at = 0; at < ROW_VALUES; at++) hash += (Word){.value = total[at]}.bits * TIE_FACTOR(at);
+    const uint32_t inverted = tie_mask(hash);
+    const Word divisor = {scale.bits | inverted << 31};
     uint8_t codes[ROW_VALUES];
     for (int at = 0; at < ROW_VALUES; at++) {
-        float level = total[at] / scale.value + (top + 1) / 2;
+        float level = total[at] / divisor.value + (top + 1) / 2;
         level = level > 0 ? level : 0; /* Also for the NaN that a row of zeros gives. */
         codes[at] = (int)(level < top ? level : top);
     }
@@ -135,7 +139,7 @@ static inline __attribute__((always_inline)) void add_row(uint8_t *out, size_t s
     for (int at = 0; at < bytes; at++) {
         uint8_t packed = 0;
         for (int lane = 0; lane < 8 / bits; lane++) packed |= codes[lane * bytes + at] << lane * bits;
-        out[start + SCALE_BYTES + at] = packed;
+        out[start + SCALE_BYTES + at] = packed ^ inverted;
     }
 }
 

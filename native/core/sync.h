@@ -9,6 +9,15 @@ enum { ROW_VALUES = 64, SCALE_BYTES = 2 };
 
 static inline size_t row_bytes(int bits) { return SCALE_BYTES + ROW_VALUES * (size_t)bits / 8; }
 
+/* No level is zero, so a zero lies midway between two. Always rounding such ties upwards would make
+   untrained weights drift. A hash of the row's values therefore says which way they go: the sum of
+   each value's bits times its factor. To round downwards, a row is encoded as its own negative and
+   its codes are inverted. See journal/bugs/untrained-weights-drift.md. */
+#define TIE_FACTOR(place) ((2 * (place) + 1) * 0x61c88647u)
+
+/* All ones if ties go downwards, else zero. */
+static inline uint32_t tie_mask(uint32_t hash) { return -(hash >> 31); }
+
 /* Values are bfloat16 or float32, so their width is 2 or 4 bytes. */
 typedef struct {
     const uint8_t *synced, *live;

@@ -85,18 +85,29 @@ INLINE uint32_t subtract_row(Offer offer, Floats *moved, const int synced_width,
     return largest.bits > INFINITE ? QUIET_NAN : ROUNDED(scale.bits) & 0xffff0000;
 }
 
+INLINE uint32_t hash_row(const Floats *moved) {
+    Words places, sums = {0};
+    uint32_t hash = 0;
+    for (int lane = 0; lane < LANES; lane++) places[lane] = lane;
+    EACH_VECTOR(at) sums += (Words)moved[at / LANES] * TIE_FACTOR(places + at);
+    for (int lane = 0; lane < LANES; lane++) hash += sums[lane];
+    return hash;
+}
+
 INLINE void encode_row(uint8_t *row, const Floats *moved, Word scale, const int bits) {
     const int bytes = ROW_VALUES * bits / 8, top = (1 << bits) - 1;
     Words packed[ROW_VALUES / LANES] = {0};
+    const uint32_t inverted = scale.bits < INFINITE ? tie_mask(hash_row(moved)) : 0;
+    const Word divisor = {scale.bits | inverted << 31};
     EACH_VECTOR(at) {
-        Floats level = moved[at / LANES] / scale.value;
+        Floats level = moved[at / LANES] / divisor.value;
         level = (Floats)((Words)level & (Words)(level == level)) + (top + 1) / 2.0f;
         Ints clamped = lesser(greater((Ints)level, (Ints){0}), (Ints)((Floats){0} + (float)top));
         Ints codes = __builtin_convertvector((Floats)clamped, Ints);
         packed[at % bytes / LANES] |= (Words)codes << at / bytes * bits;
     }
     row[0] = scale.bits >> 16, row[1] = scale.bits >> 24;
-    EACH_VECTOR(at) if (at < bytes) store_bytes(row + SCALE_BYTES + at, packed[at / LANES]);
+    EACH_VECTOR(at) if (at < bytes) store_bytes(row + SCALE_BYTES + at, packed[at / LANES] ^ (inverted & 0xff));
 }
 
 /* A row's codes must wait for its scale, so they are worked out some rows later. */

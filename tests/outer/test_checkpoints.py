@@ -5,6 +5,8 @@ import safetensors.torch
 import torch
 
 import swarmfill
+from swarmfill.outer.passes import Passes
+from swarmfill.torch.schemes import quantizer
 from tests.outer.recorded import DATA, ENDS_AT, KINDS, SAVED_AT, Program
 from tests.torch import programs
 from tests.torch.conftest import configs, one_thread  # noqa: F401
@@ -20,6 +22,23 @@ def assert_holds(replica, model, path):
     assert torch.equal(torch.cat([each.flatten() for each in model.parameters()]), weights)
 
 
+@pytest.fixture
+def ties_go_up(monkeypatch):
+    """Offers are rounded as at 3bb0b7c. How a worker rounds its own is no part of the format."""
+    offer = Passes.offer
+
+    def as_then(self, part, live, rows, width):
+        hashes_and_norm = offer(self, part, live, rows, width)
+        synced = torch.from_numpy(part[0])
+        synced = synced.view(torch.bfloat16) if synced.itemsize == 2 else synced
+        rows[:] = quantizer.Quantizer(width).encode(synced - torch.from_numpy(live)).numpy()
+        return hashes_and_norm
+
+    monkeypatch.setattr(quantizer, "_ties_go_down", lambda _: torch.tensor(False))
+    monkeypatch.setattr(Passes, "offer", as_then)
+
+
+@pytest.mark.usefixtures("ties_go_up")
 @pytest.mark.parametrize("kind", KINDS)
 def test_one_of_3bb0b7c_restores_whole_and_goes_on_as_that_release_did(kind, configs, tmp_path):  # noqa: F811
     program = Program(kind, outer_rate=None, outer_momentum=None)

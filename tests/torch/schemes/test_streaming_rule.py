@@ -129,3 +129,34 @@ def test_other_processors_give_the_same_bits_even_if_they_flush_subnormals(capab
 if __name__ == "__main__":
     torch.set_flush_denormal(True)
     print(digest_of_syncs())
+
+
+@pytest.mark.parametrize("bits", [2, 4])
+def test_zeros_beside_other_values_are_rounded_up_as_often_as_down(bits):
+    """Both in an offer, and in a sum where two offers' roundings cancel."""
+    quantizer, values = Quantizer(bits), noise(64 * 2000).sign().view(-1, 64)
+    values[:, 32:] = 0
+    above, below = values.clone(), values.clone()
+    above[:, 32:], below[:, 32:] = 0.01, -0.01
+    total = sum_of_rows([quantizer.encode(each.view(-1)) for each in (above, below)], [1, 1])
+    for rows in quantizer.encode(values.view(-1)), total:
+        assert abs(quantizer.decode(rows).view(-1, 64)[:, 32:].sign().mean()) < 0.1
+
+
+@pytest.mark.parametrize("precision", [torch.float32, torch.bfloat16])
+def test_weights_that_a_mask_holds_still_do_not_drift(precision):
+    rule, count = Rule(4, 1.0, 0.0), 64 * 200
+    trained, start = noise(count) > 0, noise(count, 1).mul(5).bfloat16().float()
+    synced, momentum = start.clone(), torch.zeros(count)
+    workers = [start.to(precision, copy=True) for _ in range(2)]
+    for turn in range(400):
+        for number, live in enumerate(workers):
+            live += noise(count, 2 + 2 * turn + number).sign() * trained
+        bases = [live.to(torch.float32, copy=True) for live in workers]
+        total = sum_of_rows([rule.offer(synced, base) for base in bases], [1, 1])
+        rule.apply(synced, momentum, total, 2.0, turn)
+        for live, base in zip(workers, bases, strict=True):
+            live += shift(synced, base)
+    moved = synced - start
+    assert abs(moved[~trained].mean()) < 0.02 * moved[trained].std()
+    assert moved[~trained].std() < 0.15 * moved[trained].std()

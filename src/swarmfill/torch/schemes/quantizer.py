@@ -16,6 +16,7 @@ from swarmfill.group.events import Reduction
 from swarmfill.outer.passes import BLOCK_VALUES, SCALE_BYTES, row_bytes
 
 _CPU_PIECE_BLOCKS, _GPU_PIECE_BLOCKS = 1 << 13, 1 << 18
+_TIE_FACTOR = 0x61C88647
 
 
 class Quantizer:
@@ -37,12 +38,14 @@ class Quantizer:
         blocks = values.view(-1, BLOCK_VALUES)
         rows = blocks.new_empty((len(blocks), self.row_bytes), dtype=torch.uint8)
         scale = scales(rows).copy_(blocks.abs().amax(1, keepdim=True).mul_(2 / self._top)).float()
-        levels = torch.div(blocks, scale).nan_to_num_().add_((self._top + 1) / 2)
+        inverted = _ties_go_down(blocks) & scale.isfinite()
+        divisor = torch.where(inverted, -scale, scale)
+        levels = torch.div(blocks, divisor).nan_to_num_().add_((self._top + 1) / 2)
         codes = levels.clamp_(0, self._top).to(torch.uint8)
         packed, *others = codes.chunk(len(self._shifts), 1)
         for lane, shift in zip(others, self._shifts[1:], strict=True):
             packed = packed.add(lane, alpha=1 << shift)
-        rows[:, SCALE_BYTES:] = packed
+        rows[:, SCALE_BYTES:] = packed ^ inverted.to(torch.uint8).mul_(0xFF)
         return rows
 
     def decode(self, rows: torch.Tensor, share: float = 1.0) -> torch.Tensor:
@@ -58,6 +61,17 @@ class Quantizer:
             raise ProtocolError(f"the group's update has {sizes}")
         rows = np.frombuffer(payload, np.uint8).reshape(count, self.row_bytes)
         return torch.from_numpy(rows.copy())  # PyTorch wants it writable.
+
+
+def _ties_go_down(blocks: torch.Tensor) -> torch.Tensor:
+    """A column that says which way each block rounds a value midway between two levels.
+
+    Zero is such a value, so a fixed direction would make untrained weights drift. The direction is
+    one bit of a hash of the block, as in native/core/sync.h.
+    """
+    odd = torch.arange(1, 2 * BLOCK_VALUES, 2, dtype=torch.int32, device=blocks.device)
+    terms = blocks.view(torch.int32) * odd.mul_(_TIE_FACTOR)
+    return terms.sum(1, keepdim=True, dtype=torch.int32) < 0
 
 
 def scales(rows: torch.Tensor) -> torch.Tensor:
