@@ -24,10 +24,13 @@ def test_a_crowd_opens_fewer_streams(rtt_s, tuned, monkeypatch):
 def test_streams_in_slow_start_are_opened_only_while_there_is_time_for_it():
     flow = Flow(Reading(rtt_s := 0.04, 40, 0), Intake())
     flow.window_bytes = 100e6
-    assert streams.streams_for(flow, 5, False) > streams.streams_for(flow, 10 * rtt_s, True) > 40
+    assert streams.streams_for(flow, 5, False) == 96
+    assert streams.streams_for(flow, 10 * rtt_s, True) == 46  # 25 Gbps, at 2.75 MB a stream.
+    assert not streams.streams_for(flow, 4 * rtt_s, True)
     assert not streams.streams_for(flow, 10 * rtt_s, False)
     assert streams.streams_for(flow, 5, False, 32_000_000) == 16  # No window exceeds the state.
-    assert 0 < streams.streams_for(flow, 5, True, 32_000_000) <= 16
+    assert streams.streams_for(flow, 5, True, 32_000_000) == 1
+    assert streams.streams_for(flow, 5, True, 4_000_000_000) == 15  # Enough to fetch it in 4 s.
     assert streams.can_help(rtt_s, 4 * rtt_s, True) > streams.can_help(rtt_s, 4 * rtt_s, False)
 
 

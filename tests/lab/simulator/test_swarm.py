@@ -2,6 +2,7 @@
 
 import pytest
 
+from swarmfill.lab.simulator import story
 from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.violation import Violation
@@ -135,3 +136,8 @@ def test_what_a_peer_passes_on_is_checked_against_the_log(monkeypatch):
     monkeypatch.setattr("swarmfill.transfer.fetch.rolling.Rolling._may_check", lambda _: False)
     with pytest.raises((Violation, AssertionError)):
         a_peer_passes_on_a_flipped_bit(monkeypatch)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_promise_holds_while_half_of_a_crowd_goes_wrong(seed):
+    story.play(seed, swarm=True)

@@ -158,6 +158,7 @@ class Line:
         """Moves its share of so many bytes, which is the less the more joiners the donor has."""
         sidecar = cast("Listener", self._sidecar)
         uplink = self._world.network.uplink_share(self.address, self.joiner)
+        room_bytes *= self._world.network.send_shares.get(self.address, 1)
         room = int(min(room_bytes / max(senders, sidecar.donor.crowd), room_bytes * min(uplink, 1)))
         while room and self.flowing:
             first = self.shipments[0]

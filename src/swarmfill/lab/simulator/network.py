@@ -68,6 +68,8 @@ class Network:
         self.unplugged: set[str] = set()
         self.blocked: set[tuple[str, str]] = set()
         """No stripe gets from the first to the second, though messages do."""
+        self.send_shares: dict[str, float] = {}
+        """By host: the share of the usual rate at which it sends shards, if it is slow."""
         self.uplinks: dict[str, float] = {}
         """By region: the rate of a link that all shards from outside share, in joiners' links."""
         self._crossing_at: dict[tuple[str, str], float] = {}

@@ -8,6 +8,7 @@ import random
 from collections.abc import Callable
 
 from swarmfill.group import events
+from swarmfill.lab.simulator import refill
 from swarmfill.lab.simulator.checkpoint import Checkpoint
 from swarmfill.lab.simulator.labs import Labs
 from swarmfill.lab.simulator.model import Claim, Host, Job
@@ -25,10 +26,14 @@ _HANG_S = 100.0
 _CLAIMS: tuple[Claim, ...] = ("", "", "", "exact", "exact", "exact", "own", "wrong")
 
 
-def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
-    """Raises `Violation`, or whatever the production code raised."""
+def play(seed: int, tracer: Callable[[str], None] | None = None, swarm: bool = False) -> World:
+    """Raises `Violation`, or whatever the production code raised.
+
+    With `swarm`, the story is of a refilled region, whatever kind the seed would draw.
+    """
     chance = random.Random(f"story {seed}")
     kind = chance.choices(("calm", "loss", "hang", "crowd", "storm"), (10, 10, 2, 10, 68))[0]
+    kind = "swarm" if swarm else kind
     layout = random.Random(f"labs {seed}")
     walled = kind == "storm" and layout.random() < 0.3
     kind = "walls" if walled and layout.random() < 0.25 else kind
@@ -56,6 +61,8 @@ def play(seed: int, tracer: Callable[[str], None] | None = None) -> World:
         job = dataclasses.replace(job, claim=claim)
     if kind == "crowd" and random.Random(f"swarm {seed}").random() < 0.3:
         kind = "swarm"
+    if kind == "swarm" and chance.random() < 0.7:
+        job = refill.divisible(job, chance)
     world = World(seed, job, tracer)
     world.trace(kind, job)
     labs = Labs(world, layout, walled, stable)
@@ -183,27 +190,7 @@ class _Story:
             world.timeline.run(chance.uniform(0, 3))
 
     def swarm(self) -> None:
-        """A region is refilled through one link, and its joiners die, stall or flip a bit."""
-        world, chance = self._world, self._chance
-        world.fault("region z", "is refilled")
-        world.network.uplinks["z"] = chance.choice((0.2, 0.5, 1.0))
-        hosts = [
-            dataclasses.replace(self.new_host(), region="z") for _ in range(chance.randint(3, 8))
-        ]
-        joiners = [world.join(host, standby=chance.random() < 0.1) for host in hosts]
-        world.timeline.run(0.3)
-        for victim in chance.sample(joiners, len(joiners) // 2):
-            world.timeline.run(chance.uniform(0, world.job.transfer_s))
-            match chance.choice(("dies", "pauses", "flips", "is cut")):
-                case "dies":
-                    world.kill(victim.name, silent=chance.random() < 0.5)
-                case "pauses":
-                    world.pause(victim.name, chance.choice((0.5, 3, 8)), chance.random() < 0.5)
-                case "flips":
-                    self._corrupt(victim)
-                case _:
-                    world.cut([victim.name], [each.name for each in chance.sample(joiners, 2)])
-        world.timeline.run(chance.uniform(0, 5))
+        refill.refill(self._world, self._chance, self.new_host)
 
     def storm(self) -> None:
         chance = self._chance

@@ -113,6 +113,7 @@ class World:
         self._trouble(filter(self._cut_off, self.workers))
         self.network.cuts.clear()
         self.network.blocked.clear()
+        self.network.send_shares.clear()
         self.network.weather = None
 
     def troubled(self, name: str) -> bool:
