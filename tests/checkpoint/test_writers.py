@@ -106,14 +106,14 @@ def test_with_no_locks_a_dead_writers_turn_costs_the_name_once(site, monkeypatch
 
 def test_a_writer_that_ignores_the_turn_does_not_cost_the_old_file(site, monkeypatch):
     def overtaken(*given):
-        monkeypatch.setattr(retention, "_objection", objection)
+        monkeypatch.setattr(retention, "objection", objection)
         site.save(2)
         return objection(*given)
 
     site.save(1)
-    objection = retention._objection
+    objection = retention.objection
     monkeypatch.setattr(writers, "turn", lambda _: contextlib.nullcontext(True))
-    monkeypatch.setattr(retention, "_objection", overtaken)
+    monkeypatch.setattr(retention, "objection", overtaken)
     with contextlib.suppress(swarmfill.SwarmfillError):
         site.save(3)
     assert steps_in(site.folder) == [1, 2, 3]

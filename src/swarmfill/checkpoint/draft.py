@@ -17,7 +17,8 @@ from typing import IO, Any, NoReturn
 
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import file_store, history, retention, writers
-from swarmfill.checkpoint.copies import EARLIER, LONGEST_LABEL_BYTES, Copy, named
+from swarmfill.checkpoint.copies import LONGEST_LABEL_BYTES, Copy, named
+from swarmfill.checkpoint.ranking import EARLIER
 from swarmfill.checkpoint.retention import Placed, Rivalry
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.state.layout import Description
