@@ -29,9 +29,11 @@ from swarmfill.group.members import chronicle, seconds
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Disconnect, Dissented, Envelope, Knocked, Moved, Petition
+from swarmfill.group.messages import Disconnect, Dissented, Envelope, Knocked, Moved
+from swarmfill.group.node.dispatch import dispatch, report
 from swarmfill.group.node.heartbeats import Beats
 from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
+from swarmfill.group.node.phases import TRANSITIONS, Phase
 from swarmfill.group.paxos import asides, recovery
 from swarmfill.group.paxos.acceptor import Replica
 from swarmfill.group.paxos.agreement import AgreementFactory
@@ -43,7 +45,6 @@ _Said = TypeVar("_Said", events.Contribute, events.Testimony)
 TICK_S = 0.1
 _FOUNDER_BACKLOG_BYTES = 128 << 20
 _MAX_SOURCES = 16
-_RELAYS = 2
 _MOST_DISPLACEMENTS = 3
 """A namesake that takes this worker's place so often is alive, and not one that has just ended."""
 
@@ -74,7 +75,7 @@ class Node:
         """Who was last heard from the run while this worker had no view."""
         self._aliases: dict[str, str] = {}
         """What the neighbors that were dialled before a `Follow` call themselves."""
-        self._was_member = False
+        self.phase = Phase.IDLE
         self._displacements = 0
         self._dissent: tuple[bytes, events.Dissent] | None = None
         """Its trainer's, with the run, until a record holds it."""
@@ -277,7 +278,12 @@ class Node:
             if reached and self.replica and self.replica.office:
                 self.replica.office.roll.reached(member, call)
         elif self._knocker.answered(member, reached) and self.replica:
-            self._report(self.replica, Knocked(member, bool(reached), PETITION_HOPS))
+            report(
+                self.context,
+                self.replica,
+                self._follower,
+                Knocked(member, bool(reached), PETITION_HOPS),
+            )
 
     def introduced(self, dialled: str, advertised: str) -> None:
         """A source calls itself by another address, under which its messages will come."""
@@ -373,6 +379,7 @@ class Node:
             context.testimony = context.stranded_at = None
         else:
             self._reset(tuple(self._aliases.pop(each, each) for each in follow.sources))
+            self._enter(Phase.SEEKING)
             context.run = follow.run
         self._delivery = Delivery(context, follow.step, follow.backlog_bytes)
 
@@ -414,9 +421,15 @@ class Node:
         else:
             self._trainer.asked_for_rank(self.context.member, contribution.proven)
 
+    def _enter(self, phase: Phase) -> None:
+        if phase is not self.phase and phase not in TRANSITIONS[self.phase]:
+            raise RuntimeError(f"A node cannot go from {self.phase.name} to {phase.name}.")
+        self.phase = phase
+
     def _reset(self, sources: tuple[str, ...]) -> None:
         """Whatever this worker promised, it did so as an incarnation that ends here."""
         context = self.context
+        self._enter(Phase.IDLE)
         self._reincarnate()
         self._petitioner.admitting = False
         self._last_view = self.last_view
@@ -430,12 +443,13 @@ class Node:
     def _reincarnate(self) -> None:
         context = self.context
         context.me = msgspec.structs.replace(context.me, incarnation=context.me.incarnation + 1)
-        context.member = context.hidden = self._was_member = False
+        context.member = context.hidden = False
         self._trainer.forget()
 
     def _begin(self, view: View) -> None:
         self.context.begin(view, self._log_bytes)
-        self._was_member, self._callers = self.context.member, []
+        self._enter(Phase.MEMBER if self.context.member else Phase.LEARNER)
+        self._callers = []
         self.replica = Replica(self.context, self._trainer, self._agreement, self._appended)
 
     # Messages.
@@ -478,36 +492,8 @@ class Node:
                 if body.view.run == self.context.run and delivery.start_at(body.view.step):
                     self._begin(body.view)
                     self._follower.progressed(None)
-        elif isinstance(body, messages.Part):
-            replica.take_part(peer, body, payload)
-        elif isinstance(body, messages.Offer):
-            self._follower.pushed(len(payload))
-            replica.take_offer(body, payload)
-        elif isinstance(body, messages.Decided):
-            self._follower.pushed(len(payload))
-            replica.take_decided(body, payload)
-        elif isinstance(body, messages.Listed):
-            replica.learn(body.record.previous)
-            self._follower.take_listed(body)
-        elif isinstance(body, messages.Fetch):
-            self._follower.fetcher.serve(peer, body)
-        elif isinstance(body, messages.Slice):
-            self._follower.fetcher.take_slice(peer, body, payload)
-        elif isinstance(body, messages.Probe):
-            self.context.send(peer, messages.Probed(body.index, body.attempt))
-        elif isinstance(body, messages.Warm):
-            replica.warmer.receive(peer, body, payload)
-        elif isinstance(body, messages.Probed):
-            replica.survey.answered(peer, body)
-        elif isinstance(body, Petition):
-            if body.hops < PETITION_HOPS or body.member.name == peer.name:
-                self._petitioner.pass_on(replica, body)
-        elif isinstance(body, messages.Inquire | messages.Attest):
-            seconds.receive(self.context, peer, body)
-        elif isinstance(body, Knocked | Dissented):
-            self._report(replica, body)
-        elif isinstance(body, messages.Ballots):
-            replica.agreement.receive(peer, body, payload)
+        else:
+            dispatch(self.context, replica, self._follower, self._petitioner, peer, body, payload)
 
     def _send_dissent(self) -> None:
         if self._dissent and self.replica:
@@ -515,20 +501,9 @@ class Node:
             if run != self.context.run or dissent in self.context.view.dissents:
                 self._dissent = None
             else:
-                self._report(self.replica, Dissented(dissent, PETITION_HOPS))
-
-    def _report(self, replica: Replica, report: Knocked | Dissented) -> None:
-        """It may be the leader that cannot be reached, so any member passes it on."""
-        context, upstream = self.context, replica.upstream()
-        if office := replica.office:
-            if isinstance(report, Dissented):
-                office.dissents[report.dissent.name] = report.dissent
-            else:
-                office.reports.take(report, office.inquiry.suspects)
-        elif report.hops:
-            heard = (p for p in self._follower.ahead_of(-1) if context.is_member(p))
-            for peer in [context.peer(upstream)] if upstream else [*heard][:_RELAYS]:
-                context.send(peer, msgspec.structs.replace(report, hops=report.hops - 1))
+                report(
+                    self.context, self.replica, self._follower, Dissented(dissent, PETITION_HOPS)
+                )
 
     def _appended(self, entry: Entry) -> None:
         self._follower.progressed(len(entry.payload) if entry.record.update else None)
@@ -536,18 +511,19 @@ class Node:
             self._trainer.stepped(len(entry.payload))
             self.join_costs.stepped(entry.at, entry.record.joining, entry.member)
         welcome(self.context, entry)
-        if self._was_member:  # A learner may replay what the members have logged long ago.
+        if self.phase is Phase.MEMBER:  # A learner may replay what was logged long ago.
             chronicle.tell(
                 entry.record, self._told_view or entry.view, entry.view, self.context.me.name
             )
         self._told_view = entry.view
         if self._trainer.contribution and self._trainer.contribution.step < entry.view.step:
             self._trainer.contribution = None
-        if entry.member and not self._was_member:
-            self._was_member, self._petitioner.admitting = True, False
-            self._petitioner.removed_at = None
+        if entry.member and self.phase is Phase.LEARNER:
+            self._enter(Phase.MEMBER)
+            self._petitioner.admitting, self._petitioner.removed_at = False, None
             self._trainer.restart()
-        elif self._was_member and not entry.member:
+        elif self.phase is Phase.MEMBER and not entry.member:
+            self._enter(Phase.LEARNER)
             self._petitioner.removed_at = entry.view.index
             self._reincarnate()
             if self.context.me.name in entry.view.members:
