@@ -313,6 +313,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         outcome = self._synced.apply(update, lambda name: bool(self.division.names(update, [name])))
         self._landing.stepped(self._schedule.part(sync.number) for sync in outcome.syncs)
         trained = bool(outcome.contributors)
+        self.skipped = not trained
         self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
         if self._sync_thread:
             self._sync_thread.applied(outcome)
