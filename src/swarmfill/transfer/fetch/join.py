@@ -83,7 +83,7 @@ class Target(Protocol):
     """Of each part group's blocks, when its root was last taken."""
 
     def guess(self, whole: bool) -> Shape | None:
-        """Its own, which is likely to be the group's."""
+        """The shape of the state as it is now, which is likely to be the group's."""
 
     def open(self, outline: Outline | None, whole: bool) -> Shape:
         """Checks and allocates, for the outline or else for the state as it is. Writes nothing."""
@@ -235,7 +235,7 @@ class Join:
         return (yield from self._sounder(self._outline))
 
     def _sounder(self, outline: Outline) -> Task[Outline]:
-        """Another member's if this one is ruined, unless that is too, or is slow to come."""
+        """Replaces a ruined outline with another member's, if a sound one comes soon."""
         if not (yield from outside(lambda: self._target.is_ruined(outline))):
             return outline
         asked = self._describers.items()
@@ -272,8 +272,10 @@ class Join:
         yield from outside(lambda: self._calls.pinned(run, step, sources, size_bytes))
 
     def _report(self, done: bool) -> Task[None]:
-        """About once for each percent. Also on slow links, since the caller may then hold the pull
-        up, to make way for the updates."""
+        """Reports progress about once for each percent, and at least twice a second.
+
+        On slow links the caller uses a report to hold the pull up and make way for the updates.
+        """
         ledger, (then, before, was_done) = self._ledger, self._reported
         total = ledger.shape.nbytes
         have = total if done else min(total - sum(ledger.left), total - 1)
@@ -354,7 +356,7 @@ class Join:
     # Each tick.
 
     def _ask_description(self) -> None:
-        """From the nearest member, and from the next whenever that one is late.
+        """Asks the nearest member for the outline, and the next one whenever that is late.
 
         Once one has left the step, the rest are about to, so they are all asked at once.
         """
@@ -371,7 +373,10 @@ class Join:
                 member.line.send(self._describe)
 
     def _open_streams(self) -> None:
-        """To those that can help before the end. Idle handshakes would slow the useful ones."""
+        """Dials streams to the donors that can help before the pull ends.
+
+        Handshakes with the others would only slow the useful ones.
+        """
         roster, planner = self.roster, self._planner
         reached = (each for each in roster.members.values() if each.line.rtt_s < math.inf)
         donors = [each for each in reached if each.donor and each.promising]
@@ -402,7 +407,7 @@ class Join:
                 self.lost_streams |= not any(each.line.counters.threads for each in donors)
 
     def _make_room(self, planner: Planner, donors: Sequence[Member]) -> None:
-        """For a part that the pools cannot hold, or if a checkpoint has taken them."""
+        """Asks the donors for larger pools, if a part does not fit or a checkpoint fills them."""
         roster, now = self.roster, self.now
         self._reserved = max(self._reserved, planner.uncovered)
         for member, shards in reservations(self._reserved, donors).items():

@@ -54,7 +54,8 @@ class Ledger:
         self.held = {
             part_group: step for part_group, shards in enumerate(shape.shards) if not shards
         }
-        """The step that each part group came at. From then on it is at the joiner's."""
+        """The step at which each complete part group was copied. Once the joiner has reached that
+        step, the part group advances with it."""
         self.sources = dict.fromkeys(self.held, frozenset[str]())
         """Of the part groups that are held or on order: all who were asked for any of it."""
         self.free = set(range(len(shape.shards))) - self.held.keys()

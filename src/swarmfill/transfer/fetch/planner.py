@@ -33,15 +33,17 @@ _MARGIN = 1.2
 _LAG_S = 3.0
 """Only a shard that is due after the pull's end, or after so long, may come twice."""
 _PRICE, _WASTE = 4, 0.025
-"""It must gain so many times what its bytes take, and once this share is wasted halve the wait."""
+"""A second copy of a shard must save `_PRICE` times as long as its bytes take. Once `_WASTE` of the
+state has come twice, it must also halve the wait."""
 _RAMP_RTTS, _RAMP_S = 9, 1.0
 """A far donor must have so many round trips, and seconds, left to be tried on a full link."""
-_DRAWS = 8
 
 
 class Planner:
-    """Its orders are for this `sink`. With a `batch`, no donor is ordered fewer shards at once.
-    None starts at a higher rate than `jump`."""
+    """Plans the orders that fill one `sink`.
+
+    No donor is ordered fewer than `batch` shards at once, or starts at a higher rate than `jump`.
+    """
 
     def __init__(self, ledger: Ledger, sink: int, batch: int = 1, jump: float = math.inf) -> None:
         self._ledger, self._shape, self._sink, self._batch = ledger, ledger.shape, sink, batch
@@ -56,8 +58,8 @@ class Planner:
         self._bound = self._kept = False
         self._stripes: dict[str, Sequence[int]] = {}
         self._free = sorted((self._shape.part_group_bytes[each], each) for each in ledger.free)
-        self._homeless: dict[int, Draft] = {}
-        """Shards that nobody is to send."""
+        self._unassigned: dict[int, Draft] = {}
+        """The shards of open drafts that have yet to be assigned to a donor."""
         self._refusals: set[tuple[str, Draft]] = set()
         self._restarts, self._left_bytes = Counter[int](), 0
         self._able: list[Supplier] = []
@@ -74,7 +76,7 @@ class Planner:
             (draft, shards), step = donor.asked[ticket], answers[ticket]
             if self._ledger.drafts.get(draft.part_group) is draft and step is None:
                 self._refusals.add((name, draft))
-                self._homeless |= dict.fromkeys(donor.drop(shards), draft)
+                self._unassigned |= dict.fromkeys(donor.drop(shards), draft)
             elif step is not None and not self._ledger.date(draft, step):
                 self._start_again(draft, "a donor gave another step")
                 continue
@@ -89,7 +91,7 @@ class Planner:
         for draft in [*spoiled, *stale]:
             self._start_again(draft, "a donor gave another step")
         for gone in [donors.pop(name) for name in list(donors) if name not in offers]:
-            self._homeless |= gone.queue | gone.planned
+            self._unassigned |= gone.queue | gone.planned
         held = held or not ledger.attached or self.theirs is None
         busy = not held and any(each.due_bytes for each in donors.values())
         crowd = max((each.joiners for each in offers.values()), default=1)
@@ -120,7 +122,7 @@ class Planner:
         self._share_out()
         self._stop_waiting()
         self._insure()
-        self._rehome()
+        self._assign_loose_shards()
         for donor in self._able:
             self._steal(donor, donors)
         self._open_jointly()
@@ -142,8 +144,8 @@ class Planner:
     def _forget(self, shards: Sequence[int], keep: bool) -> None:
         for donor in self.donors.values() if shards else ():
             donor.drop(shards, keep)
-        for shard in shards if self._homeless else ():
-            self._homeless.pop(shard, None)
+        for shard in shards if self._unassigned else ():
+            self._unassigned.pop(shard, None)
 
     def _start_again(self, draft: Draft, why: str, failed: bool = True) -> None:
         if self._ledger.drafts.get(part_group := draft.part_group) is not draft:
@@ -151,7 +153,8 @@ class Planner:
         if self._bound:
             self.lost = self.lost or why
             return
-        self._restarts[part_group] += failed
+        if failed:
+            self._restarts[part_group] += 1
         shards, size = self._shape.shards[part_group], self._shape.part_group_bytes[part_group]
         self._intake.wasted_bytes += size - sum(self._ledger.left[n] for n in shards)
         self._forget(shards, keep=False)
@@ -207,7 +210,10 @@ class Planner:
     # Part groups that several donors share.
 
     def _open_jointly(self) -> None:
-        """The largest, if it suits no one donor, or if no other suits one that is idle."""
+        """Shares the largest free part group among several donors.
+
+        That is done if it is too large for any one of them, or if an idle donor has no other work.
+        """
         self.uncovered, free, shape = 0, self._free, self._shape
         whole = {d: d.offer.position for d in self._able if d.offer.position and d.complete}
         idle = [each for each in whole if each.owed_bytes < each.ahead_bytes]
@@ -232,7 +238,7 @@ class Planner:
             for donor, own in (holds := stripes(shards, shares, extents)).items():
                 donor.hold(draft, own)
             self._spread(draft, holds.values())
-            self._rehome()
+            self._assign_loose_shards()
 
     def _agree(self, part_group: int, positions: Collection[steps.Position]) -> int:
         """A part group that the last update left alone is taken as it is. Any other is expected to
@@ -256,7 +262,7 @@ class Planner:
         """What only one holds goes first, so that the tail of each queue can be stolen."""
         holders = Counter(itertools.chain.from_iterable(holds))
         order = [n for n in (*holders, *sorted(draft.missing)) if n in draft.missing]
-        self._homeless |= dict.fromkeys(sorted(order, key=holders.__getitem__), draft)
+        self._unassigned |= dict.fromkeys(sorted(order, key=holders.__getitem__), draft)
 
     def _may_take(self, donor: Supplier, draft: Draft, shard: int) -> bool:
         """Whether it should have the draft's version when it hears."""
@@ -282,11 +288,11 @@ class Planner:
                     held = Counter(n for each in self.donors.values() for n in each.holds)
                     donor.hold(draft, sorted(draft.missing, key=held.__getitem__)[: donor.room])
 
-    def _rehome(self) -> None:
+    def _assign_loose_shards(self) -> None:
         best: Supplier | None = None
         blocked: Draft | None = None
-        for count, (shard, draft) in enumerate(list(self._homeless.items())):
-            if draft is blocked or shard not in self._homeless:
+        for count, (shard, draft) in enumerate(list(self._unassigned.items())):
+            if draft is blocked or shard not in self._unassigned:
                 continue
             holders = [each for each in self._able if shard in each.holds]
             holders = holders or [each for each in self.donors.values() if shard in each.holds]
@@ -300,7 +306,7 @@ class Planner:
                 continue
             if not (best and best in takers and count % self._batch):
                 best = min(takers, key=lambda each: each.finish_s(self._shape.shard_bytes))
-            best.assign(self._homeless.pop(shard), shard)
+            best.assign(self._unassigned.pop(shard), shard)
 
     # The tail.
 
@@ -308,7 +314,7 @@ class Planner:
         return shard in donor.holds or (donor.room > 0 and self._may_take(donor, draft, shard))
 
     def _steal(self, thief: Supplier, donors: Iterable[Supplier]) -> None:
-        """Planned shards, from whoever would end last. No byte comes twice for that."""
+        """Moves shards that are not yet ordered from the donor that would end last to `thief`."""
         if not thief.is_hungry or (self._batch > 1 and thief.owed_bytes):
             return
         ends = {d: d.finish_s() + d.wait_s for d in donors if d.planned}
@@ -372,10 +378,14 @@ class Planner:
             self._start_again(draft, f"those who hold step {draft.step} are too slow")
 
     def _pays(self, end_s: float, instead_s: float, twice_bytes: float) -> bool:
-        """The more that has come twice, the surer a gain must be."""
+        """Whether ending after `instead_s` rather than `end_s` is worth fetching bytes twice.
+
+        The more bytes have come twice already, the larger the gain must be.
+        """
         instead_s = max(instead_s, min(self.finish_s, _LAG_S / 2))
         doubt = (self._intake.wasted_bytes / self._shape.nbytes / _WASTE) ** 2
-        doubt *= self._left_bytes > self._shape.nbytes / 100  # The last few cannot waste much.
+        if self._left_bytes <= self._shape.nbytes / 100:  # The last few shards cannot waste much.
+            doubt = 0.0
         rate = min(sum(each.flow.rate for each in self._able), self._intake.ceiling)
         price_s = _PRICE * twice_bytes / rate + min(doubt * instead_s, SOLO_S)
         return end_s > _MARGIN * instead_s + price_s

@@ -58,8 +58,12 @@ class Supplier:
         """By ticket: the takes that it has yet to answer."""
         self.awaited, self.wait_s = dict[Draft, None](), 0.0
         """The drafts whose step it has yet to reach, and how soon it should."""
-        self.owed_bytes = self.due_bytes = self._waiting_bytes = 0
-        """All that it is to send, and of its queue what it can send now, and what it cannot."""
+        self.owed_bytes = 0
+        """The bytes that are queued or planned for this donor."""
+        self.due_bytes = 0
+        """The queued bytes that the donor can send now."""
+        self._waiting_bytes = 0
+        """The queued bytes that are of a step which the donor has yet to reach."""
         self.share_bytes = 0
         """What the earliest-finish rule gives it of all that is missing."""
         self.ahead_bytes = self.rests_until = 0.0
@@ -78,7 +82,7 @@ class Supplier:
 
     @property
     def all_room(self) -> int:
-        """For how many shards, with those that it holds."""
+        """How many shards the donor's pool can hold for this joiner, counting those it holds."""
         return self.offer.position.room if self.offer.position else self.offer.share
 
     @property
@@ -96,7 +100,7 @@ class Supplier:
 
     @property
     def is_hungry(self) -> bool:
-        """Not for every last shard, so that there are fewer orders."""
+        """Whether to order more. A small shortfall is ignored, so that there are fewer orders."""
         return self.appetite_bytes > self.flow.window_bytes / 5
 
     @property
@@ -137,7 +141,7 @@ class Supplier:
         return max(end_s, 2 * self._overdue_s)
 
     def line(self, now: float, step: int, room: int = 0) -> Line:
-        """For further shards, of that step."""
+        """The delay and the cost per shard of ordering further shards of that step."""
         position, flow = self.offer.position, self.flow
         wait_s = flow.reading.rtt_s + position.wait_s(now, step) if position else 0.0
         return Line(max(self.finish_s(), wait_s), self._ledger.shape.shard_bytes / flow.rate, room)
@@ -162,7 +166,7 @@ class Supplier:
         return self.rests_until <= now
 
     def has(self, shards: Sequence[int]) -> bool:
-        """They are of one part group."""
+        """Whether the donor holds these shards, which must all be of one part group."""
         if not (position := self.offer.position):
             return True
         ledger = self._ledger
@@ -196,7 +200,9 @@ class Supplier:
         self._overdue_s = now - self._due_at
         gap_s = position.gap_s(now) if position else 0.0
         cover_s = min(COVER_S, flow.meter.busy_s / 2, max(finish_s / 4, gap_s))
-        self.ahead_bytes = flow.window_bytes + flow.rate * cover_s * (not flow.young)
+        self.ahead_bytes = flow.window_bytes
+        if not flow.young:
+            self.ahead_bytes += flow.rate * cover_s
         if flow.mute and self.rests_until <= now:
             # A congested one recovers. If it is still mute, a stream may have swallowed blocks.
             self.rests_until = now + flow.meter.silent_s * 2 ** min(self._stalls, 4)
@@ -266,7 +272,8 @@ class Supplier:
     def pop(self, shard: int) -> bool:
         left = self._ledger.left[shard]
         if draft := self.queue.pop(shard, None):
-            self.due_bytes -= left * (draft not in self.awaited)
+            if draft not in self.awaited:
+                self.due_bytes -= left
             if not self._sends.pop(shard, None) and left:
                 self._recalls.append(shard)
         elif not self.planned.pop(shard, None):
@@ -275,7 +282,11 @@ class Supplier:
         return True
 
     def order(self, sink: int, kept: bool, theirs: Mapping[int, bytes] | None) -> wire.Order | None:
-        """All that it has yet to be told. Without the joiner's own hashes, it sends nothing yet."""
+        """Collects the changes since the last order into one message, if any are worth sending.
+
+        `theirs` has the hashes of the joiner's own blocks. While it is None, the donor is asked to
+        copy shards but not to send them.
+        """
         turns = {n: at for at, n in enumerate(self.queue | self.planned)} if self._takes else {}
         takes = tuple(filter(None, (self._take(*t, kept, turns) for t in self._takes.items())))
         sends: tuple[tuple[int, int, bytes], ...] = ()
