@@ -1,6 +1,7 @@
 """A step in which the optimizer does not run proves nothing of a joiner's."""
 
 import math
+import threading
 
 import pytest
 
@@ -16,14 +17,17 @@ def test_a_skipped_step_gives_a_joiner_with_other_bits_no_say(configs):
     models = [torch.nn.Linear(2, 2) for _ in range(2)]
     optimizers = [Momentum(model.parameters()) for model in models]
     optimizers[1].factor = lambda *_: 1.5
+    stopped = threading.Event()
 
     def stops(index, worker):
         try:
-            while worker.step < 20:
+            while not stopped.is_set():
                 scale = math.inf if worker.step < 8 else 1
                 (models[index](torch.ones(2)).sum() * scale).backward()
                 worker.commit()
+            worker.commit()
         except NotReproducible:
+            stopped.set()
             return True
         return False
 

@@ -1,6 +1,7 @@
 """A small state changes outside `apply` in a real worker. Each trainer is a thread."""
 
 import functools
+import math
 import re
 import threading
 import time
@@ -139,24 +140,29 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
     """Both hang inside the `apply` at which the juniors begin to differ, and are dropped."""
     keys, workers = throwaway_run(tmp_path / "keys", [*"abxyz"]), {}
     states = {name: {"w": np.full(1000, 0.5, np.float32)} for name in keys}
-    dropped, parting, errors = threading.Event(), [], {}
+    dropped, errors, whole, roles = threading.Event(), {}, set(), {}
 
     def apply(name, update):
-        if name == "a" and not parting and len(update.contributors) == 5:
-            parting.append(update.step + 10)
-        if name in "ab" and [update.step] == parting:
+        """A pause may cost any worker its seniority, so the two are read from the group."""
+        elders = [each._engine.life.elders for each in workers.copy().values()]
+        if len(update.contributors) == len(elders) == 5 and None not in elders:
+            whole.add(update.step)
+            if len(whole) > 10:
+                roles.setdefault("parting", (update.step + 1, max(elders, key=len)[:2]))
+        step, seniors = roles.get("parting", (math.inf, ()))
+        if name in seniors and update.step == step:
             dropped.wait()
-        if name in "xyz" and parting and update.step >= parting[0]:
+        if name not in seniors and update.step >= step:
             states[name]["w"][:7] += 1
+        if update.step > step and update.size == len(update.contributors) == 3:
+            dropped.set()
         states[name]["w"] -= update.mean
 
     def train(name):
         with pytest.raises(swarmfill.NotReproducible) as end, workers[name] as worker:
             while True:
                 time.sleep(0.02)
-                commit = worker.commit((states[name]["w"] - 0.5) / 8)
-                if parting and commit.step > parting[0] + 1:
-                    dropped.set()
+                worker.commit((states[name]["w"] - 0.5) / 8)
         errors[name] = str(end.value)
 
     threads = [threading.Thread(target=train, args=[name], daemon=True) for name in "abxyz"]
@@ -169,9 +175,10 @@ def test_seniors_save_their_states_before_the_juniors_gradients_reach_them(tmp_p
     for thread in threads:
         thread.join()
     paths = re.findall(r"taken without this .* saved in (\S+)\. ", caplog.text)
+    step, seniors = roles["parting"]
     assert len(paths) >= 2
     for path in paths[:2]:
-        assert swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, path) == parting[0]
+        assert swarmfill.restore(state := {"w": np.zeros(1000, np.float32)}, path) == step
         assert (state["w"] == 0.5).all()
-    assert all("another program" in errors[name] for name in "xyz")
-    assert re.search(rf"a held another state at step {parting[0]} than [xyz], ", caplog.text)
+    assert all("another program" in errors[name] for name in keys if name not in seniors)
+    assert f"{seniors[0]} held another state at step" in caplog.text

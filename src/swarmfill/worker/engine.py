@@ -567,7 +567,8 @@ class Engine:
         self._release_puller()
         self._account.begin_pull()
         terms = self._state, pull, reuse, not self._config.shards, self._pinned, self._progressed
-        give_up_at = time.monotonic() + self._config.founder_wait_s
+        # A repair tries again by itself, and has to hear meanwhile if the run has stopped.
+        give_up_at = time.monotonic() + (self._config.founder_wait_s if self.life.is_joining else 0)
         while True:
             self.credentials.renew()
             self._puller = self._open_puller(pull.run, self._neighbors(pull.run, pull.sources))

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from swarmfill.errors import JoinRefused
 from swarmfill.group import events
 from swarmfill.group.catchup.delivery import Delivery
 from swarmfill.group.leader import jury
@@ -13,6 +14,7 @@ from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.worker import Worker
 from swarmfill.worker import effects
 from swarmfill.worker.checking.credence import Credence
+from swarmfill.worker.life.state import LifeState
 from tests.lab.simulator.staging import (
     assert_needs_its_rule,
     contributors,
@@ -231,3 +233,19 @@ def a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor():
 def test_a_verdict_does_not_stop_a_restarted_worker_of_the_same_name():
     story = a_restarted_junior_is_not_stopped_by_the_verdict_on_its_predecessor
     assert_needs_its_rule(story, Delivery, "_without_namesake", lambda _, verdict: verdict)
+
+
+def test_a_worker_in_mid_repair_stops_with_the_others():
+    def story():
+        world = parted()
+        for name in SENIORS:
+            world.pause(name, 6.0)
+        world.timeline.run(4.5)
+        world.workers["j2"].pulls.perform = lambda _, resume: world.timeline.later(
+            0.1, resume, JoinRefused("no donor has room")
+        )
+        flip(world, "j2")
+        world.failed = lambda worker, error: worker.terminate()
+        world.run_until(lambda: not world.live(), "it waits for a donor for ever")
+
+    assert_needs_its_rule(story, LifeState, "require_run", lambda _: None)

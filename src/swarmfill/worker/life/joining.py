@@ -75,11 +75,13 @@ class Joining:
         end = (yield effects.Clock()) + max(wait_s, _RETRY_S)
         while (left_s := end - (yield effects.Clock())) > 0:
             self._life.news += (news := (yield effects.Receive(left_s)))
+            self._life.require_run()
             if not news or not all(isinstance(n, events.Stepped | events.Verdict) for n in news):
                 return
 
     def pull(self, trouble: Reload | None) -> Flow[None]:
         life = self._life
+        life.require_run()
         standing = life.latest_standing
         life.is_verified, life.verified_step, life.standing = False, None, None
         life.forget_news()

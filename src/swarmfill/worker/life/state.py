@@ -158,6 +158,11 @@ class LifeState:
         if not self.custody.awaits_proof or (has_matched and self.credence.confirmed):
             yield from self.custody.discard()
 
+    def require_run(self) -> None:
+        """A worker that is being repaired takes no news, and would wait for donors for ever."""
+        if (standing := self.latest_standing) and standing.split:
+            raise credence.split(standing.split)
+
     def listen(self, done: Callable[[], bool], end: float) -> Flow[None]:
         """Gathers news until `end` at the latest, and takes none."""
         while not done() and (left_s := end - (yield effects.Clock())) > 0:
