@@ -15,6 +15,7 @@ from swarmfill.transfer.fetch.rolling import Rolling
 from swarmfill.transfer.fetch.target import StateTarget
 from swarmfill.worker.engine import Engine
 from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
+from tests.torch.support import bits
 
 PARTS = 6
 
@@ -151,7 +152,8 @@ def test_join_finishes_the_repair_of_a_flip_that_a_replayed_sync_has_found(
     monkeypatch.setattr(Engine, "_fetch_part", refuse_a_joiner)
     with founder.replica.found(configs[0]) as founding, joiner.replica.join(configs[1]):
         assert joiner.synced.syncs == PARTS
-        assert_equal_states(founder, joiner)
+        # Only the tensors are at rest. The group's next step may be dealing the joiner's batches.
+        assert bits(joiner.synced.tensors.values()) == bits(founder.synced.tensors.values())
         assert joiner.has_the_synced_weights()
 
 
