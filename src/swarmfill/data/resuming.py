@@ -4,15 +4,17 @@ from __future__ import annotations
 
 import copy
 import logging
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
+
+from msgspec.structs import replace
 
 from swarmfill.data import old_samplers
 from swarmfill.data.leases import Account
 from swarmfill.data.pool import Pool
 from swarmfill.data.quarantine import Health
 from swarmfill.data.shuffle import Order
-from swarmfill.data.spans import Record, Span
+from swarmfill.data.spans import Record, Span, trimmed
 from swarmfill.state import restoring
 
 log = logging.getLogger(__name__)
@@ -77,6 +79,33 @@ def resumed(saved: Mapping[str, Any], settings: Mapping[str, Any]) -> dict[str, 
         pool.banned = frozenset()  # They may only have been too many for the memory.
         pool.put([piece for span in pool.take_all() for piece in _recut(span, size)])
     pool.commit()
+    return state
+
+
+def with_new_parts(saved: Mapping[str, Any], sources: Sequence[Sequence[int]]) -> dict[str, Any]:
+    """`sources` lists, for each new part of a streaming model, the old ones that it overlaps.
+
+    A new part has carried a batch only if all of those had. So no batch is lost.
+    """
+    state = migrated(saved, saved.get("seed", 0))
+    accounts = list(map(Account.from_text, state["leases"].values()))
+    state["leases"] = {}
+    pool = Pool(state, Order(state))
+    unused = [span for each in accounts for span in (*each.uncarried(), *each.ahead())]
+    repeated = 0
+    for span in (*pool.take_all(), *unused):
+        counts = [
+            [span.carried[at] if at < len(span.carried) else 0 for at in old] for old in sources
+        ]
+        repeated += max(max(each) - min(each) for each in counts)
+        pool.put([replace(span, carried=trimmed(bytes(map(min, counts))))])
+    pool.commit()
+    if repeated:
+        log.warning(
+            "About %d batches had reached only some of the old parts, and will count twice in some "
+            "of the weights. `swarmfill handover` avoids that.",
+            repeated,
+        )
     return state
 
 

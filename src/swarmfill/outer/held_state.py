@@ -101,7 +101,7 @@ class HeldState:
     @property
     def trainer_step(self) -> int:
         """The inner step at which the last sync was due."""
-        return self._schedule.step_after(self.outer.syncs)
+        return self._schedule.step_after(self.outer.syncs) + self.outer.shift
 
     def touches(self, update: Update) -> list[str | None]:
         return [self._part_of(name) for name in self.outer.touches(update)]

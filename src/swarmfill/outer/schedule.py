@@ -14,7 +14,7 @@ _MOST_BYTES = 512 << 20
 """Of a step with several syncs. A worker needs memory for five such sums."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class Schedule:
     """Syncs are numbered from 0, and spread evenly: each part has one in a round."""
 
@@ -22,6 +22,8 @@ class Schedule:
     parts: int
     overlap: int
     """How many inner steps a worker may take past a sync that is due and has yet to be applied."""
+    shift: int = 0
+    """Added to every step, so that a restore under another stride keeps the inner step."""
 
     @classmethod
     def of(cls, inner_steps: int, parts: int | None, overlap: int | None, values: int) -> Schedule:
@@ -50,7 +52,7 @@ class Schedule:
         Its first sync waits until the last is due, and then as long again for the sum. That must
         fit into the overlap with room to spare.
         """
-        fitting = min(self.syncs_by(self.overlap) // 3, _MOST_BYTES // offer_bytes)
+        fitting = min(self.syncs_by(self.shift + self.overlap) // 3, _MOST_BYTES // offer_bytes)
         return max(min(fitting, _MOST_SYNCS), 1)
 
     def part(self, sync: int) -> int:
@@ -58,8 +60,8 @@ class Schedule:
 
     def step_after(self, syncs: int) -> int:
         """The step at which the last of so many syncs is due."""
-        return -(-syncs * self.inner_steps // self.parts)
+        return self.shift - (-syncs * self.inner_steps // self.parts)
 
     def syncs_by(self, step: int) -> int:
         """How many are due by this step."""
-        return max(step, 0) * self.parts // self.inner_steps
+        return max(step - self.shift, 0) * self.parts // self.inner_steps

@@ -61,6 +61,8 @@ class OuterState:
         self.carry_buffers(0)
         self.syncs = 0
         """How many have been applied."""
+        self.shift = 0
+        """As `Schedule` has it."""
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
@@ -128,11 +130,11 @@ class OuterState:
         ]
         sizes = self.memory.plain()
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
-        return own | self.buffers
+        return own | ({"shift": self.shift} if self.shift else {}) | self.buffers
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""
-        self.syncs = state_dict["syncs"]
+        self.syncs, self.shift = state_dict["syncs"], state_dict.get("shift", 0)
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
         self.buffers = {key: each for key, each in state_dict.items() if key == buffers.NOTE}

@@ -381,9 +381,11 @@ def test_a_run_goes_on_from_a_checkpoint(configs, tmp_path, precision):
     swarmfill.restore(
         Trainer(Rotary(1).bfloat16(), precision=precision, bits=2).replica.state, path
     )
-    with pytest.raises(swarmfill.LayoutMismatch, match="inner_steps"):
-        other = Trainer(Rotary(1).bfloat16(), precision=precision, inner_steps=7)
-        swarmfill.restore(other.replica.state, path)
+    with pytest.raises(swarmfill.LayoutMismatch, match="precision"):
+        (other,) = {torch.float32, torch.bfloat16} - {precision}
+        swarmfill.restore(
+            Trainer(Rotary(1).bfloat16(), precision=other, parts=2).replica.state, path
+        )
 
 
 @pytest.mark.parametrize(

@@ -79,6 +79,8 @@ class TorchState:
         self.seals: Seals | None = None
         self.around_restore: Callable[[Callable[[], None]], None] = operator.call
         """A worker of several ranks has one of them restore, and the others take their rows."""
+        self.convert: Callable[[Saved], Saved] = lambda saved: saved
+        """Rewrites a checkpoint whose layout differs in a way that its owner can bridge."""
         self._after_values, self._after_load = after_values, after_load
         self._after_restore = after_restore
         self.notes: dict[str, Any] = {}
@@ -175,6 +177,7 @@ class TorchState:
         self._last = None
         with _well_formed():
             saved = dataclasses.replace(saved, description=upgraded(saved.description))
+            saved = self.convert(saved)
             plan = Restore(
                 saved, ours, self._components, self._chosen, self._replaceable, self._digests
             )

@@ -39,6 +39,7 @@ from swarmfill.torch.schemes.local.spread import SpreadLive
 from swarmfill.torch.schemes.local.training import LocalState, LocalTraining
 from swarmfill.torch.schemes.streaming.landing import Landing
 from swarmfill.torch.schemes.streaming.offers import Staged, Work
+from swarmfill.torch.schemes.streaming.recut import Recut
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.sync_thread import News, StreamingSyncThread
 from swarmfill.torch.schemes.streaming.synced import Synced
@@ -129,7 +130,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             weights, unsynced_buffers, team, lambda: self._synced.buffers, room
         )
         self._synced.carry_buffers(self._averaged.size)
-        settings |= self._averaged.settings
+        settings |= self._averaged.settings | {"inner_steps": inner_steps, "parts": schedule.parts}
         self.reduction = rule.quantizer.reduction
         frozen = copy.copy(weights)
         frozen.replicated = {n: each for n, each in weights.replicated.items() if n not in params}
@@ -139,21 +140,22 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             masters=self._synced.tensors,
             settings={"bits": rule.quantizer.bits, **self._named, **settings},
             fixed_settings={
-                "inner_steps": inner_steps,
                 **{
                     f"the trained {name}": f"number {at}, of shape {list(param.shape)}"
                     for at, (name, param) in enumerate(params.items())
                 },
-                "parts": schedule.parts,
                 "precision": precision,
             },
             digests=self._inner.references,
+            after_values=self._take_shift,
             after_restore=self._restored,
             after_load=self._loaded,
             probe=False,
         )
         self.division = Division(self.state, {}, probe=False)
         self.division.declare(self._synced.touches, self._synced.names)
+        self._recut = Recut(self._synced)
+        self.state.convert = self._recut.convert
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
         self.seeded = SeededGuard(weights)
@@ -202,10 +204,19 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         with self._landing.entering():
             return super()._enter(how, config, **options)
 
+    def _take_shift(self) -> None:
+        self._schedule.shift = self._synced.shift
+
     def _restored(self, step: int, settings: Mapping[str, str]) -> None:
         """An earlier release's checkpoint has its outer settings only among `settings`."""
         saved = {n: float(settings[n]) for n in ("outer_rate", "outer_momentum") if n in settings}
         self._synced.outer |= saved | self._named
+        before = Schedule(
+            int(settings["inner_steps"]), int(settings["parts"]), 0, self._synced.shift
+        )
+        self._synced.shift += before.step_after(self._synced.syncs) - self._group_steps()
+        self._take_shift()
+        self._recut.fill()
         self._synced.seals.bind(None)
         self._fell_short = False
 
