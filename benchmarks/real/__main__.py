@@ -13,24 +13,24 @@ import argparse
 import contextlib
 import itertools
 import json
+import random
 import statistics
 import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import psutil
 
-from benchmarks.real import plain_tcp
+from benchmarks.real import memory, plain_tcp
 from benchmarks.real.site import Site, open_site
 from swarmfill.net.authority import throwaway_run
 
 Json = dict[str, Any]
 TRAINER = Path(__file__).with_name("trainer.py")
-SETTLE_S, QUIET_S = 2.0, 5.0
-"""Before the join, the group settles and then shows its usual step and its usual CPU time."""
-LAST_STEPS = 12
+SETTLE_S = 1.5
+LAST_STEPS = 3
 
 
 class Worker:
@@ -52,78 +52,136 @@ class Worker:
 
     def cpu_s(self) -> float:
         """The processor time that the trainer and its sidecar have used."""
+        return sum(sum(each.cpu_times()[:2]) for each in self._processes())
+
+    def peak_bytes(self) -> int:
+        """The ranks' peaks, and the sidecar's memory that they do not share."""
+        statuses = [Path(f"/proc/{each.pid}/status").read_text() for each in self._processes()]
+        fields = itertools.chain(len(self._ranks) * ["VmHWM:"], itertools.repeat("RssAnon:"))
+        pairs = zip(statuses, fields, strict=False)
+        return 1024 * sum(int(status.partition(field)[2].split()[0]) for status, field in pairs)
+
+    def _processes(self) -> list[psutil.Process]:
         ranks = [psutil.Process(each.pid) for each in self._ranks]
-        return sum(sum(each.cpu_times()[:2]) for each in (*ranks, *ranks[0].children()))
+        return ranks + ranks[0].children()
 
 
-def time_join(site: Site, options: argparse.Namespace, folder: Path) -> Json:
-    hosts = [*site.donors, site.joiner]
-    credentials, workers = throwaway_run(folder, hosts), []
-    for index, host in enumerate(hosts):
-        config = {
-            "credentials": str(credentials[host]),
-            "listen": site.address(host),
-            "neighbors": [site.address(each) for each in hosts[:index]],
-            "discovery": False,
+class Group:
+    """The donors, which train from the start, and a joiner that waits for its order."""
+
+    def __init__(self, site: Site, options: argparse.Namespace, folder: Path) -> None:
+        hosts = [*site.donors, site.joiner]
+        credentials, workers = throwaway_run(folder, hosts), []
+        for index, host in enumerate(hosts):
+            joins = host == site.joiner
+            config = {
+                "credentials": str(credentials[host]),
+                "listen": site.address(host),
+                "neighbors": list(map(site.address, hosts[: index if joins else min(index, 1)])),
+                "discovery": False,
+                "reuse_state": not joins,
+            }
+            job = vars(options) | {"name": host, "config": config, "folder": str(folder)}
+            job |= {"founders": 0} if joins else {"founders": len(site.donors), "ranks": 1}
+            workers.append(Worker(site, host, options.python, job))
+        *self.donors, self.joiner = workers
+        self.needed_bytes = max(worker.hear()["needed_bytes"] for worker in workers)
+        """For a worker's state and model."""
+
+    def start(self, quiet_s: float) -> None:
+        """Founds the run, and lets it show its usual step and its usual processor time."""
+        for donor in self.donors:
+            donor.tell("enter")
+        for donor in self.donors:
+            donor.hear()  # It is a member.
+            donor.hear()  # Its work has counted.
+        time.sleep(SETTLE_S)
+        began_s, cpu_s = time.monotonic(), self.donors_cpu_s()
+        time.sleep(quiet_s)
+        self._quiet = began_s, time.monotonic()
+        self.usual_cores = (self.donors_cpu_s() - cpu_s) / quiet_s
+
+    def donors_cpu_s(self) -> float:
+        return sum(donor.cpu_s() for donor in self.donors)
+
+    def stop(self, members: list[Worker], from_s: float, until_s: float) -> Json:
+        """Ends the run at one step, and says what the period cost the worst of the donors."""
+        peak_bytes = max(member.peak_bytes() for member in members)
+        for member in members:
+            member.tell("step")
+        last_step = max(member.hear()["step"] for member in members) + LAST_STEPS
+        for member in members:
+            member.tell(last_step)
+        ends = [member.hear() for member in members]
+        if len({each["digest"] for each in ends}) > 1:
+            sys.exit("The workers ended with different states.")
+        costs = [self._costs(end["commits"], from_s, until_s) for end in ends[: len(self.donors)]]
+        worst = {name: max(each[name] for each in costs) for name in costs[0]}
+        return worst | {"peak_over_needed": peak_bytes / self.needed_bytes}
+
+    def _costs(self, commits: list[list[float]], from_s: float, until_s: float) -> Json:
+        steps = [Step(began_s, *commit) for (began_s, _), commit in itertools.pairwise(commits)]
+        quiet = [each for each in steps if self._quiet[0] < each.ended_s < self._quiet[1]]
+        during = [each for each in steps if from_s < each.ended_s and each.began_s < until_s]
+        usual_s = statistics.mean(each.ended_s - each.began_s for each in quiet)
+        optimizer_s = statistics.mean(each.optimizer_s for each in quiet)
+        return {
+            "usual_step_s": usual_s,
+            "usual_optimizer_s": optimizer_s,
+            "lost_s": sum(each.ended_s - each.began_s - usual_s for each in during),
+            "lost_in_optimizer_s": sum(each.optimizer_s - optimizer_s for each in during),
         }
-        job = vars(options) | {"name": host, "config": config, "store": str(folder / "ranks")}
-        job["ranks"] = options.ranks if host == site.joiner else 1
-        workers.append(Worker(site, host, options.python, job))
-    *donors, joiner = workers
-    for worker in workers:
-        worker.hear()  # It has built its model.
-    for donor in donors:
-        donor.tell("enter")
-        donor.hear()  # It is a member.
-        donor.hear()  # Its work has counted.
 
-    def donors_cpu_s() -> float:
-        return sum(donor.cpu_s() for donor in donors)
 
-    time.sleep(SETTLE_S)
-    quiet_from_s, quiet_cpu_s = time.monotonic(), donors_cpu_s()
-    time.sleep(QUIET_S)
-    usual_cores = (donors_cpu_s() - quiet_cpu_s) / QUIET_S
-    asked_s, donors_before_s, joiner_before_s = time.monotonic(), donors_cpu_s(), joiner.cpu_s()
+class Step(NamedTuple):
+    began_s: float
+    ended_s: float
+    optimizer_s: float
+    """The stand-in optimizer's share. It runs on the cores that the transfer uses."""
+
+
+def time_transfer(site: Site, options: argparse.Namespace, folder: Path) -> Json:
+    group, result = Group(site, options, folder), {}
+    joiner, members = group.joiner, group.donors
+    with contextlib.ExitStack() as stack:
+        if not options.cold:
+            spare_bytes = group.needed_bytes * (len(members) + 1) // 10
+            rate = stack.enter_context(memory.held(group.needed_bytes + spare_bytes))
+            result["first_touch_gb_per_s"] = rate / 1e9
+        group.start(options.quiet_s)
+
+    asked_s, donors_cpu_s, joiner_cpu_s = time.monotonic(), group.donors_cpu_s(), joiner.cpu_s()
     if options.prepare_s:
         joiner.tell("prepare")
         time.sleep(options.prepare_s)
-    joiner.tell("enter")
+    psutil.cpu_percent()
+    joiner.tell("checkpoint" if options.checkpoint else "enter")
     join = joiner.hear()
-    serving_s = donors_cpu_s() - donors_before_s - usual_cores * (time.monotonic() - asked_s)
-    pulling_s = joiner.cpu_s() - joiner_before_s
-    counted = joiner.hear()
-
-    for worker in workers:
-        worker.tell(counted["step"] + LAST_STEPS)
-    ends = [worker.hear() for worker in workers]
-    if len({each["digest"] for each in ends}) > 1:
-        sys.exit("The workers ended with different states.")
-    usual_s, lost_s = [], []
-    for end in ends[:-1]:
-        usual_s.append(statistics.mean(steps(end, quiet_from_s, quiet_from_s + QUIET_S - 1)))
-        lost_s.append(sum(each - usual_s[-1] for each in steps(end, asked_s, counted["at_s"])))
-    state_gb = join["state_bytes"] / 1e9
-    return {
+    state_gb, ended_s = join["state_bytes"] / 1e9, join["returned_s"]
+    serving_s = group.donors_cpu_s() - donors_cpu_s - group.usual_cores * (ended_s - asked_s)
+    result |= {
         "state_gb": state_gb,
         "wire_share": join["wire_bytes"] / join["state_bytes"],
         "bound_s": site.bound_s(join["state_bytes"]),
-        "join_s": join["returned_s"] - join["called_s"],
-        "adapter_s": join["built_s"] - join["called_s"],
-        **{f"{name}_ended_s": at_s for name, at_s in join["phases"].items()},
-        "until_counted_s": counted["at_s"] - join["returned_s"],
-        "usual_step_s": max(usual_s),
-        "lost_s": max(lost_s),
-        "joiner_cpu_s_per_gb": pulling_s / state_gb,
+        "join_s": ended_s - join["called_s"],
+        "timeline_s": join["timeline_s"],
+        "machine_busy": psutil.cpu_percent() / 100,
+        "joiner_cpu_s_per_gb": (joiner.cpu_s() - joiner_cpu_s) / state_gb,
         "donors_cpu_s_per_gb": serving_s / state_gb,
-        "peak_gb": max(each["peak_bytes"] for each in ends) / 1e9,
     }
+    if not options.checkpoint:
+        members, counted = [*members, joiner], joiner.hear()
+        result["syncs_until_counted"] = counted["syncs"]
+        result["until_counted_s"] = counted["at_s"] - ended_s
+        result["until_commit_says_so_s"] = counted["seen_s"] - ended_s
+        ended_s = counted["seen_s"]
+    return result | group.stop(members, asked_s, ended_s)
 
 
-def steps(end: Json, from_s: float, until_s: float) -> list[float]:
-    """The lengths of a worker's steps that overlap a period."""
-    pairs = itertools.pairwise(end["commits_s"])
-    return [ended - began for began, ended in pairs if from_s < ended and began < until_s]
+def rounded(value: Any) -> Any:
+    if isinstance(value, dict):
+        return {name: rounded(each) for name, each in value.items()}
+    return value and round(value, 3)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -142,6 +200,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--threads", type=int, default=4, help="PyTorch's, in each worker")
     add("--step-s", type=float, default=0.4)
     add("--prepare-s", type=float, default=0, help="call `prepare` so long before the join")
+    add("--quiet-s", type=float, default=3, help="for the usual step; a round takes 40")
+    add("--checkpoint", action="store_true", help="time a checkpoint to TMPDIR, and no join")
+    add("--cold", action="store_true", help="do not have the host supply the memory beforehand")
+    add("--no-plain-tcp", dest="plain_tcp", action="store_false")
+    add("--seed", type=int, default=random.getrandbits(32), help="of the weights")
     add("--python", default=sys.executable, help="the workers', to time another version")
     return parser.parse_args()
 
@@ -151,11 +214,13 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         site = stack.enter_context(open_site(options.links, options.hosts))
-        result = time_join(site, options, folder)
-    with open_site(options.links, options.hosts) as site:
-        result["plain_tcp_s"] = plain_tcp.best_time_s(site, round(result["state_gb"] * 1e9))
-    result["over_plain_tcp"] = result["join_s"] / result["plain_tcp_s"]
-    print(json.dumps({name: value and round(value, 2) for name, value in result.items()}))
+        result = time_transfer(site, options, folder)
+    if options.plain_tcp:
+        with open_site(options.links, options.hosts) as site:
+            size_bytes = round(result["state_gb"] * 1e9)
+            result["plain_tcp_s"] = plain_tcp.best_time_s(site, size_bytes, options.cold)
+        result["over_plain_tcp"] = result["join_s"] / result["plain_tcp_s"]
+    print(json.dumps(rounded(result)))
 
 
 if __name__ == "__main__":

@@ -13,14 +13,17 @@ import sys
 import threading
 import time
 
+from benchmarks.real.memory import held
 from benchmarks.real.site import Site
 from swarmfill.net import address as addresses
 
 PIECE_BYTES = 2 << 20
+COOLING_S = 10
+"""A host that takes free memory back has done so by then."""
 PROGRAM = [sys.executable, "-m", "benchmarks.real.plain_tcp"]
 
 
-def best_time_s(site: Site, size: int) -> float:
+def best_time_s(site: Site, size: int, cold: bool) -> float:
     """The best of several numbers of streams, which grow with each donor's round trip."""
     for donor in site.donors:
         site.start(donor, [*PROGRAM, "send", site.address(donor)]).stdout.readline()
@@ -31,9 +34,14 @@ def best_time_s(site: Site, size: int) -> float:
             for donor in site.donors
             for _ in range(max(least, int(per_ms * site.rtt_ms(donor))))
         ]
+        if cold:
+            time.sleep(COOLING_S)
+        else:
+            with held(size):
+                pass
         receiver = site.start(site.joiner, [*PROGRAM, "receive", str(size), *streams])
         times_s.append(float(receiver.communicate()[0]))
-        time.sleep(0.5)  # The links' queues drain.
+        time.sleep(0.3)  # The links' queues drain.
     return min(times_s)
 
 

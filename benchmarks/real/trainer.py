@@ -7,16 +7,19 @@ normal noise, which packs as those of a run under way do.
 
 import itertools
 import json
+import math
 import os
-import resource
 import select
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import torch
 import xxhash
 
 import swarmfill
+from swarmfill import checkpoint
 from swarmfill.torch import StreamingDiLoCo
 
 VOCABULARY, LORA_RANK, PIECE, SAMPLES = 32_000, 16, 1 << 22, 1 << 30
@@ -37,14 +40,17 @@ class Noise:
 
 
 class Drift(torch.optim.Optimizer):
+    took_s = 0.0
+
     def __init__(self, parameters, noise):
         super().__init__(parameters, {})
         self._noise, self._turns = noise, itertools.cycle(range(100))
 
     def step(self, closure=None):
-        every = pieces(self.param_groups[0]["params"])
+        began_s, every = time.monotonic(), pieces(self.param_groups[0]["params"])
         for piece in itertools.islice(every, next(self._turns), None, 100):
             piece.add_(self._noise.like(piece), alpha=3e-4)
+        self.took_s = time.monotonic() - began_s
 
 
 def pieces(tensors):
@@ -73,66 +79,138 @@ def shard(model, job):
     from torch.distributed.fsdp import fully_shard  # The import takes a second.
 
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
-    store, size = f"file://{job['store']}", job["ranks"]
+    store, size = f"file://{job['folder']}/ranks", job["ranks"]
     torch.distributed.init_process_group("gloo", store, rank=job["rank"], world_size=size)
     fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (size,)))
+
+
+def hear():
+    """It reads no further than one order, so that `select` still sees the next."""
+    return json.loads(sys.stdin.buffer.raw.readline())
 
 
 def say(**facts):
     print(json.dumps(facts), flush=True)
 
 
-def train(worker, job, model):
-    """Trains until the step that the driver names, and returns the time of each commit."""
+class Timeline:
+    """Seconds from the call until each event. Its methods take what the library reports."""
+
+    def __init__(self):
+        self._called_s, self._events = time.monotonic(), {}
+
+    def note(self, event):
+        self._events.setdefault(event, time.monotonic() - self._called_s)
+
+    def progressed(self, progress):
+        for percent in 1, 10, 50, 90, 99:
+            if 100 * progress.verified_bytes >= percent * progress.total_bytes > 0:
+                self.note(f"{percent}%")
+
+    def end(self, report, phases):
+        events = self._events | {name: self._events["adapter"] + s for name, s in phases.items()}
+        say(
+            called_s=self._called_s,
+            returned_s=time.monotonic(),
+            timeline_s=dict(sorted(events.items(), key=lambda each: each[1])),
+            state_bytes=report.state_bytes,
+            wire_bytes=report.wire_bytes,
+        )
+
+
+class Watched(StreamingDiLoCo):
+    """It notes when each update came, and whose work it had. `commit` says so only a step later."""
+
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.updates = []
+
+    def apply(self, update):
+        super().apply(update)
+        if update.contributors:
+            self.updates.append((time.monotonic(), update.contributors))
+
+    def first_counted(self, name, since_s):
+        later = [each for each in self.updates if each[0] > since_s]
+        place = next(at for at, (_, names) in enumerate(later) if name in names)
+        return {"syncs": place + 1, "at_s": later[place][0]}
+
+
+def train(worker, job, model, optimizer, scheme):
+    """Trains until the step that the driver names. Returns when each commit ended, and how long
+    its optimizer took."""
     smallest = min((each for each in model if each.requires_grad), key=torch.numel)
-    commits_s, counted, last_step = [time.monotonic()], False, None
+    commits, counted, last_step = [(time.monotonic(), 0.0)], False, math.inf
     for _ in worker.batches(range(SAMPLES)):
-        # The stand-in optimizer runs on the CPU, so it gets the last fifth of the step.
-        time.sleep(max(0.8 * job["step_s"], commits_s[-1] + job["step_s"] - time.monotonic()))
+        # The loading of a batch counts as part of the step, up to a fifth of it.
+        time.sleep(max(0.8 * job["step_s"], commits[-1][0] + job["step_s"] - time.monotonic()))
         smallest.sum().backward()
         contributors = worker.commit().contributors
-        commits_s.append(time.monotonic())
-        if job["name"] in contributors and not counted:
+        commits.append((time.monotonic(), optimizer.took_s))
+        if job["name"] in contributors and not (counted or job["rank"]):
             counted = True
-            say(step=worker.step, at_s=commits_s[-1])
-        if last_step is None and select.select([sys.stdin], [], [], 0)[0]:
-            last_step = json.loads(input())
-        if last_step is not None and worker.step >= last_step:
+            say(seen_s=commits[-1][0], **scheme.first_counted(job["name"], commits[0][0]))
+        while select.select([sys.stdin], [], [], 0)[0]:
+            if (order := hear()) == "step":
+                say(step=worker.step)
+            else:
+                last_step = order
+        if worker.step >= last_step:
             break
-    return commits_s
+    return commits
+
+
+def found(scheme, job, config, model, noise):
+    """All founders start from the same values, so none has to pull them."""
+    noise.fill(model, 0.02)
+    synced = (each for name, each in scheme.state.tensors.items() if "synced." in name)
+    noise.fill((momentum for _, momentum in synced), 1e-4)
+    torch.manual_seed(xxhash.xxh32_intdigest(job["name"].encode()))
+    return scheme.join(config) if config.neighbors else scheme.found(config, size=job["founders"])
+
+
+def digest_of(tensors):
+    arrays = [each.detach().view(-1).view(torch.uint8).numpy() for each in tensors]
+    with ThreadPoolExecutor(8) as pool:
+        return xxhash.xxh3_128_hexdigest(b"".join(pool.map(_digest, arrays)))
+
+
+def _digest(array):
+    digest = xxhash.xxh3_128()
+    digest.update(array)
+    return digest.digest()
 
 
 def main(job):
     torch.set_num_threads(job["threads"])
+    torch.manual_seed(job["seed"])
     config, dtype = swarmfill.Config(**job["config"]), getattr(torch, job["dtype"])
-    model, noise = build_model(job, dtype, "meta" if config.neighbors else "cpu"), Noise(dtype)
+    model, noise = build_model(job, dtype, "meta"), Noise(dtype)
+    needed_bytes = sum(each.nbytes + 4 * each.numel() * each.requires_grad for each in model)
     if job["ranks"] > 1:
         shard(model, job)
     optimizer = Drift([each for each in model if each.requires_grad], noise)
-    say()
-    while json.loads(input()) == "prepare":
+    say(needed_bytes=needed_bytes)
+    while (order := hear()) == "prepare":
         swarmfill.prepare(config)
 
-    called_s, sampler = time.monotonic(), swarmfill.Sampler(SAMPLES, 8)
-    scheme = StreamingDiLoCo(
-        model, optimizer, parts=job["parts"], bits=job["bits"], sampler=sampler
-    )
-    times = {"called_s": called_s, "built_s": time.monotonic()}
-    if not config.neighbors:
-        noise.fill(model, 0.02)
-        synced = (each for name, each in scheme.state.tensors.items() if "synced." in name)
-        noise.fill((momentum for _, momentum in synced), 1e-4)
-    with scheme.join(config) if config.neighbors else scheme.found(config) as worker:
-        names = ("state_bytes", "wire_bytes", "phases") if worker.report else ()
-        report = {name: getattr(worker.report, name) for name in names}
-        say(returned_s=time.monotonic(), **times, **report)
-        commits_s = train(worker, job, model)
-
-    digest = xxhash.xxh3_128()
-    for tensor in () if job["rank"] else scheme.state.tensors.values():
-        digest.update(tensor.detach().view(-1).view(torch.uint8).numpy())
-    peak_bytes = 1024 * resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
-    say(commits_s=commits_s, digest=digest.hexdigest(), peak_bytes=peak_bytes)
+    timeline = Timeline()
+    if order == "checkpoint":
+        path = Path(job["folder"], "state.safetensors")
+        timeline.end(checkpoint.pull(config, path, on_progress=timeline.progressed)[0], {})
+        hear()  # The driver reads its processor time, and then ends it.
+    sampler = swarmfill.Sampler(SAMPLES, 8)
+    scheme = Watched(model, optimizer, parts=job["parts"], bits=job["bits"], sampler=sampler)
+    timeline.note("adapter")
+    if job["founders"]:
+        worker = found(scheme, job, config, model, noise)
+        say()
+    else:
+        worker = scheme.join(config, on_progress=timeline.progressed)
+        timeline.end(worker.report, worker.report.phases)
+    with worker:
+        commits = train(worker, job, model, optimizer, scheme)
+    say(commits=commits, digest=digest_of(() if job["rank"] else scheme.state.tensors.values()))
 
 
 if __name__ == "__main__":
