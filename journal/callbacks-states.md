@@ -47,12 +47,6 @@ The test was the one under [Large states](#large-states), on three cores of a bu
 Where no worker can give a state, a joiner is refused. A member is not, since it may be the only one that others can dial. Its checkpoints are marked instead, and the resume is refused, so no weights are lost for the sake of a count.
 A worker that wakes in a later epoch is marked for one turn too. It must run its own epoch's end first, and the group's state has been through that already. To let its loop go on in the later epoch would leave the program's own `epoch` variable wrong.
 
-## Steps with no batch at all
-
-With one of two workers stalled for 4 s on the run's last batch, a run of 30 steps took 165, 222 and 261. The sampler keeps an absent worker's batch from the only worker that is left, since the batch may have ended the first.
-That worker had nothing else to do, and committed an empty step every few milliseconds. No weight changed, but `global_step`, and with it the saves by steps, ran on. Now the pause before such a step doubles up to 1 s, and the same run took 37 steps in each of three tries.
-It cannot stop committing, because the sampler learns of a return or a departure only from a step.
-
 ## The earlier design: a step that was missed by being late
 
 The plain rule would be to take all states from the worker that has missed the fewest steps. It was tried before, and [lost the best checkpoint](bugs/slow-writer-forgets-its-best.md): the late worker

@@ -14,6 +14,7 @@ from tests.torch.integrations.tools import (
     accelerate,
     lightning,
     loader_of,
+    transformers,
 )
 
 callbacks = lightning.pytorch.callbacks
@@ -64,6 +65,25 @@ class Steps:
 
     def step(self, _):
         self.count += 1
+
+
+class Counting(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
+    def __init__(self):
+        self.begun = self.ended = 0
+
+    def on_step_begin(self, args, state, control, **_):
+        self.begun += 1
+
+    def on_step_end(self, args, state, control, **_):
+        self.ended += 1
+
+    def state(self):
+        return {"args": {}, "attributes": vars(self).copy()}
+
+
+class Large(Steps):
+    def state_dict(self):
+        return {"count": self.count, "average": torch.zeros(1000)}
 
 
 class Loop:

@@ -5,27 +5,24 @@ import contextlib
 import functools
 import logging
 import os
-import signal
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 import torch
 
 from swarmfill import ConfigError, JoinRefused
 from swarmfill.state import codec
-from swarmfill.torch.integrations import attachments, lockstep, planned
+from swarmfill.torch.integrations import attachments, lockstep
 from swarmfill.torch.integrations.hooked import Hooked, Kept
 from tests.torch.integrations.pairs import hear, hooks, tell
 from tests.torch.integrations.pairs import together as together
-from tests.torch.integrations.programs import Loop, Steps, fit
+from tests.torch.integrations.programs import Counting, Large, Loop, Steps, fit
 from tests.torch.integrations.tools import (
     DATA,
     lightning,
     loader_of,
     trainer_of,
-    transformers,
 )
 from tests.torch.integrations.tools import alone as alone
 
@@ -36,25 +33,6 @@ pytestmark = pytest.mark.filterwarnings("ignore")
 def impatient(monkeypatch):
     """The group goes on without a worker that is held up, as it does without a paused one."""
     monkeypatch.setattr(lockstep, "PATIENCE_S", 0.0)
-
-
-class Counting(transformers.TrainerCallback, transformers.trainer_callback.ExportableState):
-    def __init__(self):
-        self.begun = self.ended = 0
-
-    def on_step_begin(self, args, state, control, **_):
-        self.begun += 1
-
-    def on_step_end(self, args, state, control, **_):
-        self.ended += 1
-
-    def state(self):
-        return {"args": {}, "attributes": vars(self).copy()}
-
-
-class Large(Steps):
-    def state_dict(self):
-        return {"count": self.count, "average": torch.zeros(1000)}
 
 
 def meet(group):
@@ -664,31 +642,6 @@ def test_a_large_state_is_fetched_in_the_epoch_of_the_loop(together, at, until):
         return own.step - steps.count
 
     assert together(work) == [0, 0]
-
-
-def test_steps_with_no_batch_are_paced_while_a_stalled_worker_holds_the_last(together, monkeypatch):
-    def work(group, index):
-        loop, pauses, sleep = Loop(own := group(), [torch.ones(2)] * 40), [], time.sleep
-
-        def pause(seconds):
-            pauses.extend([seconds] * bool(seconds))
-            if len(pauses) == 3 or own.step > 20:
-                tell("waited")
-            sleep(seconds)
-
-        def turn(loop, batch):
-            if index and own.step == 9:
-                while not any(Path(f"{each}.event").exists() for each in ("waited", "0 done")):
-                    sleep(0.01)
-                os.kill(os.getpid(), signal.SIGKILL)
-            loop.usual(batch)
-
-        monkeypatch.setattr(planned, "time", SimpleNamespace(sleep=pause), raising=False)
-        loop.run(turn, epochs=1)
-        return own.step, pauses
-
-    (steps, pauses), _ = together(work)
-    assert steps - len(pauses) <= 13
 
 
 def test_a_joiner_that_outlives_a_large_states_last_holder_saves_the_weights(together):

@@ -5,6 +5,7 @@ from fractions import Fraction
 import pytest
 import torch
 
+import swarmfill
 from swarmfill import Sampler
 from swarmfill.torch import Replica
 from swarmfill.torch.integrations.planned import Plan, PlannedReplica
@@ -57,3 +58,24 @@ def test_a_batch_that_a_tools_loop_skips_moves_its_schedule_as_in_the_tool_alone
     program = Program(planned=True)
     program.apply(NO_WEIGHT)
     assert program.scheduler.last_epoch == 1
+
+
+@pytest.mark.parametrize("goes_on", [True, False], ids=["goes on", "begins again"])
+def test_a_step_without_a_batch_is_not_counted_also_after_a_restore(configs, tmp_path, goes_on):
+    def train(replica, step):
+        with replica.found(configs[0], step=step) as worker:
+            for _ in range(2):
+                assert replica.discard(worker.core).step == worker.step
+                loss_of(replica._model, 0, 0).backward()
+                assert worker.commit().step == worker.step == hooked[-1]
+            worker.save(tmp_path / f"from {len(hooked)}")
+
+    def make():
+        model = Net(0)
+        return Replica(model, torch.optim.SGD(model.parameters(), 0.1), after_step=hooked.append)
+
+    hooked = []
+    train(make(), 0)
+    step = swarmfill.restore((second := make()).state, tmp_path / "from 2")
+    train(second, step if goes_on else 0)
+    assert hooked == ([1, 2, 3, 4] if goes_on else [1, 2, 1, 2])

@@ -708,7 +708,7 @@ def test_a_standby_learns_which_batch_ended_the_last_member(configs, scheme):
                 job.step(worker, [1.0][int(10 in batch)])
         wait_for(lambda: any(each.record.raised for each in spare.replica.sampler.returned()))
     assert 10 not in spare.replica.sampler.batch(0, 1)
-    assert scheme != "replica" or spare.scheduler.last_epoch == standby.core.step
+    assert scheme != "replica" or spare.scheduler.last_epoch == worker.step == 5
     with job.replica.found(configs[0]) as worker:
         for _ in worker.batches(range(40)):
             job.step(worker)

@@ -84,7 +84,7 @@ class Accelerator(accelerate.Accelerator):
         )
         try:
             while group.replica.steps_left():
-                self._in_epoch, self._outer, step = False, None, group.step
+                self._in_epoch, self._outer, step = False, None, group.worker.core.step
                 yield (epoch := group.replica.sampler.epoch)
                 if self._in_epoch and not group.replica.finished():
                     # The program means to stop, unless it trains in a later epoch.
@@ -92,7 +92,7 @@ class Accelerator(accelerate.Accelerator):
                     self._turn, self._broken_off = None, True
                     yield from range(epoch + 1, epoch + 2 if count is None else math.ceil(count))
                     break
-                if group.step == step:
+                if group.worker.core.step == step:
                     raise ValueError("Loop over the prepared training loader in each epoch.")
         except GeneratorExit:  # The program has broken out of both loops.
             group.end()

@@ -128,7 +128,7 @@ class Averaging:
         epochs = list(replica.ended_epochs)
         if not (epochs or replica.steps_left()):  # Lightning ends the one that is cut short too.
             epochs.append(replica.sampler.epoch)
-        places = [] if replica.had_no_batch else [("step_idx", step - 1)]
+        places = [("step_idx", step - 1)]
         places += [("epoch_idx", epoch) for epoch in epochs]
         for each, is_due in self._rules:
             for kind, index in [(kind, at) for kind, at in places if is_due(**{kind: at})]:

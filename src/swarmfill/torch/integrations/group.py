@@ -243,14 +243,15 @@ class Group:
     def stop_early(self) -> None:
         """Ends the run on every worker, whatever their own evaluations have given."""
         self.replica.asks_to_stop, before = True, None
-        while self.running and self.replica.steps_left() and before != self.worker.step:
-            before = self.worker.step
+        while self.running and self.replica.steps_left() and before != self.worker.core.step:
+            before = self.worker.core.step
             self.worker.commit(None, NO_WEIGHT)
 
     def end(self) -> None:
         """Leaves a run that has ended, or that the program has asked to stop."""
         if self.running:
-            stages.note_end(self.worker.core._engine.life.run or b"", self.step)
+            core = self.worker.core
+            stages.note_end(core._engine.life.run or b"", core.step - self.replica.stopped)
             self.close()
 
     def close(self) -> None:

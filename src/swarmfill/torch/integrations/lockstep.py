@@ -18,8 +18,9 @@ from swarmfill.group import events
 from swarmfill.state import codec
 from swarmfill.torch.integrations import attachments
 from swarmfill.torch.integrations.hooked import Hooked, States
-from swarmfill.torch.integrations.planned import PlannedReplica, Telling
+from swarmfill.torch.integrations.planned import ASK_AGAIN, PlannedReplica, Telling
 from swarmfill.torch.member import GaveUp, Worker
+from swarmfill.torch.state import tensors
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +54,8 @@ class Lockstep:
         self._short = False
         """Whether the small states lack a step. That lasts until a complete worker tells."""
         self._sources: list[str] = []
+        self._unstepped: tuple[int, States, bytes] | None = None
+        """The step, and the small and large states, at a commit that made no step."""
         self.loads = 0
         self.told_at = worker.step
         """The step in whose commit the states of the last load were told."""
@@ -85,7 +88,9 @@ class Lockstep:
             yield
             return
         replica, worker = self._replica, self._worker
+        self._rewind()
         before, states, told = worker.step, self._hooked.read(), replica.told
+        group_step = worker.core.step
         self._short |= self._seen is not None and replica.turns > self._seen
         # The first ranks tell, and every worker does once they have fallen silent.
         lead = 0 if self._seen is None else self._seen - (told.seen if told else -1)
@@ -102,10 +107,24 @@ class Lockstep:
             replica.telling_hooked, replica.answer = None, None
         self._hooked.note_commit(states)
         self._has_committed |= worker.step > before
-        if not worker._gave_up:
+        if worker.step == before and worker.core.step > group_step and not self._joining:
+            self._unstepped = before, states, tensors.pack(self._hooked.read_large())
+        elif not worker._gave_up:
             self._catch_up(self._seen if worker.step > before else None)
             self._fetch()
             self._settle()
+
+    def _rewind(self) -> None:
+        """The hooks have run once more since a commit that made no step. This undoes that turn."""
+        unstepped, self._unstepped = self._unstepped, None
+        if not unstepped or unstepped[0] != self._worker.step:
+            return
+        large = tensors.unpack(unstepped[2])
+        with self._replica.rewritten(self._worker.core):
+            failed = self._hooked.load(unstepped[1], {})
+            failed |= {name: self._hooked.load_large(name, large) for name in large}
+        self._missing |= {name: why for name, why in failed.items() if why}
+        self.loads, self.told_at = self.loads + 1, self._worker.step
 
     def _hear(self, told: Telling) -> None:
         """A state from a later epoch has been through hooks that this loop has yet to run."""
@@ -135,7 +154,7 @@ class Lockstep:
 
     def _answer(self) -> list[bytes]:
         """For a worker that has asked for the large states in the commit that has just ended."""
-        told, step = self._replica.told, self._worker.step
+        told, step = self._replica.told, self._worker.core.step
         if (
             None in self._missing.values()
             or self._seen is None
@@ -161,7 +180,9 @@ class Lockstep:
                 ]
                 self._sources = list(itertools.islice(itertools.cycle(others), _TRIES))
             if replica.asking and (self._joining or not replica.has_left_epoch):
-                why = self._load_from(replica.asking, names)
+                if (why := self._load_from(replica.asking, names)).endswith(ASK_AGAIN):
+                    replica.asking = ""
+                    continue
                 replica.asking, self._sources = "", self._sources[1:] if why else []
                 if not why and replica.has_left_epoch:
                     self._settle()

@@ -39,4 +39,10 @@ class PaddedWorker(Worker):
         return Padding(batch) if batch else None
 
     def _without_batch(self) -> Sequence[Any]:
-        return [padding] if (padding := self.padding()) else super()._without_batch()
+        padding = self.padding() if self.pads and self._anyone_has_a_batch() else None
+        return [padding] if padding else super()._without_batch()
+
+    def _anyone_has_a_batch(self) -> bool:
+        """Otherwise the coming step will not count, and no hook is due."""
+        sampler = require_sampler(self._training)
+        return any(sampler.batch(rank, self.size) for rank in range(self.size))

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import math
 import struct
-import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from fractions import Fraction
 from typing import Any, NamedTuple
@@ -33,8 +32,8 @@ _TOLD, _HOOKED, _ASKS = b"\2t", b"\2h", b"\2a"
 """What it may tell next: a tally, hooks' small states, and whom it asks for the large ones."""
 _TOLD_HEAD = struct.Struct("<2sQH")
 """Then a step, and the size of what is told."""
-_LONGEST_PAUSE_S = 1.0
-"""Before a step for which nobody has a batch. It is well within any trainer's deadline."""
+ASK_AGAIN = "nobody had a batch in that step"
+"""The refusal of a worker that will give its large states in the next step that counts."""
 
 
 class Telling(NamedTuple):
@@ -107,15 +106,12 @@ class PlannedReplica(Replica):
         self.answer: Callable[[], list[bytes]] | None = None
         """Packs those states, during a commit that the loop makes."""
         self._asked: set[str] = set()
-        self._pause_s = 0.0
         self.asks_to_stop = False
         self._since_log, self._since_start = _Mean(), _Mean()
         self.loop_epoch = self._epoch_before = 0
         self._sits_out = False
         self.progress_before, self.epoch_step_before = Fraction(0), 0
         """Before the last step."""
-        self.had_no_batch = False
-        """Whether nobody had one in the last step. A batch that the loop has skipped counts."""
 
     @property
     def leader(self) -> str:
@@ -184,7 +180,7 @@ class PlannedReplica(Replica):
         """If the group keeps this size. 0 only once the run has ended."""
         plan, left = self._plan, [0] * self.stopped
         if plan.steps is not None:
-            left.append(plan.steps - self.sampler.state["steps"])
+            left.append(plan.steps - self.counted(self.sampler.state["steps"]))
         if plan.epochs is not None:
             samples = (Fraction(plan.epochs) - self.progress) * (self.sampler.length - plan.dropped)
             left.append(math.ceil(samples / (plan.samples * size)))
@@ -267,7 +263,6 @@ class PlannedReplica(Replica):
             self._marks = self._mark()
 
     def sit_out(self, core: api.Worker) -> Commit:
-        time.sleep(0 if self.sampler.batch(core.rank, core.size) else self._pause_s)
         self._sits_out = True
         try:
             return super().sit_out(core)
@@ -279,7 +274,9 @@ class PlannedReplica(Replica):
             head = _IDLE if self._sits_out else b""
             self.note = (_STOP if self.asks_to_stop else head + self._tellings()) + self.note
         result = super().send(core, gradient, weight)
-        if self.answer and core.address in self._asked:
+        if self.had_no_batch and not self.asking:
+            self.state.attached = attachments.refusal(core.step, ASK_AGAIN)
+        elif self.answer and core.address in self._asked:
             self.state.attached = self.answer()
         else:
             self.state.attached = attachments.refusal(core.step, "it took no part in that step")
@@ -294,36 +291,44 @@ class PlannedReplica(Replica):
         if self.stopped or any(note.startswith(_STOP) for note in update.notes.values()):
             self.state.notes["stopped"] = self.stopped + 1  # The model stays the evaluated one.
             return
+        earlier = self._epoch_before, self.progress_before
         self._epoch_before, self.progress_before = self.sampler.epoch, self.progress
-        self.epoch_step_before = self.epoch_step
-        self.rate = float(next(iter(self._optimizers.values())).param_groups[0]["lr"] or 0)
+        rate = float(next(iter(self._optimizers.values())).param_groups[0]["lr"] or 0)
         super().apply(update)
         notes = self.state.notes
-        notes["epoch_step"] = (self.epoch_step + 1) * (not self.ended_epochs)
+        if self.had_no_batch:
+            self._epoch_before, self.progress_before = earlier
+        else:
+            self.rate, self.epoch_step_before = rate, self.epoch_step
+            notes["epoch_step"] = (self.epoch_step + 1) * (not self.ended_epochs)
         notes["leader"] = _leader_of(update)
         self._hear(update)
-        # The sampler keeps an absent worker's batch back, and steps with no batch take no time.
-        waits = update.absent and self.progress == self.progress_before
-        self._pause_s = min(2 * self._pause_s + 0.1, _LONGEST_PAUSE_S) if waits else 0.0
         self._since_log.add(self.loss)
         self._since_start.add(self.loss)
         self.on_update(update)
 
+    def _used_up_a_batch(self) -> bool:
+        """A batch that the loop skips is a step, as it is in the tool alone."""
+        return self.progress != self.progress_before
+
     def _hear(self, update: Update) -> None:
+        """What is told in a step that does not count is ignored. The next commit tells it again."""
         notes, tellings, self._asked = self.state.notes, [], set()
+        now = self.counted(update.step)
         for rank in sorted(update.notes):
             note = update.notes[rank].removeprefix(_IDLE)
             while note.startswith((_TOLD, _HOOKED, _ASKS)):
                 kind, step, size = _TOLD_HEAD.unpack_from(note)
                 content, note = note[_TOLD_HEAD.size :][:size], note[_TOLD_HEAD.size + size :]
-                if kind == _TOLD and step == self.tally[0]:
-                    notes["tally"] = update.step, content
+                if kind == _ASKS:
+                    self._asked.add(content.decode())
+                elif self.had_no_batch:
+                    continue
+                elif kind == _TOLD and step == self.tally[0]:
+                    notes["tally"] = now, content
                 elif kind == _HOOKED:
                     address, states, short = codec.decode(content)
-                    when = update.step, self._epoch_before
-                    tellings.append(Telling(step, address, states, *when, short))
-                elif kind == _ASKS:
-                    self._asked.add(content.decode())
+                    tellings.append(Telling(step, address, states, now, self._epoch_before, short))
         for each in sorted(tellings, key=lambda each: (each.seen, not each.short, each.address)):
             if not self.told or each.seen >= self.told.seen:
                 notes["teller"], notes["turns"] = each.address, max(self.turns, each.seen + 1)
@@ -331,19 +336,16 @@ class PlannedReplica(Replica):
                     notes["told"] = tuple(each)
                     self.on_telling(each)
 
-    def _step_schedulers(self, update: Update, empty: bool) -> None:
+    def _step_schedulers(self, step: int) -> None:
         state, length = self.sampler.state, self.sampler.length
         if -state["next"] % length <= self._plan.dropped:  # They would make a step of their own.
             state["next"] += -state["next"] % length
         before, now = self.progress_before, self.progress
-        self.had_no_batch = empty and now == before
-        if self.had_no_batch:
-            return
         for scheduler, (by_step, pace) in zip(
             self._schedulers.values(), self.state.notes["paces"], strict=True
         ):
             rate = Fraction(pace)
-            start, stop = (update.step - 1, update.step) if by_step else (before, now)
+            start, stop = (step - 1, step) if by_step else (before, now)
             if not by_step and self._plan.epochs is not None:  # Some schedules refuse to overrun.
                 stop = min(stop, Fraction(self._plan.epochs))
             for _ in range(math.floor(stop * rate) - math.floor(start * rate)):

@@ -159,9 +159,10 @@ class Saving(transformers.Trainer):
             self.state.save_steps,
             self.args.save_strategy,
         )
-        by_step = strategy == "steps" and every > 0 and not update.step % every
-        if by_step or (strategy == "epoch" and replica.ended_epochs):
-            self._due = self.group.stamp._replace(step=update.step, writer=replica.leader)
+        step = replica.counted(update.step)
+        by_step = strategy == "steps" and every > 0 and not step % every
+        if not replica.had_no_batch and (by_step or (strategy == "epoch" and replica.ended_epochs)):
+            self._due = self.group.stamp._replace(step=step, writer=replica.leader)
             self._orphaned = False
         self._orphaned |= bool(self._due and self._due.writer in ("", *update.departed))
 

@@ -177,6 +177,12 @@ class Trainer(Saving):
         if self._flow.catch_up(self.args, self.state, self.control):
             self._maybe_log_save_evaluate(self._tr_loss, None, *self._of_epoch)
 
+    def _maybe_log_save_evaluate(self, *args: Any, **kwargs: Any) -> None:
+        if self._flow.repeats:
+            self._flow.repeats, control = False, self.control
+            control.should_log = control.should_save = control.should_evaluate = False
+        super()._maybe_log_save_evaluate(*args, **kwargs)
+
     def _evaluate(self, *args: Any, **kwargs: Any) -> Any:
         metrics = super()._evaluate(*args, **kwargs)
         if self.control.should_training_stop and self._is_spent() and not self._flow.opening:
@@ -202,7 +208,9 @@ class Trainer(Saving):
 
     def _commit(self) -> None:
         """A loss that is a mean over tokens counts by its tokens."""
+        step = self.group.step
         self.group.commit(self._loss, self._items)
+        self._flow.repeats = self.group.step == step and self.group.replica.had_no_batch
 
     def _read_tally(self) -> tuple[float | None, int | None, list[int]]:
         best = None if self.state.best_metric is None else float(self.state.best_metric)
@@ -232,6 +240,8 @@ class _Flow(transformers.TrainerCallback):
         """Whether the epoch had no more batches, and whether a callback ended it before that."""
         self.opening = False
         """True on a joiner until its first epoch begins."""
+        self.repeats = False
+        """Whether the last commit made no step, so that what is due at this one has been done."""
 
     def on_train_begin(self, args: Any, state: Any, control: Any, **given: Any) -> None:
         self._trainer.enter(given["train_dataloader"])

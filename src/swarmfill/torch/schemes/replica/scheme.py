@@ -58,6 +58,8 @@ from swarmfill.worker import api
 log = logging.getLogger(__name__)
 
 _NAME_AGAIN_STEPS = 100
+_EMPTY = "empty_steps"
+"""The note that counts the group's steps in which nobody had a batch."""
 
 
 class Replica(Scheme):
@@ -134,6 +136,7 @@ class Replica(Scheme):
             seeded=seeded,
             settings={"clip_norm": self._clip_norm, "compression": self._compression, **settings},
             after_values=self._took_values,
+            after_restore=self._restored,
             after_load=self._loaded,
             probe=probe,
         )
@@ -145,6 +148,9 @@ class Replica(Scheme):
         self._vector = self._new_vector(self._trained())
         self._watch = GradientWatch()
         self._idle = False
+        self.had_no_batch = False
+        """Whether nobody had one in the group's last step, which the program then never sees."""
+        self._restored_step: int | None = None
         self._named: tuple[int, tuple[str, ...]] | None = None
         self._marks = self._mark()
         self._applying = False
@@ -163,13 +169,25 @@ class Replica(Scheme):
 
         return self.team.sharded("ema", read) if self.team else read()
 
+    def step_of(self, core: api.Worker) -> int:
+        return self.counted(core.step)
+
+    def counted(self, group_step: int) -> int:
+        """The program's step at the group's present step. See journal/empty-steps.md."""
+        return group_step - int(self.state.notes.get(_EMPTY, 0))
+
+    def _restored(self, step: int, settings: Mapping[str, str]) -> None:
+        self._restored_step = step
+
     def _found(self, config: Config, size: int, step: int) -> Worker:
+        if step != self._restored_step:  # The program gives a count of its own.
+            self.state.notes.pop(_EMPTY, None)
         self._modes.train()
         self._max_norms.enforce(self._max_norms.names)
         return super()._found(config, size, step)
 
     def worker(self, core: api.Worker) -> Worker:
-        self._leave = core.close
+        self._leave, self._restored_step = core.close, None
         return super().worker(core)
 
     def _review(self) -> None:
@@ -214,7 +232,7 @@ class Replica(Scheme):
         applied = result.used and step + 1 not in self._skipped
         # A state that had to be reloaded may have been wrong, and so may its remainder.
         self._compression.settle(None if result.reloaded else applied)
-        return dataclasses.replace(result, used=applied)
+        return dataclasses.replace(result, step=self.counted(result.step), used=applied)
 
     def contribution(self, loss: float | None = None, weight: float = 1.0) -> Any:
         """Takes the gradients off the parameters, and gives what is sent for them."""
@@ -253,7 +271,7 @@ class Replica(Scheme):
             self._counts.hand_out(vector.sums_in(update))
             self._wake_sleepers()
             with self.division.stepping(update, vector.hand_out(only)):
-                self._step_optimizers(update.step)
+                self._step_optimizers(self.counted(update.step))
             vector.clear()
             limited = (name for name in self._max_norms.names if name in vector.named)
             self._max_norms.enforce(self.division.names(update, limited))
@@ -263,17 +281,25 @@ class Replica(Scheme):
             self._handle_overflow(update, finite)
         if self.sampler:
             undo_backoffs(self._scaler, self.sampler.advance(update, applied=finite))
-        self._step_schedulers(update, empty)
-        if self._after_step:
-            self._after_step(update.step)
-            self._follow_freezing()
+        self.had_no_batch = empty and not self._used_up_a_batch()
+        if self.had_no_batch:
+            self.state.notes[_EMPTY] = self.state.notes.get(_EMPTY, 0) + 1
+        else:
+            self._step_schedulers(step := self.counted(update.step))
+            if self._after_step:
+                self._after_step(step)
+                self._follow_freezing()
         self._counts.clear()
         self._marks = self._mark()
 
     def _is_empty(self, update: Update) -> bool:
         """Whether all who committed sat the step out. The sum of their weights is rounded."""
         weightless = update.weight < 2 * NO_WEIGHT * len(update.contributors)
-        return self._idle and weightless and not update.nonfinite
+        return not update.nonfinite and (not update.contributors or (self._idle and weightless))
+
+    def _used_up_a_batch(self) -> bool:
+        """Whether a step without a gradient counts all the same."""
+        return False
 
     @contextlib.contextmanager
     def training(self) -> Iterator[None]:
@@ -302,12 +328,12 @@ class Replica(Scheme):
         expected = scaled and bool(unexplained if update.nonfinite else not stepped)
         level = logging.DEBUG if expected else logging.WARNING
         news = (level, update.nonfinite) != self._named or update.step % _NAME_AGAIN_STEPS == 0
-        self._named = level, update.nonfinite
+        self._named, step = (level, update.nonfinite), self.counted(update.step)
         if update.nonfinite and news:
             names = ", ".join(update.nonfinite)
-            log.log(level, "Step %d left out %s: the gradient is not finite.", update.step, names)
+            log.log(level, "Step %d left out %s: the gradient is not finite.", step, names)
         if not stepped:
-            log.log(level, "Skipped step %d: the group has no finite gradient.", update.step)
+            log.log(level, "Skipped step %d: the group has no finite gradient.", step)
         update_scale(self._scaler, (stepped or scaled) and not expected, self._vector.values.device)
 
     def _clip(self, only: Sequence[int] | None) -> bool:
@@ -335,8 +361,8 @@ class Replica(Scheme):
         finally:
             self._applying = False
 
-    def _step_schedulers(self, update: Update, empty: bool) -> None:
-        for scheduler in () if empty else self._schedulers.values():
+    def _step_schedulers(self, step: int) -> None:
+        for scheduler in self._schedulers.values():
             stepping.step_scheduler(scheduler, self.loss)
 
     def _refuse_own_step(self, *_: object) -> None:
