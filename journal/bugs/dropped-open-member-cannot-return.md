@@ -1,6 +1,6 @@
 # The only open member cannot come back once hidden members have evicted it
 
-Subject: Group. Rank 3. Open.
+Subject: Group. Rank 3. Fixed.
 
 **Found by** a table of second faults during a hang, in the simulator, by a model. The only open member's trainer hangs, and then its
 whole host is paused for 6 s. The hidden members of one lab, which vote meanwhile, evict it and train on. It never gets back in, nor
@@ -16,6 +16,9 @@ With updates of 4 MB, the member woke too far behind to replay, never came back,
 [held the lab up for 10.5 s](lab-waits-for-the-woken-members-replay.md). In a pair an audit also waited for it, which cost one gap of 19 s.
 
 **Also tried.** Leaving it the only vote prevents this, but [its death then stops the run](hung-open-member-keeps-the-only-vote.md), which is
-worse. Not tried: to verify it by a verdict, over the links that the hidden members open.
+worse.
 
-**Test.** `tests/known/test_group.py::test_the_only_open_member_comes_back_after_a_lab_has_evicted_it`
+**Fix.** A worker that can dial no witness now counts as verified once an audit, or a turn of spots, has matched its state since it was dropped. Those come over the links that the hidden members open.
+It still cannot come back if it is too far behind to replay, since a pull has to dial.
+
+**Test.** `tests/lab/simulator/test_nat.py::test_the_only_open_member_comes_back_after_a_lab_has_evicted_it`

@@ -3,24 +3,11 @@
 import pytest
 
 from swarmfill.group import events
-from tests.lab.simulator.nats import one_open
 from tests.worker.world import member, standing, stepped
 
 
 def known(reason):
     return pytest.mark.xfail(reason=reason, strict=True, raises=AssertionError)
-
-
-@known("a dropped worker has to dial a juror")
-@pytest.mark.parametrize("pause_s", [6, 40])
-@pytest.mark.parametrize("nats", ["x", "xxx", "xyyyyx"])
-def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_s):
-    world = one_open(nats)
-    world.pause("w0", 16, trainer_only=True)
-    world.timeline.run(8)
-    world.pause("w0", pause_s)
-    world.timeline.run(80)
-    assert world.whole()
 
 
 @known("nothing is sent for a step that has passed")

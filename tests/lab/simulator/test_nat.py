@@ -480,3 +480,14 @@ def test_a_flipped_senior_and_its_copy_do_not_start_a_run_unasked():
     said = listen(world)
     world.recover(world.live())
     assert said("different programs") and not world.checker.recoveries
+
+
+@pytest.mark.parametrize("pause_s", [6, 40])
+@pytest.mark.parametrize("nats", ["x", "xxx", "xyyyyx"])
+def test_the_only_open_member_comes_back_after_a_lab_has_evicted_it(nats, pause_s):
+    world = one_open(nats)
+    world.pause("w0", 16, trainer_only=True)
+    world.timeline.run(8)
+    world.pause("w0", pause_s)
+    world.timeline.run(80)
+    assert world.whole()

@@ -59,6 +59,8 @@ class LifeState:
         self.is_promoted = False
         self.elders: tuple[str, ...] | None = None
         """As `Standing` had them when it last had a rank."""
+        self.repair_step = 0
+        """Its step when it last had to catch up."""
         self.trained_step = 0
         """The last step whose update was not skipped here."""
         self.trains = True
@@ -94,7 +96,7 @@ class LifeState:
 
     @contextlib.contextmanager
     def repairing(self) -> Iterator[None]:
-        before = self.phase
+        before, self.repair_step = self.phase, self.step
         self.enter(Phase.STANDBY_REPAIRING if self.standing_by else Phase.REPAIRING)
         try:
             yield

@@ -157,13 +157,20 @@ class Verifying:
             except JoinRefused:
                 life.news += yield effects.Receive(_ASK_AGAIN_S)  # It may have had nobody to ask.
                 yield from self._following.drain()
-                if life.is_needed:
+                if life.is_needed or self._has_passed_an_audit:
                     return None
                 if (yield effects.Clock()) > give_up_at:
                     raise
             if life.credence.disputes:
                 yield from self._await_verdict()
                 return None
+
+    @property
+    def _has_passed_an_audit(self) -> bool:
+        """Since it was dropped. Jurors that it cannot dial still send it the records."""
+        life, own = self._life, self._life.credence
+        is_back = life.is_verified and not (life.is_joining or own.is_unchecked())
+        return is_back and own.lineage.matched > life.repair_step
 
     def _await_verdict(self) -> Flow[None]:
         """A verified copy is not given up on what a few jurors say, but only after an audit.
