@@ -3,9 +3,11 @@ import os
 import tempfile
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from swarmfill.transfer.fetch import steps
+from tests.seeds import seed_everything
 
 # A failed assertion in a support module then shows its values, as one in a test does.
 pytest.register_assert_rewrite(*(f"tests.{each.name}" for each in Path(__file__).parent.glob("*/")))
@@ -13,6 +15,16 @@ pytest.register_assert_rewrite(*(f"tests.{each.name}" for each in Path(__file__)
 # By default the idle threads of OpenMP and OpenBLAS spin on every core, and starve the other tests.
 os.environ.setdefault("OMP_WAIT_POLICY", "passive")
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
+
+# A property test draws the same examples each time, and does not fail for being slow.
+hypothesis.settings.register_profile(
+    "steady",
+    derandomize=True,
+    database=None,
+    deadline=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+)
+hypothesis.settings.load_profile("steady")
 
 
 @pytest.hookimpl(wrapper=True)
@@ -36,6 +48,11 @@ def own_temporary_folder():
     ):
         patch.setenv("TMPDIR", folder)
         yield
+
+
+@pytest.fixture(autouse=True)
+def seeded():
+    seed_everything()
 
 
 @pytest.fixture

@@ -28,6 +28,7 @@ import swarmfill
 from swarmfill.net.authority import throwaway_run
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from tests.ports import free_address
+from tests.seeds import seed_everything
 
 PATIENCE_S = 200
 SCHEMES = {
@@ -213,6 +214,7 @@ def _fork(label, rank, size, program, arguments):
         os.chdir(label.parent)
         os.environ["GLOO_SOCKET_IFNAME"] = "lo"
         torch.set_num_threads(1)
+        seed_everything()
         dist.init_process_group("gloo", f"file://{label}.store", rank=rank, world_size=size)
         end = program(*arguments)
         meet(label.name)  # Its end would break a collective that another has yet to finish.

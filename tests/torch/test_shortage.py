@@ -36,7 +36,7 @@ with replica.found(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0
 """
 
 LARGE_SYNCS = """
-import mmap, resource, signal, sys
+import mmap, resource, sys, threading
 import torch
 import swarmfill, swarmfill.torch
 
@@ -45,6 +45,11 @@ def train(steps):
         model.weight.grad = gradient
         worker.commit()
 
+def lift():
+    limited.wait()
+    done.wait(3)
+    resource.setrlimit(resource.RLIMIT_AS, usual)
+
 torch.set_num_threads(1)
 model, gradient = torch.nn.Linear(5000, 5000, bias=False), torch.full((5000, 5000), 0.1)
 optimizer = torch.optim.SGD(model.parameters(), 1e-3)  # Its step allocates nothing.
@@ -52,12 +57,14 @@ replica = swarmfill.torch.StreamingDiLoCo(model, optimizer, inner_steps=2, overl
 with replica.found(swarmfill.Config(credentials=sys.argv[1], listen="127.0.0.1:0")) as worker:
     train(2)
     usual = resource.getrlimit(resource.RLIMIT_AS)
+    # An alarm could go to another thread than the main one, and wait for it to wake.
+    limited, done = threading.Event(), threading.Event()
+    threading.Thread(target=lift, daemon=True).start()
     used = int(open("/proc/self/statm").read().split()[0]) * mmap.PAGESIZE
-    signal.signal(signal.SIGALRM, lambda *_: resource.setrlimit(resource.RLIMIT_AS, usual))
-    signal.alarm(3)
     resource.setrlimit(resource.RLIMIT_AS, (used + (4 << 20), usual[1]))
+    limited.set()
     train(2)
-    signal.alarm(0)
+    done.set()
     resource.setrlimit(resource.RLIMIT_AS, usual)
 """
 
