@@ -68,13 +68,14 @@ for pid, size in sizes.items():
 limited.set()
 if role == "standby":
     peer = peer.wait()
-said = False
+said, began = False, time.monotonic()
 while True:
     used = peer.commit(gradient, weight=2.0).used
     assert (state["w"][[0, -1]] == peer.step).all()
     if used and not formers and not said:
         said = print("trains", flush=True) or True
-    time.sleep(0.02)
+    # Well after the shortage the steps slow down, so that even a busy machine can catch up.
+    time.sleep(max(0.02, (time.monotonic() - began - 5) / 100))
 """
 
 

@@ -80,9 +80,10 @@ def test_a_round_ends_without_a_hung_trainer_that_stays_a_member(configs):
             back.set()
             return late.step, late.used, trainer.step(worker).used, worker.statistics().reloads
         commits = trainer.run(worker, 60)
+        size = worker.core.size  # The other leaves soon after it is back.
         passed.set()
         assert back.wait(PATIENCE_S)
-        return {each.contributors for each in commits if each.contributors}, worker.core.size
+        return {each.contributors for each in commits if each.contributors}, size
 
     sound, hung = together(configs, [trainer.replica for trainer in trainers], loop)
     assert sound == ({("w0",)}, 2) and hung == (60, False, True, 0)

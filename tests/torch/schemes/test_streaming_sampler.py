@@ -16,6 +16,7 @@ from swarmfill import Sampler, checkpoint
 from swarmfill.data.lending import Lender
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
 from swarmfill.torch.schemes.local import checksum
+from swarmfill.torch.schemes.local.stopwatch import Stopwatch
 from swarmfill.torch.schemes.streaming.rule import Rule
 from swarmfill.torch.schemes.streaming.synced import Synced
 from tests.torch.data.samples import LENGTH, Samples
@@ -146,7 +147,8 @@ def test_a_join_returns_before_its_lease_and_the_first_batch_waits_for_it(
         assert len(next(worker.batches(range(400)))) == 1
 
 
-def test_a_joiner_gets_its_lease_in_the_step_that_ranks_it(configs):
+def test_a_joiner_gets_its_lease_in_the_step_that_ranks_it(configs, monkeypatch):
+    monkeypatch.setattr(Stopwatch, "hangs", lambda *_: False)  # The founder's trainer is idle.
     founder, joiner, leased = Trainer(403), Trainer(403), []
     deal = founder.replica._dealer.deal
 
