@@ -1,12 +1,17 @@
 import gc
 import os
+import sys
 import tempfile
 from pathlib import Path
 
 import hypothesis
 import pytest
 
+from swarmfill.checkpoint import ancestry
+from swarmfill.net import revocation
+from swarmfill.state import tree
 from swarmfill.transfer.fetch import steps
+from swarmfill.worker import notice
 from tests.seeds import seed_everything
 
 # A failed assertion in a support module then shows its values, as one in a test does.
@@ -51,8 +56,13 @@ def own_temporary_folder():
 
 
 @pytest.fixture(autouse=True)
-def seeded():
+def same_start():
+    """Which tests a process has run before differs from one run to the next, and must not count."""
     seed_everything()
+    for remembered in (ancestry._held, notice._open, revocation.restored, tree._began_as):
+        remembered.clear()
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)  # The models are tiny, and a pool would only starve other tests.
 
 
 @pytest.fixture

@@ -1,5 +1,6 @@
 """The copy that a repair keeps of the state that it overwrites."""
 
+import contextlib
 import os
 import random
 import re
@@ -43,8 +44,11 @@ def kept(state):
 
 
 def nameless_files(folder):
-    opened = Path("/proc/self/fd").iterdir()
-    return [each for each in opened if each.exists() and each.readlink().parent == folder]
+    found = []
+    for each in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):  # Another thread may close it at any time.
+            found += [each] if each.readlink().parent == folder else []
+    return found
 
 
 @pytest.mark.parametrize("seed", range(4))

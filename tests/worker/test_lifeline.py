@@ -188,8 +188,9 @@ def test_a_sidecar_that_stays_to_hand_over_a_step_holds_up_only_the_exit(found, 
     sidecar.suspend()
     with notices[0]:
         notices[0].sendall(frames.pack(Lingering(), 0))
+    earlier = {*threading.enumerate()}
     worker.close()
-    (waiter,) = (each for each in threading.enumerate() if each.name == "swarmfill-leave")
+    (waiter,) = (x for x in {*threading.enumerate()} - earlier if x.name == "swarmfill-leave")
     assert sidecar.is_running() and not waiter.daemon
     threading.Timer(0.2, sidecar.resume).start()
     monkeypatch.undo()
