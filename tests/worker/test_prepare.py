@@ -1,5 +1,6 @@
 """`prepare`, with real sidecars and sockets."""
 
+import contextlib
 import dataclasses
 import os
 import socket
@@ -14,9 +15,9 @@ import uvloop
 
 import swarmfill
 from swarmfill.net import address as addresses
+from swarmfill.net.loop import Loop
 from swarmfill.transfer.fetch import dialer, donor_link
 from swarmfill.worker.checking.hasher import Hasher
-from swarmfill.worker.sidecar.relay import Relay
 from tests.ports import free_address
 from tests.worker.groups import Trainer, group  # noqa: F401
 
@@ -129,10 +130,11 @@ def test_the_sidecar_opens_its_link_ahead_and_then_joins(config, dials):
 def test_a_reset_of_a_handshake_that_was_given_up_is_no_error(caplog):
     """uvloop leaves its future behind if the dial is cancelled in the same turn."""
     context = {"message": "never retrieved", "exception": ConnectionResetError(), "future": None}
-    Relay._unhandled(None, None, context)
-    assert "ERROR" not in caplog.text
-    Relay._unhandled(None, None, context | {"exception": KeyError()})
-    assert "ERROR" in caplog.text
+    with contextlib.closing(Loop()) as loop:
+        loop.call_exception_handler(context)
+        assert "ERROR" not in caplog.text
+        loop.call_exception_handler(context | {"exception": KeyError()})
+        assert "ERROR" in caplog.text
 
 
 def test_a_sidecar_and_a_link_that_have_died_are_made_again(config, dials):
