@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from swarmfill.checkpoint import copies, runs
+from swarmfill.checkpoint import copies, ranking, runs
 from swarmfill.checkpoint import retention as production
 from swarmfill.group import events
 from swarmfill.lab.simulator.model import Host
@@ -72,11 +72,11 @@ def drop_all_news(life):
 
 
 RULES = {
-    "older": (stale_member_is_saved, production, "_objection", lambda *_: ""),
-    "foreign": (lambda: stale_member_is_saved(True), production, "_objection", lambda *_: ""),
-    "a former run is kept": (recovered_run_overtakes, production, "_supersedes", lambda *_: True),
+    "older": (stale_member_is_saved, ranking, "objection", lambda *_: ""),
+    "foreign": (lambda: stale_member_is_saved(True), ranking, "objection", lambda *_: ""),
+    "a former run is kept": (recovered_run_overtakes, production, "supersedes", lambda *_: True),
     "NaN tensor": (lambda: run_diverges(True), copies, "worst", lambda *_: 0),
-    "NaN value": (lambda: run_diverges(False), copies, "worst_values", lambda _: {}),
+    "NaN value": (lambda: run_diverges(False), ranking, "worst_values", lambda _: {}),
     "promotion": (standby_is_promoted_as_it_is_outvoted, LifeState, "forget_news", drop_all_news),
 }
 
