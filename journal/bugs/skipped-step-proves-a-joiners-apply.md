@@ -11,4 +11,6 @@ was read, it wrote a rescue file, so nothing was lost.
 
 **Fix.** A match is proof only after an update that had contributors, and that `apply` did not report as skipped. Until then an audited copy needs no further audits, so DiLoCo's roll calls cost no hashing.
 
+At first that cost newcomers their say altogether while every step was empty, and two of 12,500 fresh seeds failed. A newcomer that has matched on an empty update now keeps its say until it applies another kind. The judge counts proof in the same way.
+
 **Test.** `tests/torch/test_skipped_step.py`

@@ -33,6 +33,8 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True):
     """If it `changed` at this step, the root that it had before."""
     guarded: bool = False
     """No program can have made such a change, so it is damage."""
+    idle: bool = False
+    """Its `apply` has matched on an update with no gradient, and has been given no other kind."""
 
     @classmethod
     def of_copy(cls, step: int, donor: str = "") -> Lineage:

@@ -167,8 +167,7 @@ def _camp(step: int, root: bytes, votes: Sequence[Claim]) -> _Camp:
     rivals = [each for each in votes if each.root != root]
     sources = [(each, _source(each, fellows, rivals)) for each in fellows]
     own = (each.seniority for each in fellows if not each.lineage.borrowed)
-    # A copy that was verified at this very step has been through no `apply`.
-    have_say = [pair for pair in sources if pair[0].proven or pair[0].lineage.matched == step]
+    have_say = [pair for pair in sources if _has_say(step, pair[0])]
     return _Camp(
         fellows,
         _voices(sources),
@@ -176,6 +175,11 @@ def _camp(step: int, root: bytes, votes: Sequence[Claim]) -> _Camp:
         trains=any(each.proven and each.member for each in fellows),
         seniority=min(own, default=math.inf),
     )
+
+
+def _has_say(step: int, claim: Claim) -> bool:
+    """No untried part of its `apply` has run since its state was verified."""
+    return claim.proven or claim.lineage.idle or claim.lineage.matched == step
 
 
 def _voices(sources: Sequence[tuple[Claim, str]]) -> tuple[str, ...]:

@@ -12,6 +12,7 @@ from swarmfill.group.leader.hearing import Hearing
 from swarmfill.group.log.records import View
 from swarmfill.lab.simulator.model import Host
 from swarmfill.lab.simulator.worker import Worker
+from swarmfill.roots import rule
 from swarmfill.worker import effects
 from swarmfill.worker.checking.credence import Credence
 from swarmfill.worker.life.state import LifeState
@@ -249,3 +250,20 @@ def test_a_worker_in_mid_repair_stops_with_the_others():
         world.run_until(lambda: not world.live(), "it waits for a donor for ever")
 
     assert_needs_its_rule(story, LifeState, "require_run", lambda _: None)
+
+
+def test_newcomers_that_have_matched_on_empty_steps_outvote_a_flip_in_another_such_step():
+    def story():
+        world = group("a")
+        founder = world.workers["w0"]
+        world.fault("everybody", "gives gradients that are not finite")
+        founder.defect = "nan"
+        take_steps(world, 2)
+        newcomers = [world.join(Host(name, defect="nan")) for name in JUNIORS]
+        take_steps(world, 8)
+        assert not any(each.proven for each in newcomers)
+        founder.flip_in_apply()
+        world.timeline.run(8)
+        assert founder.life.pulls == 1 and is_clean(world)
+
+    assert_needs_its_rule(story, rule, "_has_say", lambda step, claim: claim.proven)

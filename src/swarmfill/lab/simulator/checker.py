@@ -248,6 +248,8 @@ class Checker:
             raise Violation(f"promise 6: {worker.name} applied another update {stepped.step}")
         if self._silent.get(worker) == (worker.life.run, stepped.step - 1, worker.state):
             raise Violation(f"{worker.name} applies another program's update, and saves nothing")
+        if stepped.contributors:
+            self.truth.pedigrees.trained(worker)
         if scope is None:
             self._check_state(worker, worker.life.run, stepped.step - 1, "2: went on training")
         else:

@@ -29,6 +29,8 @@ class _Seen:
     loaded: int = -1
     matched: int = 0
     proven: bool = False
+    trained: bool = False
+    """It has applied an update that has a gradient."""
     roots: dict[tuple[bytes | None, int], bytes] = field(default_factory=dict)
     """The last that it gave the group, by run and step."""
 
@@ -43,6 +45,11 @@ class Pedigrees:
 
     def loaded(self, worker: Process, step: int) -> None:
         self._seen[worker] = _Seen(step)
+
+    def trained(self, worker: Process) -> None:
+        """The first such update runs code that no earlier match has tried."""
+        if not (seen := self._seen[worker]).trained:
+            seen.trained, seen.proven = True, False
 
     def gave(self, worker: Process, step: int, root: bytes) -> None:
         self._seen[worker].roots = {(worker.life.run, step): root}

@@ -43,6 +43,8 @@ class Credence:
         """Its own `apply` has given the same bytes as the group's."""
         self.confirmed = False
         """An audit has found this copy right. Its witnesses may have run another program."""
+        self.idle_since: int | None = None
+        """The step at which it was copied, until it applies an update that has a gradient."""
         self.strikes = 0
         self.disputes = self._lone = False
         self._since, self._matched, self._donor = 0, 0, ""
@@ -57,7 +59,8 @@ class Credence:
     def lineage(self) -> Lineage:
         donor = self._donor if self._since else ""
         compared = self.confirmed or not self._since
-        copied = Lineage(self._since, self._matched, donor, compared, not self.confirmed)
+        idle = self.idle_since is not None and self._matched > self.idle_since
+        copied = Lineage(self._since, self._matched, donor, compared, not self.confirmed, idle=idle)
         return self._check.described(copied)
 
     def is_unchecked(self, has_trained: bool = True) -> bool:
@@ -81,6 +84,7 @@ class Credence:
         `backed`: the bytes came from others than that witness, and so are a second word.
         """
         self.disputes = self.confirmed = False
+        self.idle_since = step if self._matched <= step else None
         self._lone, self._witnesses = len(witnesses) == 1 and not backed, {*witnesses}
         self._since, self._donor = step + 1, witnesses[0] if self._lone else ""
 

@@ -126,8 +126,9 @@ class Following:
             yield from self._auditing.inspect()
         yield from self._auditing.keep_if_parting(stepped)
         skipped = yield effects.Apply(stepped, scope)
-        if stepped.contributors and not skipped:
-            life.trained_step = stepped.step
+        if stepped.contributors:
+            life.credence.idle_since = None
+            life.trained_step = life.trained_step if skipped else stepped.step
         if life.step == life.fate.step and not life.fate.outcome:
             life.fate.outcome = stepped
         life.step = stepped.step
