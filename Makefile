@@ -20,11 +20,11 @@ demo-sharded: .venv/.torch
 	$(BIN)/python examples/sharded_demo.py
 	$(BIN)/python examples/sharded_demo.py --streaming
 
-test: .venv/.torch .venv/triton
+test: .venv/.torch .venv/triton .venv/s3
 	$(BIN)/pytest -q -n $(TEST_JOBS) --dist worksteal
 
 # It leaves out the lab's faults, the open bugs, and the tests that start ranks or a training tool.
-test-fast: .venv/.torch
+test-fast: .venv/.torch .venv/s3
 	$(BIN)/pytest -q -n $(FAST_JOBS) --dist worksteal $(addprefix --ignore=,$(SLOW_TESTS))
 
 # Every test and measurement that needs a GPU, in about three minutes. It uses $(PYTHON), which must
@@ -86,3 +86,8 @@ clean:
 # For its interpreter. Where PyTorch can find it, every program that makes an optimizer imports it.
 .venv/triton: | .venv/.installed
 	$(BIN)/pip install -q --no-deps --no-compile --target $@ triton==3.6.0
+
+# A real S3 server, and rclone to compare with. Without a conda, the tests of buckets are skipped.
+CONDA := $(firstword $(foreach each,micromamba mamba conda,$(shell command -v $(each))))
+.venv/s3: | .venv/.installed
+	$(if $(CONDA),$(CONDA) create -qy -p $(CURDIR)/$@ --override-channels -c conda-forge seaweedfs=4.18 rclone)

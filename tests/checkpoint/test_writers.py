@@ -21,15 +21,14 @@ from click.testing import CliRunner
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.checkpoint import captures, ranking, retention, saving, writers
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint import retention, saving, writers
 from swarmfill.checkpoint.draft import Draft
 from swarmfill.cli import main
 from swarmfill.net.authority import throwaway_run
 from swarmfill.net.credentials import Credentials
 from swarmfill.state import restoring
 from swarmfill.state.tree import Tree
-from swarmfill.worker.saving import saver
 from swarmfill.worker.saving.saver import Saver
 from tests.checkpoint.donors import contents, donor, noise, sample  # noqa: F401
 from tests.checkpoint.folders import limit, refuse, run_id, steps_in
@@ -106,14 +105,14 @@ def test_with_no_locks_a_dead_writers_turn_costs_the_name_once(site, monkeypatch
 
 def test_a_writer_that_ignores_the_turn_does_not_cost_the_old_file(site, monkeypatch):
     def overtaken(*given):
-        monkeypatch.setattr(retention, "objection", objection)
+        monkeypatch.setattr(ranking, "objection", objection)
         site.save(2)
         return objection(*given)
 
     site.save(1)
-    objection = retention.objection
+    objection = ranking.objection
     monkeypatch.setattr(writers, "turn", lambda _: contextlib.nullcontext(True))
-    monkeypatch.setattr(retention, "objection", overtaken)
+    monkeypatch.setattr(ranking, "objection", overtaken)
     with contextlib.suppress(swarmfill.SwarmfillError):
         site.save(3)
     assert steps_in(site.folder) == [1, 2, 3]
@@ -236,9 +235,9 @@ def test_a_save_that_outlasts_its_notice_leaves_the_earlier_file_whole(site, mon
         raise SystemExit
 
     site.save(1)
-    tensors = saver._tensors
-    monkeypatch.setattr(saver, "_BUFFER_BYTES", 1 << 16)
-    monkeypatch.setattr(saver, "_tensors", cut_short)
+    tensors = captures.read_tensors
+    monkeypatch.setattr(captures, "_BUFFER_BYTES", 1 << 16)
+    monkeypatch.setattr("swarmfill.checkpoint.draft.read_tensors", cut_short)
     with contextlib.suppress(SystemExit):
         site.save(2)
     site.assert_holds(1, noise(1))
@@ -543,7 +542,7 @@ def test_a_disk_that_does_not_honor_a_reservation_does_not_kill_a_pull(site):
 
 
 def test_a_save_holds_every_type_and_large_values(site, monkeypatch):
-    monkeypatch.setattr("swarmfill.worker.saving.saver._BUFFER_BYTES", 1 << 16)
+    monkeypatch.setattr(captures, "_BUFFER_BYTES", 1 << 16)
     state = sample(3)[0] | noise(1) | {"blob": bytes(17 << 20)}
     blank = sample(0)[0] | {"w": np.zeros_like(state["w"])}
     swarmfill.restore(blank, site.save(1, state=state))

@@ -5,11 +5,14 @@ from __future__ import annotations
 import contextlib
 import glob
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint import file_format as form
+from swarmfill.checkpoint.bucket.download import Download, Superseded
+from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.checkpoint.mending import mend
 from swarmfill.checkpoint.saving import pull
 from swarmfill.errors import SwarmfillError
@@ -19,6 +22,8 @@ from swarmfill.state.layout import State
 
 __all__ = ["mend", "pull", "read", "restore"]
 
+_TRIES = 3
+
 
 def restore(state: State, path: Path | str, prefer: restoring.Preferences | None = None) -> int:
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
@@ -27,22 +32,46 @@ def restore(state: State, path: Path | str, prefer: restoring.Preferences | None
     Workers that this process starts from now on refuse the names that the checkpoint's run did,
     and a run that it founds at that step counts as a continuation of the checkpoint's.
     """
-    stored, contents, saved = _open(path, "restore")
-    prefer = prefer or restoring.Preferences()
-    restoring.restore(state, restoring.Saved(contents.description, saved, contents.step, prefer))
-    if stored.has_changed():
+    # Of several ranks, only one needs the bytes.
+    found = _find(locate(path), "restore", lazily=isinstance(state, restoring.Fetching))
+    contents, prefer = found.contents, prefer or restoring.Preferences()
+    saved = restoring.Saved(contents.description, found.tensors, contents.step, prefer)
+    restoring.restore(state, saved)
+    if found.has_changed():
         raise SwarmfillError(
             f"{path} was written to while it was restored. The state may be a mixture: do not "
             "train on it. Restore it again once the writer has finished."
         )
-    revocation.restored.update(contents.revocations, _revoked_beside(Path(path)))
+    revocation.restored.update(contents.revocations, found.revoked_beside)
     ancestry.note_held(contents.run, contents.step)
     return contents.step
 
 
-def read(path: Path | str, purpose: str) -> tuple[form.Contents, list[memoryview]]:
-    """A checkpoint whose every byte has been checked, and each tensor's bytes in its file."""
-    return _open(path, purpose)[1:]
+def read(path: Path | str, purpose: str) -> tuple[form.Contents, Sequence[memoryview]]:
+    """A checkpoint whose every byte has been checked, and each tensor's bytes."""
+    return _find(locate(path), purpose)[:2]
+
+
+class _Found(NamedTuple):
+    contents: form.Contents
+    tensors: Sequence[memoryview]
+    revoked_beside: Iterable[revocation.Revocation]
+    has_changed: Callable[[], bool] = lambda: False
+
+
+def _find(place: Location, purpose: str, lazily: bool = False) -> _Found:
+    if isinstance(place, Path):
+        stored, contents, views = _open(place, purpose)
+        return _Found(contents, views, _revoked_beside(place), stored.has_changed)
+
+    def fetch() -> _Found:
+        download = Download(place, purpose)
+        return _Found(download.contents, download if lazily else download[:], download.revocations)
+
+    for _ in range(_TRIES - 1):
+        with contextlib.suppress(Superseded):
+            return fetch()
+    return fetch()
 
 
 def _revoked_beside(path: Path) -> Iterator[revocation.Revocation]:

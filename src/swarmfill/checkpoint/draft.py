@@ -11,17 +11,20 @@ import os
 import shutil
 import stat
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import IO, Any, NoReturn
 
 from swarmfill.checkpoint import file_format as form
 from swarmfill.checkpoint import file_store, history, retention, writers
+from swarmfill.checkpoint.bucket.draft import BucketDraft
+from swarmfill.checkpoint.captures import read_tensors
 from swarmfill.checkpoint.copies import LONGEST_LABEL_BYTES, Copy, named
+from swarmfill.checkpoint.locations import Location, Url
 from swarmfill.checkpoint.ranking import EARLIER
 from swarmfill.checkpoint.retention import Placed, Rivalry
 from swarmfill.errors import ConfigError, SwarmfillError
-from swarmfill.state.layout import Description
+from swarmfill.state.layout import Capture, Description
 
 log = logging.getLogger(__name__)
 
@@ -61,6 +64,12 @@ class Draft:
             self._forget_cache()
         if resume and self._path and not self._size():
             self._seed()
+
+    def last(self) -> form.Contents | None:
+        """What the current checkpoint claims to hold."""
+        with contextlib.suppress(OSError, ValueError):
+            return form.read(form.Stored(self._target))
+        return None
 
     def close(self) -> None:
         if self._path and not self._file.closed and (self._worthless or not self._size()):
@@ -110,8 +119,8 @@ class Draft:
             file_store.seal(self._file, room, text, description)
         return self.place(contents, doubt)
 
-    def write(self, contents: form.Contents, tensors: Iterable[memoryview]) -> form.Contents:
-        """`tensors` are the bytes of all, in the file's order. Give the result to `place`."""
+    def write(self, contents: form.Contents, capture: Capture) -> form.Contents:
+        """Copies a state that this process holds. Give the result to `place`."""
         self._begin(description := contents.description)
         text, tail = form.header(contents := self._noted(contents, None)), form.tail(description)
         room = _room_for(text)
@@ -124,6 +133,7 @@ class Draft:
         assert self._path
         self._beating.enter_context(writers.beating(self._path))
         with self._writing(), open(self._file.fileno(), "wb", closefd=False) as file:
+            tensors = read_tensors(capture, description, form.order(description.tensors))
             form.write(file, room, text, itertools.chain(tensors, tail.values()))
         return contents
 
@@ -298,6 +308,14 @@ class Draft:
         failure = self._failure(what, error)
         self.close()
         raise failure from None
+
+
+AnyDraft = Draft | BucketDraft
+
+
+def draft_at(place: Location, resume: bool = False, own: bool = False) -> AnyDraft:
+    """A bucket's drafts are all their writers' own, and none is resumed."""
+    return BucketDraft(place) if isinstance(place, Url) else Draft(place, resume, own)
 
 
 def _size_of(description: Description, room: int) -> int:

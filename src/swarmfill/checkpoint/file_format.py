@@ -78,7 +78,7 @@ class Contents:
     """The tensors in which a bit may have flipped, each with the last step that wrote it."""
 
 
-class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
+class Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
     checksum: str
     """XXH3-128 of every other byte of the file. First, so that its place is fixed."""
     version: str
@@ -101,7 +101,7 @@ class _Metadata(msgspec.Struct, rename=lambda name: f"swarmfill.{name}"):
 
 
 class _Header(msgspec.Struct):
-    metadata: _Metadata = msgspec.field(name=_METADATA)
+    metadata: Metadata = msgspec.field(name=_METADATA)
 
 
 class Stored:
@@ -145,17 +145,22 @@ def tail(description: Description) -> dict[str, bytes]:
 
 def header(contents: Contents) -> bytes:
     """The JSON, with a blank checksum."""
-    description = contents.description
-    tensors, pieces = description.tensors, tail(description)
-    values, seeded = (b"", b"") if pieces else (description.values, description.seeded)
+    pieces = tail(contents.description)
     last = [Tensor(name, "uint8", (len(each),), len(each)) for name, each in pieces.items()]
-    metadata = _Metadata(
+    return index([*contents.description.tensors, *last], metadata_of(contents, last))
+
+
+def metadata_of(contents: Contents, last: Sequence[Tensor] = ()) -> Metadata:
+    """It holds the values and the seeded state, unless they are the `last` tensors of a file."""
+    description = contents.description
+    values, seeded = (b"", b"") if last else (description.values, description.seeded)
+    return Metadata(
         "0" * 32,
-        _DAMAGED if contents.damaged else _WITH_TAIL if pieces else VERSION,
+        _DAMAGED if contents.damaged else _WITH_TAIL if last else VERSION,
         str(contents.step),
         contents.run.hex(),
         contents.root.hex(),
-        msgspec.json.encode(tensors).decode(),
+        msgspec.json.encode(description.tensors).decode(),
         base64.b64encode(values).decode(),
         base64.b64encode(seeded).decode(),
         msgspec.json.encode(contents.witnesses).decode(),
@@ -167,8 +172,12 @@ def header(contents: Contents) -> bytes:
         os.fsencode(contents.linked_as).hex(),
         msgspec.json.encode(contents.damaged).decode() if contents.damaged else msgspec.UNSET,
     )
+
+
+def index(tensors: Sequence[Tensor], metadata: object) -> bytes:
+    """The header of any safetensors file whose tensors follow in `order`."""
     entries: dict[str, object] = {_METADATA: metadata}
-    for tensor, start in zip(stored := [*tensors, *last], _offsets(stored), strict=True):
+    for tensor, start in zip(tensors, offsets(tensors), strict=True):
         known = _DTYPES.get(tensor.dtype)
         name = tensor.name
         while name in entries:
@@ -187,8 +196,8 @@ def views(file: memoryview, tensors: Sequence[Tensor]) -> list[memoryview]:
 
 
 def places(file: File, tensors: Sequence[Tensor]) -> list[slice]:
-    data, offsets = _data_start(file), _offsets(tensors)
-    return [slice(data + at, data + at + t.nbytes) for t, at in zip(tensors, offsets, strict=True)]
+    data, starts = _data_start(file), offsets(tensors)
+    return [slice(data + at, data + at + t.nbytes) for t, at in zip(tensors, starts, strict=True)]
 
 
 def seal(file: memoryview, text: bytes) -> None:
@@ -236,7 +245,7 @@ def read(file: File, allow_damaged: bool = False) -> Contents:
         raise ValueError("it is truncated within its header, or altered")
     try:
         metadata = msgspec.json.decode(file[LENGTH.size : start], type=_Header).metadata
-        contents = _contents(metadata) if metadata.version in (*_READABLE, _DAMAGED) else None
+        contents = contents_of(metadata) if metadata.version in (*_READABLE, _DAMAGED) else None
         lengths = msgspec.json.decode(metadata.tail, type=tuple[Count, ...]) if contents else ()
         values_bytes, seeded_bytes = lengths or (0, 0)
     except (msgspec.DecodeError, ValueError, RecursionError):
@@ -260,7 +269,7 @@ def read(file: File, allow_damaged: bool = False) -> Contents:
     return replace(contents, description=Description(contents.description.tensors, values, seeded))
 
 
-def _contents(metadata: _Metadata) -> Contents:
+def contents_of(metadata: Metadata) -> Contents:
     tensors = msgspec.json.decode(metadata.tensors, type=tuple[Tensor, ...])
     return Contents(
         Description(tensors, base64.b64decode(metadata.values), base64.b64decode(metadata.seeded)),
@@ -294,7 +303,7 @@ def order(tensors: Sequence[Tensor]) -> list[int]:
     return sorted(range(len(tensors)), key=lambda index: -widths[index])
 
 
-def _offsets(tensors: Sequence[Tensor]) -> list[int]:
+def offsets(tensors: Sequence[Tensor]) -> list[int]:
     indexes = order(tensors)
     starts = itertools.accumulate((tensors[index].nbytes for index in indexes), initial=0)
     return [start for _, start in sorted(zip(indexes, starts, strict=False))]

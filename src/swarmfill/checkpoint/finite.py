@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import enum
+import functools
 import math
 import re
 from collections.abc import Iterator, Mapping
@@ -47,6 +48,14 @@ def worst(dtype: str, data: memoryview, masks: bool = False) -> Worst:
         if found is Worst.NAN:
             break
     return found
+
+
+@functools.lru_cache(256)
+def float_bytes(dtype: str) -> int:
+    """The size of one number, or 0 if the type is not floating point."""
+    if dtype in _IEEE:
+        return np.dtype(_IEEE[dtype][0]).itemsize
+    return np.dtype(dtype).itemsize if _NUMPY_FLOAT.fullmatch(dtype) else int(dtype in _NO_INFINITY)
 
 
 def worst_values(values: bytes) -> dict[str, Worst]:

@@ -10,7 +10,8 @@ from pathlib import Path
 import xxhash
 
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.draft import Draft
+from swarmfill.checkpoint.draft import draft_at
+from swarmfill.checkpoint.locations import locate
 from swarmfill.state.layout import Description
 from swarmfill.transfer import root_of
 
@@ -40,7 +41,7 @@ class _Mended:
         return self.views
 
 
-def mend(files: Iterable[Path | str], path: Path | str, *, keep_damage: bool = False) -> Path:
+def mend(files: Iterable[Path | str], path: Path | str, *, keep_damage: bool = False) -> Path | str:
     """Writes the latest step in `files` to `path`, with each tensor from a file where it is sound.
 
     It raises if a tensor is sound in none, unless `keep_damage` accepts it as it is: with its
@@ -59,11 +60,10 @@ def mend(files: Iterable[Path | str], path: Path | str, *, keep_damage: bool = F
         if each.step == latest.step and own.description.values != description.values:
             raise _refusal(f"{latest.path} and {each.path} differ in their plain values")
     views = [_sound(opened, place, keep_damage) for place in range(len(description.tensors))]
-    root = root_of(_Mended(description, views))
+    root = root_of(mended := _Mended(description, views))
     contents = dataclasses.replace(contents, root=root, damaged=())
-    with contextlib.closing(Draft(Path(path), resume=False, own=True)) as draft:
-        ordered = (views[place] for place in form.order(description.tensors))
-        return draft.place(draft.write(contents, ordered)).path
+    with contextlib.closing(draft_at(locate(path), own=True)) as draft:
+        return draft.place(draft.write(contents, mended)).path
 
 
 def _sound(files: Sequence[_File], place: int, keep_damage: bool) -> memoryview:

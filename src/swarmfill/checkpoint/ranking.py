@@ -95,6 +95,12 @@ class Checkpoint(ABC):
         return self._worst_in(name, masks)
 
 
+def verdict(new: Checkpoint, old: Checkpoint | None, doubt: str, dispute: str) -> tuple[str, str]:
+    """The dispute with another run, and why `new` does not become current. Both may be empty."""
+    dispute = dispute or unrelated(new.contents.run, old)
+    return dispute, dispute or (objection(new, old, doubt) if old else doubt)
+
+
 def history_mark(
     old: Checkpoint, new: Checkpoint, current: Checkpoint | None, disputed: bool
 ) -> str | None:

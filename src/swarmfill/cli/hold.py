@@ -11,8 +11,9 @@ from pathlib import Path
 import click
 from rich.filesize import decimal
 
-from swarmfill.checkpoint.draft import Draft
-from swarmfill.cli.options import talks_to_group
+from swarmfill.checkpoint.draft import draft_at
+from swarmfill.checkpoint.locations import Location
+from swarmfill.cli.options import Place, talks_to_group
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.outer.holder import Holder
@@ -28,8 +29,8 @@ _LOOK_EVERY_S = 0.1
 @click.option(
     "--checkpoint",
     metavar="FILE",
-    type=click.Path(dir_okay=False, readable=False, path_type=Path),
-    help="Save the state here at an interval, and when the holder is stopped.",
+    type=Place(dir_okay=False, readable=False, path_type=Path),
+    help="Save the state to this file or bucket's URL at an interval, and when stopped.",
 )
 @click.option(
     "--every",
@@ -38,7 +39,7 @@ _LOOK_EVERY_S = 0.1
     type=click.IntRange(min=1),
     help=f"The time between two checkpoints.  [default: {EVERY_S}]",
 )
-def hold(config: Config, checkpoint: Path | None, every_s: int | None) -> None:
+def hold(config: Config, checkpoint: Location | None, every_s: int | None) -> None:
     """Keep a copy of a streaming run's state up to date, until SIGTERM or SIGINT.
 
     It serves joiners, and outlives the workers. With `stable = true` in its settings it also votes.
@@ -47,7 +48,7 @@ def hold(config: Config, checkpoint: Path | None, every_s: int | None) -> None:
     if every_s and not checkpoint:
         raise ConfigError("--every needs --checkpoint.")
     if checkpoint:  # A folder that cannot be written is refused now, and not after the interval.
-        with contextlib.closing(Draft(checkpoint, resume=False, own=True)):
+        with contextlib.closing(draft_at(checkpoint, own=True)):
             pass
     with Holder(config) as holder:
         stops: list[int] = []
@@ -68,5 +69,5 @@ def hold(config: Config, checkpoint: Path | None, every_s: int | None) -> None:
             _save(holder, checkpoint)
 
 
-def _save(holder: Holder, checkpoint: Path) -> None:
+def _save(holder: Holder, checkpoint: Location) -> None:
     click.echo(f"Saved {click.format_filename(holder.save(checkpoint))}.")

@@ -12,6 +12,7 @@ import click
 import msgspec
 from rich.text import Text
 
+from swarmfill.checkpoint.locations import Url, locate
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 
@@ -47,6 +48,14 @@ def talks_to_group(command: Callable[..., None]) -> Callable[..., None]:
         command(config, **rest)
 
     return run
+
+
+class Place(click.Path):
+    """A path, or a bucket's URL."""
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        place = locate(value)
+        return place if isinstance(place, Url) else super().convert(value, param, ctx)
 
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")

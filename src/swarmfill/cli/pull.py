@@ -15,15 +15,17 @@ from rich.filesize import decimal
 
 from swarmfill import checkpoint
 from swarmfill.checkpoint.history import KEEP
-from swarmfill.cli.options import json_option, talks_to_group
+from swarmfill.checkpoint.locations import Location
+from swarmfill.cli.options import Place, json_option, talks_to_group
 from swarmfill.config import Config
 from swarmfill.transfer import Progress
 
 SAVED_BESIDE, SEVERAL_RUNS = 4, 5
+_IN_A_BUCKET = "delete the present run's manifests and save again"
 
 
 @click.command()
-@click.argument("file", type=click.Path(dir_okay=False, readable=False, path_type=Path))
+@click.argument("file", type=Place(dir_okay=False, readable=False, path_type=Path))
 @talks_to_group
 @click.option(
     "--resume",
@@ -49,7 +51,7 @@ SAVED_BESIDE, SEVERAL_RUNS = 4, 5
 @json_option
 def pull(
     config: Config,
-    file: Path,
+    file: Location,
     resume: bool,
     also: tuple[str, ...],
     keep: int | None,
@@ -59,6 +61,7 @@ def pull(
     """Write one verified step of a group to FILE, as safetensors.
 
     It holds the whole state, for `swarmfill.restore`. For `from_pretrained`, `export` it next.
+    FILE may be a folder in a bucket, such as s3://bucket/run.
 
     The group goes on training. If it has stopped, any survivor or standby will do, and their
     states are compared as for `recover`.
@@ -108,18 +111,19 @@ def pull(
             click.echo(f"The earlier file is kept as {click.format_filename(placed.kept)}.")
         for each in placed.others:
             click.echo(f"Another run was saved as {click.format_filename(each)}.")
+    on_disk = isinstance(file, Path)
     if placed.disputed:
         unchanged = f"{file} is unchanged: {placed.reason}. " if placed.reason else ""
+        how = "move it away, or rename that run's file to it" if on_disk else _IN_A_BUCKET
         click.echo(
             f"{unchanged}There is more than one run. Stop any that you give up. To give {file} to "
-            "another run, move it away, or rename that run's file to it.",
+            f"another run, {how}.",
             err=True,
         )
         sys.exit(SEVERAL_RUNS)
     if placed.reason:
-        click.echo(
-            f"{file} is unchanged: {placed.reason}. To prefer the new one, rename it.", err=True
-        )
+        how = "rename it" if on_disk else "restore it by its own URL"
+        click.echo(f"{file} is unchanged: {placed.reason}. To prefer the new one, {how}.", err=True)
         sys.exit(SAVED_BESIDE)
 
 

@@ -8,9 +8,9 @@ import logging
 import threading
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import Self, TypeVar
 
+from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, NoRunFound, SwarmfillError
 from swarmfill.net.credentials import Credentials
@@ -59,7 +59,7 @@ class Holder:
         if self._failure:
             raise self._failure
 
-    def save(self, path: Path) -> Path:
+    def save(self, path: Location) -> Location:
         """Writes a checkpoint. Updates wait in this holder's sidecar, so nobody else waits."""
         return self._engine.save(path)
 

@@ -8,7 +8,7 @@ from __future__ import annotations
 import logging
 import re
 import weakref
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from typing import Any, Protocol, runtime_checkable
@@ -116,6 +116,16 @@ class Restorable(Protocol):
 
     def restore(self, saved: Saved) -> None:
         """Raises before anything has changed."""
+
+
+@runtime_checkable
+class Fetching(Protocol):
+    """A `Restorable` whose `restore` reads all the contents first, in the one rank that needs them.
+
+    So they can be fetched only then, and an error still leaves it unchanged.
+    """
+
+    around_restore: Callable[[Callable[[], None]], None]
 
 
 @runtime_checkable

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import ast
-import contextlib
 import functools
 import importlib.util
 import json
@@ -16,14 +15,13 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import torch
-from safetensors import SafetensorError
-from safetensors.torch import save_file
 
 from swarmfill import checkpoint
+from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.errors import ConfigError, SwarmfillError
-from swarmfill.net import files
 from swarmfill.outer import buffers
 from swarmfill.state.layout import Description, Tensor
+from swarmfill.torch import destinations
 from swarmfill.torch.schemes.local import averaged
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.exportable import ADAPTER_CONFIGURATION, CONFIGURATION, GENERATION, NOTE
@@ -44,46 +42,38 @@ class Model(NamedTuple):
     adapter: dict[str, str]
 
 
-def export(path: Path, folder: Path, *, ema: bool = False, replace: bool = False) -> list[Path]:
-    """Returns the files that it wrote. Each is replaced only once it is whole."""
-    weights, texts, adapter = model_in(path, ema)
-    binaries = {WEIGHTS: weights}
-    if adapter:
-        binaries[ADAPTER] = {key: weights[name].clone() for key, name in adapter.items()}
-    written = [folder / name for name in (*binaries, *(texts or ()))]
-    # `from_pretrained` would take another model's files for this one's.
-    others = [ADAPTER, ADAPTER_CONFIGURATION]
-    if texts is not None and _describes_a_model(folder / CONFIGURATION):
-        others.append(CONFIGURATION)
-    stale = [folder / name for name in others if folder / name not in written]
-    for each in filter(Path.exists, written + stale):
-        if each.samefile(path):
-            raise ConfigError(f"{each} is the checkpoint itself. Name another folder.")
-        if not replace:
-            raise ConfigError(f"{each} exists. Name another folder, or pass --force.")
-    folder.mkdir(parents=True, exist_ok=True)
-    with contextlib.ExitStack() as drafts:
-        for name, content in binaries.items():
-            try:
-                draft = drafts.enter_context(files.replacing(folder / name))
-                draft.touch()
-                mode = draft.stat().st_mode  # safetensors puts a private file in its place.
-                save_file(content, draft, {"format": "pt"})
-                draft.chmod(mode)
-            except SafetensorError as error:
-                raise SwarmfillError(
-                    f"Cannot write {folder / name}: {error}. Nothing was replaced."
-                ) from None
-    for name, settings in (texts or {}).items():
-        fitted = _with_dtype(settings, weights) if name == CONFIGURATION else settings
-        files.write(folder / name, (json.dumps(fitted, indent=2) + "\n").encode())
-    for each in filter(Path.exists, stale):
-        each.unlink(missing_ok=True)
-        log.warning("Deleted %s, which does not describe this model.", each)
-    return written
+def export(
+    path: Path | str, folder: Path | str, *, ema: bool = False, replace: bool = False
+) -> dict[Location, int]:
+    """Returns the files that it wrote, with their sizes. Each is replaced only once it is whole."""
+    with destinations.opened(locate(folder)) as target:
+        weights, texts, adapter = model_in(path, ema)
+        binaries = {WEIGHTS: weights}
+        if adapter:
+            binaries[ADAPTER] = {key: weights[name].clone() for key, name in adapter.items()}
+        written = [*binaries, *(texts or ())]
+        # `from_pretrained` would take another model's files for this one's.
+        others = [ADAPTER, ADAPTER_CONFIGURATION]
+        if texts is not None and _describes_a_model(target):
+            others.append(CONFIGURATION)
+        stale = [name for name in target.sizes(others) if name not in written]
+        for name in (*target.sizes(written), *stale):
+            place, source = target.place(name), locate(path)
+            if isinstance(place, Path) and isinstance(source, Path) and place.samefile(source):
+                raise ConfigError(f"{place} is the checkpoint itself. Name another folder.")
+            if not replace:
+                raise ConfigError(f"{place} exists. Name another folder, or pass --force.")
+        target.write_tensors(binaries)
+        for name, settings in (texts or {}).items():
+            fitted = _with_dtype(settings, weights) if name == CONFIGURATION else settings
+            target.write(name, (json.dumps(fitted, indent=2) + "\n").encode())
+        for name in stale:
+            target.delete(name)
+            log.warning("Deleted %s, which does not describe this model.", target.place(name))
+        return {target.place(name): size for name, size in target.sizes(written).items()}
 
 
-def model_in(path: Path, ema: bool) -> Model:
+def model_in(path: Path | str, ema: bool) -> Model:
     contents, views = checkpoint.read(path, "export")
     return model_of(contents.description, views, str(path), ema)
 
@@ -128,10 +118,10 @@ def model_of(
     return Model(weights, texts, note.get("adapter", {}))
 
 
-def _describes_a_model(config: Path) -> bool:
+def _describes_a_model(folder: destinations.Destination) -> bool:
     """A program may keep its own settings under the same name."""
     try:
-        settings = json.loads(config.read_bytes())
+        settings = json.loads(folder.read(CONFIGURATION))
     except (OSError, ValueError):
         return False
     keys = settings.keys() if isinstance(settings, dict) else set()

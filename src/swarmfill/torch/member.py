@@ -137,7 +137,7 @@ class Training(ABC):
         """Spans the life of a `Worker`."""
         yield
 
-    def save(self, core: api.Worker, path: Path | str) -> Path:
+    def save(self, core: api.Worker, path: Path | str) -> Path | str:
         return core.save(path)
 
     def review_rescue(self, core: api.Worker) -> None:
@@ -304,7 +304,7 @@ class Worker:
     def report(self) -> JoinReport | None:
         return self.core.report
 
-    def save(self, path: Path | str) -> Path:
+    def save(self, path: Path | str) -> Path | str:
         """Writes this worker's copy of the group's state as a checkpoint, and says where."""
         return self._training.save(self.core, path)
 

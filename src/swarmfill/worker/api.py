@@ -14,6 +14,7 @@ from typing import Any, Self
 
 from swarmfill import checkpoint, shortage
 from swarmfill.checkpoint import ancestry
+from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError
@@ -62,12 +63,13 @@ class _Peer:
         """None for the founder."""
         return self._engine.report
 
-    def save(self, path: Path | str) -> Path:
+    def save(self, path: Path | str) -> Path | str:
         """Writes this worker's own copy as a checkpoint, as on a notice of preemption.
 
         It needs no other member. Returns where the file is: beside `path` if that is a better one.
+        For a bucket's URL it returns a URL.
         """
-        return shortage.again_with_room(lambda: self._engine.save(Path(path)))
+        return shortage.again_with_room(lambda: self._engine.save(locate(path)))
 
     def close(self) -> None:
         """Leaves the group, which does not have to wait for any timeout."""

@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import (
     JoinRefused,
@@ -249,7 +250,7 @@ class Engine:
         if parting is not None and not self.closed and self._owner.is_here:
             self.sidecar.bid_farewell(parting)
 
-    def save(self, path: Path) -> Path:
+    def save(self, path: Location) -> Location:
         self._require_open()
         notices = self.notice.count
         saved = self._saver.save(path, bool(self.life.stalled))

@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 import torch
 
+from swarmfill.checkpoint.locations import locate
 from swarmfill.errors import SwarmfillError, WorkerClosed
 from swarmfill.torch.compat.numbers import as_number
 from swarmfill.torch.member import Standby, Worker, require_sampler, require_weight
@@ -194,8 +195,8 @@ class RankWorker(Worker):
         report: JoinReport | None = self._report
         return report
 
-    def save(self, path: Path | str) -> Path:
-        return Path(self._call("save", lambda _: str(self._real.save(path)), str))
+    def save(self, path: Path | str) -> Path | str:
+        return locate(self._call("save", lambda _: str(self._real.save(path)), str))
 
     def statistics(self) -> Statistics:
         return self._view.statistics

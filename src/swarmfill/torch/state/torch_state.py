@@ -173,6 +173,7 @@ class TorchState:
         self.around_restore(functools.partial(self._restore, saved))
 
     def _restore(self, saved: Saved) -> None:
+        saved = dataclasses.replace(saved, contents=saved.contents[:])  # It may fetch them.
         ours = self.capture().describe()
         self._last = None
         with _well_formed():

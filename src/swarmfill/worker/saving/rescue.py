@@ -44,7 +44,7 @@ def write(saver: Saver, reason: str, series: bytes = b"") -> Path | None:
 
     Of the files of one `series`, only the first and the latest stay.
     """
-    if path := _write(saver.state_bytes, saver.save, reason, series):
+    if path := _write(saver.state_bytes, lambda file: Path(saver.save(file)), reason, series):
         log.warning("%s, so its state is saved in %s. `restore` can load that file.", reason, path)
     return path
 

@@ -9,27 +9,25 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import TypeVar
 
-from swarmfill.bulk.blocks import thread_count
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.draft import Draft
+from swarmfill.checkpoint.captures import read_tensors
+from swarmfill.checkpoint.draft import draft_at
 from swarmfill.checkpoint.file_format import Contents, order
+from swarmfill.checkpoint.locations import Location
 from swarmfill.errors import CredentialsError, SwarmfillError
 from swarmfill.net.credentials import Credentials
-from swarmfill.state.layout import Capture, Description, is_swapped
-from swarmfill.state.store import Range
+from swarmfill.state.layout import Capture, is_swapped
 from swarmfill.transfer import root_of
-from swarmfill.transfer.store import store_of
 from swarmfill.worker.saving.custody import Copy
 
 log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-_BUFFER_BYTES = 16 << 20
 _WAIT_S = 60.0
 """For another thread's `apply` or repair."""
 _REPLACED = "this state is from before a recovery, which may have rejected it"
@@ -83,14 +81,14 @@ class Saver:
             self._require_sound()
         return result
 
-    def save(self, path: Path, stalled: bool = False) -> Path:
+    def save(self, path: Location, stalled: bool = False) -> Location:
         """A run that has `stalled` may have been replaced while it still took steps."""
-        with contextlib.closing(Draft(path, resume=False, own=True)) as draft:
+        with contextlib.closing(draft_at(path, own=True)) as draft:
             with self._changed:
                 step, capture = self._await_whole()
                 run, doubt = self._origin()
                 contents = self._contents(run, step, capture, stalled)
-                contents = draft.write(contents, _tensors(capture, contents.description))
+                contents = draft.write(contents, capture)
                 self._require_sound()
             placed = draft.place(contents, doubt)
         if placed.reason:
@@ -114,7 +112,10 @@ class Saver:
             tail = form.tail(contents.description).values()
             with draft.open("wb") as file:
                 data = itertools.chain[bytes | memoryview](
-                    _tensors(capture, contents.description), tail
+                    read_tensors(
+                        capture, contents.description, order(contents.description.tensors)
+                    ),
+                    tail,
                 )
                 form.write(file, len(text) + -len(text) % form.LENGTH.size, text, data)
                 file.flush()
@@ -147,13 +148,3 @@ class Saver:
         held = step, run, root_of(capture)
         alive_at_s = max(self.entered_at_s, 0.0 if stalled else self.contributed_at_s)
         return Contents(description, *held, *own, self._unit, int(alive_at_s * 1000))
-
-
-def _tensors(capture: Capture, description: Description) -> Iterator[memoryview]:
-    """Their bytes in the file's order, through one buffer, since they may lie on a GPU."""
-    store, places = store_of(capture), order(description.tensors)
-    buffer = memoryview(bytearray(min(description.nbytes, _BUFFER_BYTES)))
-    for start in range(0, description.nbytes, _BUFFER_BYTES):
-        size = min(description.nbytes - start, _BUFFER_BYTES)
-        store.scan([Range(places, start, size)], [buffer[:size]]).run(thread_count(size))
-        yield buffer[:size]

@@ -176,7 +176,7 @@ class LocalTraining(Scheme, Generic[S]):
             self._left_at = None if self._outdated else (self._core.name, *self._borrower.progress)
             self._borrower.close()
 
-    def save(self, core: api.Worker, path: Path | str) -> Path:
+    def save(self, core: api.Worker, path: Path | str) -> Path | str:
         """It may have to wait for a repair by the other thread."""
         with self._sync_thread.resting() if self._sync_thread else contextlib.nullcontext():
             return core.save(path)

@@ -220,7 +220,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._synced.seals.bind(None)
         self._fell_short = False
 
-    def save(self, core: api.Worker, path: Path | str) -> Path:
+    def save(self, core: api.Worker, path: Path | str) -> Path | str:
         """A member waits for the repair of any part that it finds damaged."""
         while True:
             try:
