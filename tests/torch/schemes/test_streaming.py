@@ -25,10 +25,12 @@ from swarmfill.outer import last_word, progress
 from swarmfill.outer.header import Header
 from swarmfill.outer.passes import Passes
 from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from swarmfill.torch.schemes.local import inner
 from swarmfill.torch.schemes.streaming import scheme as diloco
 from swarmfill.torch.schemes.streaming import sync_thread
 from swarmfill.torch.schemes.streaming.pace import Pace
 from swarmfill.torch.schemes.streaming.rule import Rule, shift
+from swarmfill.torch.state.finite import all_finite
 from tests.torch.schemes.streaming import (
     PATIENCE_S,
     Rotary,
@@ -295,6 +297,20 @@ def test_spoiled_live_weights_never_reach_the_group(configs, caplog, value):
     assert all(each.abs().max() < 100 for each in trainers[0].replica.state.tensors.values())
     assert loss_of(trainers[1].model, 0, 0) < 1
     assert "not finite" in caplog.text
+
+
+def test_the_whole_model_is_read_for_nan_only_after_an_offer_has_had_some(configs, monkeypatch):
+    trainer, checked = Trainer(overlap=0), []
+    unused = trainer.model.unused.weight
+    monkeypatch.setattr(
+        inner, "all_finite", lambda values: checked.extend(map(id, values)) or all_finite(values)
+    )
+    with trainer.replica.found(configs[0]) as worker:
+        trainer.run(worker, 12)
+        assert checked and id(unused) not in checked
+        unused.data.fill_(math.nan)  # No gradient shows it.
+        trainer.run(worker, 24)
+    assert id(unused) in checked and unused.isfinite().all()
 
 
 def test_a_worker_with_a_flipped_bit_reloads_and_goes_on(configs):

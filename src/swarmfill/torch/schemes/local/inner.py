@@ -131,10 +131,11 @@ class Inner:
         """Takes the scaler's present state as good."""
         self._good_scale = self.scaler.state_dict() if self.scaler else {}
 
-    def reset_if_spoiled(self) -> bool:
+    def reset_if_spoiled(self, reads_weights: bool = True) -> bool:
         """A finite gradient can still overflow the optimizer, which would spoil every round."""
+        weights = list(self.params.values()) if reads_weights else []
         states = [list(layer.state.values()) for each in self._optimizers for layer in within(each)]
-        if self.agree(all_finite([*self.params.values(), *pytree.tree_leaves(states)])):
+        if self.agree(all_finite([*weights, *pytree.tree_leaves(states)])):
             return False
         log.warning("Reset the inner optimizer: it or the weights were not finite.")
         self.reset()

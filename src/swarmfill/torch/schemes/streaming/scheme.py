@@ -159,7 +159,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
         self.seeded = SeededGuard(weights)
-        self._group_is_idle = self._fell_short = False
+        self._group_is_idle = self._fell_short = self._was_spoiled = False
         self._life: forks.Owner | None = None
         self._syncs = self._commits = 0
         self._waited_s = self._round_began = 0.0
@@ -327,6 +327,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.skipped = not trained
         self._tell_progress(update.step, trained, outcome.headers, self._synced.memory.held)
         if self._sync_thread:
+            if (own := outcome.headers.get(self._core.name)) and own.spoiled:
+                self._was_spoiled = True
             self._sync_thread.applied(outcome)
         elif outcome.syncs and not (update.partial or self._joining):
             for sync in outcome.syncs:  # A standby is ready at any moment.
@@ -382,7 +384,9 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         return Commit(self._step, used and not reloaded, contributors, reloaded)
 
     def _mend(self, thread: StreamingSyncThread, finite: bool) -> None:
-        if self._inner.reset_if_spoiled():
+        """Each offer has checked its own part, so the whole model is read only on suspicion."""
+        suspect, self._was_spoiled = self._was_spoiled or not finite, False
+        if self._inner.reset_if_spoiled(suspect):
             thread.give_up_lease(ruined=True)
             self._start_again(thread)
             self._inner.reset()
