@@ -10,10 +10,15 @@ from swarmfill import shortage
 
 def zeroed(size_bytes: int) -> mmap.mmap:
     """Private pages, which take neither time nor memory until they are written."""
-    pages = shortage.patiently(
-        lambda: mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE),
+    return shortage.patiently(
+        lambda: zeroed_at_once(size_bytes),
         lambda error: shortage.is_shortage(error) and size_bytes <= shortage.memory_bytes(),
     )
+
+
+def zeroed_at_once(size_bytes: int) -> mmap.mmap:
+    """Like `zeroed`, but it does not wait out a shortage."""
+    pages = mmap.mmap(-1, size_bytes, mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):  # The first write is much faster in huge pages.
         pages.madvise(mmap.MADV_HUGEPAGE)
     return pages

@@ -9,10 +9,13 @@ from torch import nn
 
 import swarmfill
 from swarmfill import checkpoint
+from swarmfill.checkpoint import file_store
 from swarmfill.roots import Seals
+from swarmfill.transfer.serve import pool
 from swarmfill.transfer.store import HostStore
 from swarmfill.worker.saving import backup
-from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts
+from tests.torch.schemes.streaming import Run, Trainer, assert_equal_states, counts, wait_for
+from tests.torch.support import bits
 
 PARTS = 6
 
@@ -113,3 +116,33 @@ def test_a_repair_fetches_the_flipped_part_and_sets_no_copy_aside(configs, monke
         assert 0 < sum(pulled.bytes_by_source.values()) <= damaged.part(3).nbytes + 4
         run.start(damaged, worker)
     assert_equal_states(founder, damaged)
+
+
+def test_a_whole_round_is_trained_during_a_checkpoint_of_the_step_before(
+    configs, monkeypatch, tmp_path
+):
+    """The pool and the puller's stage hold a few shards. A long pause may cost a pull its step."""
+    trainer, write, states = Wide(), file_store.FileStore.write, []
+
+    def note_state():
+        wait_for(lambda: trainer.replica._synced.syncs == worker.step)
+        states.append(bits(map(trainer.part, range(PARTS))))
+
+    def train_first(store, ranges, contents):
+        if len(states) == 1:
+            trainer.run(worker, worker.step + PARTS)
+            note_state()
+        write(store, ranges, contents)
+
+    monkeypatch.setattr(pool, "_LEAST_BYTES", 0)
+    monkeypatch.setattr(file_store, "_STAGE_BYTES", 1 << 19)
+    monkeypatch.setattr(file_store.FileStore, "write", train_first)
+    with trainer.replica.found(configs[0]) as worker:
+        for attempt in range(5):
+            states.clear()
+            note_state()
+            checkpoint.pull(configs[1], path := tmp_path / str(attempt))
+            swarmfill.restore((restored := Wide(1)).replica.state, path)
+            if states.index(bits(map(restored.part, range(PARTS)))) == 0:
+                return
+    pytest.fail("no pull kept its step")

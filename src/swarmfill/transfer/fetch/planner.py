@@ -70,6 +70,11 @@ class Planner:
         self._bound, self._kept, self._free, self._stripes = True, kept, [], dict(holds)
         self._spread(draft, holds.values())
 
+    def prefer(self, shards: Iterable[int]) -> None:
+        """These are the next to be assigned."""
+        rest = self._unassigned
+        self._unassigned = {each: rest[each] for each in shards if each in rest} | rest
+
     def taken(self, name: str, answers: Mapping[int, int | None]) -> None:
         donor = self.donors[name]
         for ticket in sorted(answers.keys() & donor.asked.keys()):

@@ -29,6 +29,7 @@ class Position(NamedTuple):
     stride: int = 1
     versions: Versions = UNVERSIONED
     claims: frozenset[int] = frozenset()
+    saved: wire.Runs | None = None
 
     @classmethod
     def of(cls, reached: wire.Reached, now: float, rtt_s: float, last: Position | None) -> Position:
@@ -36,7 +37,7 @@ class Position(NamedTuple):
         began_at = now - rtt_s - reached.age_s
         rest = reached.room, reached.kept, lacking, reached.deep_queue, reached.apply_s
         versions = reached.versions or (last.versions if last else UNVERSIONED)
-        more = reached.stride, versions, frozenset(reached.claims)
+        more = reached.stride, versions, frozenset(reached.claims), reached.saved
         return cls(reached.step, began_at, reached.period_s, *rest, *more)
 
     def version(self, layout: bytes, part_group: int) -> int:

@@ -9,7 +9,7 @@ import random
 from collections.abc import Callable, Mapping, Sequence
 
 from swarmfill.transfer import wire
-from swarmfill.transfer.division import COMMON, WHOLE, runs_of, whole_root
+from swarmfill.transfer.division import COMMON, WHOLE, runs_of, shards_of, whole_root
 from swarmfill.transfer.fetch import join
 from swarmfill.transfer.fetch.cover import Choice, Cover
 from swarmfill.transfer.fetch.join import Calls, Join, Outline, Restart, Target, Task, outside
@@ -310,6 +310,9 @@ class Whole(Join):
     def _fetch(self, planner: Planner) -> None:
         if self._choice and self.roster.terms.authority:
             self._refresh_layouts(self._choice.step)
+        positions = (each.position for each in self.roster.donors if each.position)
+        if saved := [run for each in positions for run in each.saved or ()]:
+            planner.prefer(sorted(shards_of(set(saved))))  # Their donors can then free the copies.
         super()._fetch(planner)
         if self._choice and self._choice.stay:
             self._renew_stay(self._choice.step)
@@ -327,15 +330,21 @@ class Whole(Join):
         self._require_pace(left)
         if (left != before or early or trickles) and (self.now - then > wire.PING_S or not left):
             stepping = any(m.position and m.position.is_stepping(self.now) for m in donors)
-            if before < 0 < left and stepping:
+            if before < 0 < left and stepping and not self._has_snapshots:
                 log.warning(
                     "The donors' spare memory cannot hold the state, so training waits for this "
                     "%s. More members, or a larger `snapshot_budget_bytes`, avoid that.",
                     "checkpoint" if self.roster.terms.salvage else "pull",
                 )
             self._stayed = self.now, left
+            wanted = runs_of(n for n, size in enumerate(self._ledger.left) if size)
             for member in donors:
-                member.line.send(wire.Stay(step if left else None))
+                member.line.send(wire.Stay(step if left else None, wanted))
+
+    @property
+    def _has_snapshots(self) -> bool:
+        """The donors can keep a step for this pull while they train on."""
+        return all(m.position and m.position.saved is not None for m in self.roster.donors)
 
     def _require_pace(self, left_bytes: int) -> None:
         """A pull whose blocks take longer than a stay lasts may hold training up only briefly."""
@@ -384,7 +393,8 @@ class Whole(Join):
         asked = (self._describers.get(each) for each in members if self._may_describe(each))
         if not self._outline and all(at == -math.inf for at in asked):
             raise Restart(f"no member can describe step {choice.step}")
-        if choice.stay and not self._cover.slow and self._would_stay_long(choice):
+        pauses = choice.stay and not self._has_snapshots
+        if pauses and not self._cover.slow and self._would_stay_long(choice):
             self._cover.slow = True
             raise Restart("training would wait for too long")
         draft, donors = self._ledger.drafts.get(WHOLE), planner.donors.values()

@@ -11,6 +11,8 @@ import msgspec
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
 T = TypeVar("T")
+Runs = tuple[tuple[int, int], ...]
+"""Shards, as starts and stops."""
 
 
 def batches(items: Iterable[T], sizes_bytes: Iterable[int]) -> Iterator[tuple[T, ...]]:
@@ -74,6 +76,8 @@ class Stay(Message, frozen=True):
     """The steps that the trainer is not to leave."""
 
     steps: tuple[int, ...]
+    wanted: dict[int, Runs] = {}
+    """By step: the trainer may leave it after all, if a snapshot keeps these shards."""
 
 
 class Resize(Message, frozen=True):
@@ -91,6 +95,8 @@ class Published(Message, frozen=True):
     """When, if that may be well before it is heard."""
     apply_s: float = 0.0
     versions: Versions = UNVERSIONED
+    snapshots: dict[int, Runs] | None = None
+    """By earlier step: the shards of which it holds copies. None if it can make no snapshot."""
 
 
 class Claimed(Message, frozen=True):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -101,6 +101,8 @@ class Orders:
         self.step: int | None = None
         """The last that was published."""
         self.versions = UNVERSIONED
+        self.past_steps: Collection[int] = ()
+        """Those that the state reader has snapshots of."""
         self._waiting: list[_Take] = []
         self._reads: dict[int, _Read] = {}
         self._shipments: dict[Outlet, dict[int, Copy]] = {}
@@ -171,6 +173,7 @@ class Orders:
         for take in waiting:
             terms, holds = take.terms, take.holds
             passed = terms.exact and terms.step < self._version(take)
+            passed &= terms.step not in self.past_steps
             if not holds or (
                 (terms.exact or not starved) and self._grant(pool, take, holds, reads)
             ):

@@ -2,9 +2,10 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
+from swarmfill.transfer.division import shards_of
 from swarmfill.transfer.serve import ipc
 from swarmfill.transfer.serve.step_reader import StepReader
 from swarmfill.transfer.versions import UNVERSIONED, Versions
@@ -24,6 +25,7 @@ class Window:
     """Once it is `ending`: the part groups that the update writes, or None for all."""
     watched: dict[tuple[int, bytes], set[int]] = field(default_factory=dict)
     """By serial and layout: the part groups that have been, or are being, hashed."""
+    snapshot_for: Callable[[ipc.Read], Window | None] = lambda _: None
 
     def version(self, read: ipc.Read) -> int:
         """Since which step what it reads has been as it is now."""
@@ -36,7 +38,7 @@ class Window:
 
     def spares(self, read: ipc.Read) -> bool:
         """Whether the update leaves alone all that it reads, so that neither has to wait."""
-        return (
+        return bool(self.snapshot_for(read)) or (
             self.writes is not None
             and isinstance(read, ipc.Copy)
             and read.layout == self.versions.layout
@@ -66,12 +68,19 @@ class ReadQueue:
         self._versioned: bytes | None = None
         """The layout of the last step's versions, if it had any."""
         self.stay: tuple[int, ...] = ()
+        self.wanted: dict[int, frozenset[int]] = {}
+        """For those of the `stay` that a snapshot would do for: the shards yet to be sent."""
+        self.snapshots: dict[int, Window] = {}
+        """By step."""
         self.reads: dict[int, _Read] = {}
 
     def open(self, window: Window) -> None:
         """What is asked for by now has the whole step, so the trainer waits for it if it must."""
         self.window, self.oldest = window, window.reader.step
         self._versioned = window.versions.layout if window.versions.steps else None
+        window.snapshot_for = self.snapshot_for
+        if any(each.versions.layout != self._versioned for each in self.snapshots.values()):
+            self.snapshots = {}
         for read in self.reads.values():
             read.yields = False
 
@@ -83,18 +92,25 @@ class ReadQueue:
                     self.reads[each.serial] = _Read(each, yields)
             case ipc.Drop(serial=serial) if serial in self.reads:
                 self.reads[serial].dropped = True
-            case ipc.Stay(steps=steps):
-                self.stay = steps
+            case ipc.Stay(steps=steps, wanted=wanted):
+                self.stay, self.wanted = steps, {n: shards_of(runs) for n, runs in wanted.items()}
+                self.snapshots = {n: each for n, each in self.snapshots.items() if n in wanted}
+
+    def snapshot_for(self, read: ipc.Read) -> Window | None:
+        whole = isinstance(read, ipc.Copy) and read.exact and read.layout != self._versioned
+        return self.snapshots.get(read.step) if whole else None
 
     def drop_all(self) -> None:
-        self.oldest, self.stay = -1, ()
+        self.oldest, self.stay, self.wanted, self.snapshots = -1, (), {}, {}
         for read in self.reads.values():
             read.dropped = True
 
     def due(self) -> list[tuple[Window, _Read]]:
         """What is asked of exactly the present step, unless it yields, and whatever has begun."""
-        for read in self.reads.values() if self.window else ():
-            if read.terms.exact and not (read.due or read.yields) and self._has(read.terms):
+        for read in self.reads.values():
+            if snapshot := self.snapshot_for(read.terms):
+                read.due, read.yields = snapshot, False
+            elif read.terms.exact and not (read.due or read.yields) and self._has(read.terms):
                 read.due = self.window
         return [(read.due, read) for read in self.reads.values() if read.due]
 
@@ -160,6 +176,8 @@ class ReadQueue:
 
     def _has_gone(self, read: ipc.Read) -> bool:
         """During an update, only the next step's versions may show that."""
+        if self.snapshot_for(read):
+            return False
         versioned = isinstance(read, ipc.Copy) and read.layout == self._versioned
         return read.step < self.oldest and not (self._has(read) if self.window else versioned)
 

@@ -71,7 +71,7 @@ class ShardServer:
         self._cadence = _Cadence()
         self._trouble = ""
         self._kept_since: dict[int, float] = {}
-        self._stay: tuple[int, ...] = ()
+        self._stay = ipc.Stay(())
         self._needed_at = self._told_at = 0.0
 
     @property
@@ -128,6 +128,7 @@ class ShardServer:
                 session.reserved = shards
             case wire.Stay(step=step) if session.may_stay:
                 session.stay, session.stay_until = step, now + wire.STAY_S
+                session.wanted = question.wanted
                 self._tell_stay(now)  # Ahead of the reads that count on it.
 
     def examine(self, answer: Examined, min_step: int = 0) -> None:
@@ -161,6 +162,7 @@ class ShardServer:
             case ipc.Published(step=step, lacking=lacking):
                 self._published, self.orders.step = message, step
                 self.orders.versions = message.versions
+                self.orders.past_steps = message.snapshots or ()
                 self._membership.verified, self._membership.step = lacking is None, step
                 self._cadence.observe(step, message.at or now)
                 self._trouble, self._told_at = "", 0.0
@@ -226,10 +228,14 @@ class ShardServer:
         return bool(self.sessions or self.orders.busy or (pool and pool.wanted > pool.made.usual))
 
     def _tell_stay(self, now: float) -> None:
-        stays = {v.stay for v in self.sessions if v.stay is not None and now < v.stay_until}
-        if (stay := tuple(sorted(stays))) != self._stay:
+        asked: dict[int, list[wire.Runs]] = {}
+        for session in self.sessions:
+            if session.stay is not None and now < session.stay_until:
+                asked.setdefault(session.stay, []).append(session.wanted)
+        wanted = {step: sum(runs, ()) for step, runs in asked.items() if all(runs)}
+        if (stay := ipc.Stay(tuple(sorted(asked)), wanted)) != self._stay:
             self._stay = stay
-            self._tell(ipc.Stay(stay))
+            self._tell(stay)
 
     def _objection(self, session: Session) -> str:
         request = session.request
@@ -283,7 +289,8 @@ class ShardServer:
                 more = kept, published.lacking, session.throttle.is_deep, published.apply_s
                 claims = () if published.lacking is None else self._claims
                 steps = stride, published.versions, claims
-                self._tell_reached(session, wire.Reached(session.number, *position, *more, *steps))
+                reached = wire.Reached(session.number, *position, *more, *steps)
+                self._tell_reached(session, _with_snapshot(reached, published, session.stay))
                 if in_full:
                     self._tell_opened(session, self._opened(pool, session), now)
 
@@ -330,10 +337,21 @@ class ShardServer:
             session.tuned,
             tuple(peers),
             self._extra(pool, session),
-            bool(self._stay) and session.stay is None,
+            bool(self._stay.steps) and session.stay is None,
             bool(self._kept_since) and not any(each.take.terms.kept for each in holds),
             wire.GROUP_PROTOCOL,
         )
+
+
+def _with_snapshot(
+    reached: wire.Reached, published: ipc.Published, stay: int | None
+) -> wire.Reached:
+    """To a pull whose step a snapshot keeps, the donor stays at that step."""
+    if published.snapshots is None:
+        return reached
+    if stay is None or stay not in published.snapshots:
+        return msgspec.structs.replace(reached, saved=())
+    return msgspec.structs.replace(reached, step=stay, saved=published.snapshots[stay])
 
 
 def _gist(reached: wire.Reached) -> object:
@@ -347,4 +365,5 @@ def _gist(reached: wire.Reached) -> object:
         kept,
         reached.versions,
         reached.claims,
+        reached.saved,
     )

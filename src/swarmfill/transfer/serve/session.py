@@ -33,6 +33,8 @@ class Session:
     """The state's layout has changed since it came."""
     stay: int | None = None
     stay_until: float = 0.0
+    wanted: wire.Runs = ()
+    """As its `Stay` has them."""
     opened: wire.Opened | None = None
     reached: wire.Reached | None = None
     """As it was last told."""

@@ -16,11 +16,13 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from swarmfill import shortage
+from swarmfill import headroom, shortage
 from swarmfill.state.layout import Capture
 from swarmfill.state.parts import Parts
+from swarmfill.transfer.division import runs_of
 from swarmfill.transfer.serve import ipc, shared
 from swarmfill.transfer.serve.read_queue import ReadQueue, Window
+from swarmfill.transfer.serve.snapshot import Snapshot
 from swarmfill.transfer.serve.step_reader import Damaged, Guard, Layouts, StepReader
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
@@ -64,7 +66,8 @@ class StateReader:
         """The longest total time for which serving one join blocked `changing`."""
         self._channel, self._on_freezing = channel, on_freezing
         self._layouts = Layouts(channel, parts, budget_bytes)
-        self._guard = guard
+        self._guard, self._budget_bytes = guard, budget_bytes
+        self._snapshot_room_bytes = 0
         self._lock, self._queue = threading.Condition(), ReadQueue()
         self.watches_size = True
         """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
@@ -95,9 +98,12 @@ class StateReader:
         queue = self._queue
         if step < queue.oldest:
             self.withdraw()  # Copies under these numbers would be of other bytes.
-        if not (queue.window and queue.window.writes and queue.oldest == step):
+        if queue.window and not (queue.window.writes and queue.oldest == step):
             self._end_window(step)
-        published = ipc.Published(step, lacking, time.monotonic(), self._apply_s, versions)
+        with self._lock:
+            saved = {reader.step: runs_of(each.saved) for reader, each, _ in self._snapshots()}
+        facts = time.monotonic(), self._apply_s, versions, saved if self._guard else None
+        published = ipc.Published(step, lacking, *facts)
         shared.send(self._channel, published)
         with self._lock:
             # An optimizer's state appears in the first steps, so the size is looked at again.
@@ -120,6 +126,7 @@ class StateReader:
         """
         if not self._end_window(self._queue.oldest + 1, gives_up, touched):
             self.withdraw()
+        self._save_for_snapshots(touched or ())
         began = time.monotonic()
         yield
         self._apply_s = time.monotonic() - began
@@ -159,17 +166,24 @@ class StateReader:
         self, next_step: int, gives_up: _GivesUp = _never, writes: frozenset[int] | None = None
     ) -> bool:
         queue = self._queue
+        if writes is None:
+            with self._lock:
+                queue.snapshots = {}
         if not (window := queue.window):
             return True
         began, joins, step = time.monotonic(), set[bytes](), window.reader.step
 
         def stays() -> bool:
-            return step in queue.stay and next_step > step
+            with self._lock:
+                held = step in queue.stay and next_step > step and step not in queue.snapshots
+                return held or self._lacks_room(writes or ())
 
         def is_spared(job: _Job) -> bool:
             return not job.window or (bool(job.copies) and all(map(window.spares, job.copies)))
 
         def is_over() -> bool:
+            if writes is not None and step in queue.wanted and step not in queue.snapshots:
+                self._begin_snapshot(window)
             due = [read.terms.join for _, read in queue.due() if not window.spares(read.terms)]
             joins.update(reading := due + [j.join for j in self._running if not is_spared(j)])
             if over := not (stays() or reading):
@@ -196,6 +210,37 @@ class StateReader:
         while len(self._pauses_s) > _REMEMBERED_JOINS:
             del self._pauses_s[next(iter(self._pauses_s))]
         return over
+
+    def _begin_snapshot(self, window: Window) -> None:
+        """Snapshots may take what the pool leaves of a budget, or else half of the free memory."""
+        if not window.reader.begin_snapshot():
+            return
+        if self._budget_bytes is not None:
+            self._snapshot_room_bytes = max(self._budget_bytes - window.reader.layout.pool_bytes, 0)
+        elif not self._queue.snapshots:
+            self._snapshot_room_bytes = headroom.free_memory_bytes() // 2
+        self._queue.snapshots[window.reader.step] = window
+
+    def _snapshots(self) -> Iterator[tuple[StepReader, Snapshot, frozenset[int]]]:
+        """Each with the shards that may still be read. It needs the lock."""
+        queue = self._queue
+        for step, window in queue.snapshots.items():
+            reads = [each.terms for each in queue.reads.values()]
+            reads += (copy for job in self._running for copy in job.copies)
+            ordered = (r.shards for r in reads if isinstance(r, ipc.Copy) and r.step == step)
+            assert window.reader.snapshot
+            yield window.reader, window.reader.snapshot, queue.wanted[step].union(*ordered)
+
+    def _lacks_room(self, writes: Iterable[int]) -> bool:
+        needed = sum(each.bytes_needed(writes, wanted) for _, each, wanted in self._snapshots())
+        return needed > self._snapshot_room_bytes
+
+    def _save_for_snapshots(self, writes: Iterable[int]) -> None:
+        with self._lock:
+            for _, snapshot, wanted in (snapshots := list(self._snapshots())):
+                snapshot.expect(writes, wanted)
+        for reader, snapshot, _ in snapshots:
+            snapshot.save(reader.reading)
 
     def _wait(
         self, is_over: Callable[[], bool], stays: Callable[[], bool], gives_up: Callable[[], bool]
@@ -239,7 +284,7 @@ class StateReader:
             pass
         finally:
             with self._lock:  # With the sidecar gone, nobody would ever let the trainer go on.
-                self._queue.stay = ()
+                self._queue.hear(ipc.Stay(()))
                 self._lock.notify_all()
 
     def _work(self, find: Callable[[], _Job | None]) -> None:
@@ -287,6 +332,8 @@ class StateReader:
         if (now := queue.window) and not (self._sized or now.ending):
             self._sized = True  # The pool is made ahead of need.
             return _Job(now, b"", (), now.reader.measure)
+        if now and self._guard and now.reader.step in queue.wanted and not now.reader.is_laid_out:
+            return _Job(now, b"", (), now.reader.lay_out)  # This donor may get no order for long.
         return None
 
     def _next_hash(self) -> _Job | None:

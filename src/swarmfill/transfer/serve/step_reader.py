@@ -21,6 +21,7 @@ from swarmfill.state.parts import Parts
 from swarmfill.state.store import Range, Scan, Store, own_store
 from swarmfill.transfer.division import COMMON, WHOLE, Division, Hashing, divided
 from swarmfill.transfer.serve import ipc, pool, shared
+from swarmfill.transfer.serve.snapshot import Snapshot
 from swarmfill.transfer.store import store_of
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
@@ -90,7 +91,8 @@ class Layout:
         self.resize(sizes.usual)
 
     def resize(self, slots: int) -> None:
-        self.pages.resize(slots * self._slot_bytes)
+        self.pool_bytes = slots * self._slot_bytes
+        self.pages.resize(self.pool_bytes)
 
     def slot(self, number: int) -> memoryview:
         return self._memory[number * self._slot_bytes : (number + 1) * self._slot_bytes]
@@ -148,6 +150,9 @@ class StepReader:
         self._yielding: dict[Scan, ipc.Read] = {}
         self._spared: Callable[[ipc.Read], bool] | None = None
         """Set while the trainer waits: whether a read is out of its way."""
+        self.snapshot: Snapshot | None = None
+        """Set once the step is to outlast later updates."""
+        self.reading = threading.Lock()
 
     @functools.cached_property
     def layout(self) -> Layout:
@@ -167,6 +172,15 @@ class StepReader:
     @property
     def _ending(self) -> bool:
         return self._spared is not None
+
+    def lay_out(self) -> None:
+        _ = self.layout, self.store
+
+    def begin_snapshot(self) -> bool:
+        """False if the step cannot be kept so, or not without walking the state."""
+        if self.is_laid_out and self._guard and self.layout.parted and not self.snapshot:
+            self.snapshot = Snapshot(self.store, self.layout.whole, self.layout.parted)
+        return self.snapshot is not None
 
     def measure(self) -> None:
         self._layouts.of(self.capture)
@@ -197,8 +211,16 @@ class StepReader:
         most = blocks.thread_count(sum(size for *_, size in spans))
 
         def read() -> list[bytes] | None:
-            with self._scanning(scan := self.store.scan(spans, slots), first, yields):
-                return scan.run(most if self._ending else min(most, _COPY_THREADS))
+            store, threads = self.store, most if self._ending else min(most, _COPY_THREADS)
+            with self.reading:
+                saved = list(map(self._read_saved, places, slots))
+                live = [at for at, each in enumerate(saved) if each is None]
+                scan = store.scan([spans[at] for at in live], [slots[at] for at in live])
+                with self._scanning(scan, first, yields):
+                    if (scanned := scan.run(threads)) is None:
+                        return None
+            rest = iter(scanned)
+            return [next(rest) if each is None else each for each in saved]
 
         hashes = self._unswapped(read)
         if hashes is None:
@@ -259,6 +281,14 @@ class StepReader:
                 own = {each: roots[each] for each in batch if each in roots}
                 self._send(ipc.Rooted(watch.serial, self.step, layout, own, arrangement))
         return True
+
+    def _read_saved(self, place: tuple[ipc.Copy, int], slot: memoryview) -> bytes | None:
+        copy, at = place
+        snapshot = self._snapshot_for(copy)
+        return snapshot.read_saved(copy.shards[at], slot) if snapshot else None
+
+    def _snapshot_for(self, copy: ipc.Copy) -> Snapshot | None:
+        return self.snapshot if copy.layout == self.layout.whole.shape.layout else None
 
     def _require_sound(self, part_groups: Iterable[int] | None) -> None:
         """Checks these, or all, against their seals. Call it after the read that it vouches for."""
@@ -322,4 +352,6 @@ class StepReader:
         # Its part group decides what it may overlap.
         if fits and copy.layout == self._versions.layout:
             fits = all(owners[each] == copy.part_group for each in copy.shards)
+        elif snapshot := self._snapshot_for(copy):
+            fits &= snapshot.lost.isdisjoint(copy.shards)
         return None if fits else ipc.Missed(copy.serial)
