@@ -17,3 +17,39 @@ machine was borrowed.
 
 Twenty machines answer the first two. The third needs 160, and is run once the first two hold.
 `benchmarks/fleet` has the worker and the report.
+
+## The machines
+
+They were virtual machines on shared AMD EPYC hosts, with stock settings. Their traffic went through
+tunnels that use their own cores, in packets of 60,000 bytes. Plain TCP brought 2 to 4.5 Gbit/s into
+one machine. The hosts were busy: in one 21 s sample, they withheld from 0.1 to 22 core-seconds of a
+machine's 168. So small differences mean nothing here.
+
+## The first run: syncs fell into a spiral
+
+At 537a0507, seven workers of 8 cores in two regions 80 ms apart trained 3.35 billion parameters in
+50 parts. That gives syncs of the real size, and fits a machine's 32 GB. They trained for 71 to 89%
+of the time at first, and then for 25 to 61%. The cores were not the limit: a worker used 0.6 to 1.7
+of them, and its sync thread waited for the sum in 81 to 86% of the samples.
+
+The kernel's counters showed what the lab's links had hidden. Each worker had 72 to 161 streams that
+sent to the other region, and all but one were in BBR's startup, since every pause restarted BBR. Each
+sum therefore began as a burst of many times the path's rate, and 17 to 40% of the far bytes were sent
+twice. A late sum makes the next step carry more parts, and a longer step was given more streams.
+
+We tried the causes one at a time, on eight machines, with a tiny model whose offers were padded to
+36 MB. Each row is one run of 65 s. The lag is how many steps a trainer was past the last sync.
+
+| far streams | how many | lag | of all packets, resent |
+| --- | --- | --- | --- |
+| unchanged | 50 | 5 to 16 | 3 to 7% |
+| BBR is never restarted | 30 to 38 | 3 to 10 | 2 to 5% |
+| sized for 0.4 GB/s, not 1.5 | 13 to 16 | 4 to 9 | 0 to 6% |
+| both | 5 to 14 | 2 to 6 | 0 to 2% |
+| CUBIC | 29 | 3 to 32, and up to 16% of training lost | 2 to 5% |
+
+Two more faults showed. Four far joiners of the tiny model were refused within seconds as too slow,
+because they fetched updates at 0.35 Gbit/s over a path that carries 2. And a worker whose syncs lagged
+took up to 28.8 GB, for 19.8 GB of state and model.
+
+One thing held. A lone join of 13.2 GB took 22.5 s, and plain TCP from the same donors 23.6 s at best.

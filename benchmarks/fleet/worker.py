@@ -26,9 +26,9 @@ Record = Callable[..., None]
 JOIN_FACTS = "state_bytes", "wire_bytes", "wasted_bytes", "retries", "phases", "bytes_by_source"
 
 
-def usage() -> dict[str, float]:
+def usage(interface: str) -> dict[str, float]:
     """The worker's processor time and memory, with its sidecar's, and the machine's traffic."""
-    own, traffic = psutil.Process(), psutil.net_io_counters()
+    own, traffic = psutil.Process(), psutil.net_io_counters(pernic=True)[interface]
     processes = own, *own.children()
     return {
         "cpu_s": sum(sum(each.cpu_times()[:2]) for each in processes),
@@ -53,7 +53,7 @@ def train(worker, model, optimizer, options: argparse.Namespace, record: Record)
             contributors=len(commit.contributors),
             counted=worker.name in commit.contributors,
             reloaded=commit.reloaded,
-            **usage(),
+            **usage(options.interface),
         )
         last_step = options.stop_file.exists() and options.stop_file.read_text()
         if last_step and worker.step >= int(last_step):
@@ -107,6 +107,7 @@ def main() -> None:
     add("--billions", type=float, default=0.85, help="of parameters")
     add("--inner-steps", type=int, default=100, help="in a round, and so the number of parts")
     add("--step-s", type=float, default=0.4)
+    add("--interface", default="eth0", help="the one whose traffic is counted")
     add("--start-at", type=float, default=0, help="in Unix time, so that a crowd joins at once")
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(created).2f %(levelname)s %(message)s")
