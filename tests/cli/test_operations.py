@@ -23,12 +23,15 @@ from swarmfill.cli import main
 from swarmfill.errors import SwarmfillError
 from swarmfill.net.authority import Authority
 from swarmfill.net.credentials import Credentials
+from swarmfill.ops import metrics as ops_metrics
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Puller
 from tests.cli.site import ROOT, eventually
+from tests.ops.statuses import report_of, status_of
 from tests.ports import free_port
 
 MANUAL = (ROOT / "docs/operations.md").read_text()
+MONITORING = (ROOT / "docs/monitoring.md").read_text()
 
 FLIPS_A_BIT_ON_SIGUSR2 = """
 import runpy, signal, sys, swarmfill
@@ -82,12 +85,13 @@ def test_the_manuals_examples(site):
     assert "name     oslo/a1" in shell(before)
     Authority.load(Path("run")).issue(Path("m"), "m")
     site.start("m", region="[red]\x1b[2J")
-    output = shell(after)
+    output = shell(after + "".join(re.findall(r"```sh\n(.*?)```", MONITORING, re.S)))
     for words in (
         "[red]?[2J (1)",
         "A join of 24.0 GB",
         "use OpenSSL",
         "Wrote step",
+        "training_step",
         "Revoked oslo/.",
     ):
         assert words in output
@@ -192,8 +196,11 @@ def test_a_standby_shows_and_the_metrics_are_the_manuals(site):
         re.findall(r"^swarmfill_(\w+)\S* (\S+)$", eventually(lambda: scrape(port)), re.M)
     )
     assert metrics["members"] == "1.0"
-    table = MANUAL[MANUAL.index("| `swarmfill_`") : MANUAL.index("## Checkpoints")]
-    assert set(re.findall(r"`(\w+)`", table)) == {"swarmfill_", *metrics}
+    table = MONITORING[MONITORING.index("| `swarmfill_`") : MONITORING.index("## Alerts")]
+    # A founder has no join, and this one has no loss, link or checkpoint.
+    families = ops_metrics.families(status_of(report_of("a", checkpoint_at_s=1.0)))
+    later = {x.name.removeprefix("swarmfill_") for family in families for x in family.samples}
+    assert set(re.findall(r"`(\w+)`", table)) == {"swarmfill_", *metrics, *later}
 
 
 @pytest.mark.parametrize("name", ["checkpoint", "worker"])

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
 import dataclasses
 import json
 import sys
@@ -18,6 +20,9 @@ from swarmfill.checkpoint.history import KEEP
 from swarmfill.checkpoint.locations import Location
 from swarmfill.cli.options import Place, json_option, talks_to_group
 from swarmfill.config import Config
+from swarmfill.errors import SwarmfillError
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops.overview import announce_checkpoint
 from swarmfill.transfer import Progress
 
 SAVED_BESIDE, SEVERAL_RUNS = 4, 5
@@ -88,6 +93,9 @@ def pull(
             config, file, resume=resume, keep=keep, wanted=wanted, on_progress=show
         )
     took_s = time.monotonic() - started
+    donors = [source.address for source in pulled.sources.values()]
+    with contextlib.suppress(SwarmfillError):  # The file is safe, whatever has expired since.
+        asyncio.run(announce_checkpoint(pulled.run, donors, Credentials.load(config.credentials)))
     if as_json:
         fields = "step", "state_bytes", "wire_bytes", "bytes_by_source", "witnesses"
         rest = {

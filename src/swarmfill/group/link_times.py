@@ -23,8 +23,18 @@ class LinkTimes:
         self._samples: dict[tuple[str, int], float] = {}
         self._earlier: dict[tuple[str, int], float] = {}
         """Those of the last sum. The present one may end before its own are reported."""
+        self._rates: dict[tuple[str, int], float] = {}
+        """For operators: the latest bytes a second, of fast links too. The oldest come first."""
+
+    def rates_of(self, name: str) -> tuple[float | None, float | None]:
+        return self._rates.get((name, UP)), self._rates.get((name, DOWN))
 
     def note(self, name: str, direction: int, seconds: float, size_bytes: int) -> None:
+        if seconds:
+            self._rates.pop((name, direction), None)
+            self._rates[name, direction] = size_bytes / seconds
+            if len(self._rates) > MAX_REPORTED:
+                del self._rates[next(iter(self._rates))]
         self._samples[name, direction] = seconds / size_bytes if seconds > NOTABLE_S else 0.0
 
     def end_sum(self) -> None:

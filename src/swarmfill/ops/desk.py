@@ -6,8 +6,10 @@ import asyncio
 import logging
 import os
 import socket
+import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,16 +17,33 @@ from swarmfill import _native
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
 from swarmfill.group.io.service import GroupService
+from swarmfill.group.link_times import DOWN, UP
+from swarmfill.group.node.status import GroupStatus
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net import tcp, tuning
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.ops import wire
+from swarmfill.ops.report import Join, Meters, Report
 from swarmfill.ops.trust import Revoker, announce_expiry
 from swarmfill.transfer.serve.donor import Donor
 
 log = logging.getLogger(__name__)
+
+_DEPOSIT_S = 10.0
+_DEPOSIT_LASTS_S = 3 * _DEPOSIT_S
+
+
+class OfTrainer(NamedTuple):
+    """What the trainer has last told its sidecar."""
+
+    figures: dict[str, float]
+    meters: Meters | None
+    join: Join | None
+    overdue: tuple[str, ...]
+    held_back: tuple[str, ...]
+    stalled: str
 
 
 def this_host(port: int) -> wire.Host:
@@ -57,13 +76,14 @@ class Admin:
         config: Config,
         group: GroupService,
         donor: Donor,
-        trainer: Callable[[], tuple[dict[str, float], tuple[str, ...], str]],
+        trainer: Callable[[], OfTrainer],
         unit: str,
     ) -> None:
-        """`trainer` gives its latest figures, the overdue members, and any stall that it sees."""
         self._credentials, self._config, self._port = credentials, config, listener.port
         self._group, self._donor, self._trainer = group, donor, trainer
-        self._unit = unit
+        self._unit, self._started_at_s = unit, time.time()
+        self._pulled_at_s = 0.0
+        self._deposits: dict[str, tuple[float, Report]] = {}
         self._revoker = Revoker(credentials, group.addresses, self._learners)
         listener.handle(Service.STATUS, self._serve)
 
@@ -71,14 +91,15 @@ class Admin:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._revoker.run(self._config.neighbors))
             tasks.create_task(announce_expiry(self._credentials))
+            tasks.create_task(self._deposit_reports())
             if address := self._config.metrics_address:
                 tasks.create_task(self._serve_metrics(address))
 
     def status(self) -> wire.Status:
-        figures, overdue, stalled = self._trainer()
-        group, donor = self._group.status().with_lagging(overdue), self._donor.statistics()
-        if stalled and not group.stalled:
-            group = msgspec.structs.replace(group, stalled=stalled, stall_cause="waiting")
+        trainer = self._trainer()
+        group, donor = self._group.status().with_lagging(trainer.overdue), self._donor.statistics()
+        if trainer.stalled and not group.stalled:
+            group = msgspec.structs.replace(group, stalled=trainer.stalled, stall_cause="waiting")
         ready = {each.name for each in group.learners if each.unready_s is None}
         return wire.Status(
             self._credentials.name,
@@ -86,13 +107,50 @@ class Admin:
             tuple(entry.name for entry in self._credentials.revocations.entries),
             group,
             donor,
-            figures,
+            trainer.figures,
             this_host(self._port),
             tuple(sorted({*donor.joins, *(each.name for each in group.learners)} - ready)),
             tuple(sorted({*ready, *(each.name for each in group.members if each.standby)})),
             self._unit,
             budget_bytes=self._config.snapshot_budget_bytes,
+            report=self._report(group),
         )
+
+    def _report(self, group: GroupStatus) -> Report:
+        trainer = self._trainer()
+        return Report(
+            name=self._credentials.name,
+            run=group.run,
+            started_at_s=self._started_at_s,
+            expires_at_s=self._credentials.identity.expires_at_s,
+            meters=trainer.meters.at(time.monotonic()) if trainer.meters else None,
+            held_back=group.name in trainer.held_back,
+            up_bytes_per_s=group.link_bytes_per_s[UP],
+            down_bytes_per_s=group.link_bytes_per_s[DOWN],
+            join=trainer.join,
+            checkpoint_at_s=max(self._pulled_at_s, trainer.figures.get("saved_at_s", 0)) or None,
+        )
+
+    async def _deposit_reports(self) -> None:
+        """No operator can ask a member that cannot be dialled, so the proposer answers for it."""
+        while True:
+            await asyncio.sleep(_DEPOSIT_S)
+            group = self._group.status()
+            if any(each.hidden for each in group.members if each.name == group.name):
+                proposer = [each.address for each in group.members if each.name == group.proposer]
+                deposit = wire.AskReports(self._report(group))
+                await wire.ask_all(proposer, self._credentials, deposit, wire.Reports)
+
+    def _reports(self, request: wire.AskReports, asker: str) -> wire.Reports:
+        group, now = self._group.status(), time.monotonic()
+        if request.saved_run and request.saved_run == group.run:
+            self._pulled_at_s = time.time()
+        self._deposits = {name: each for name, each in self._deposits.items() if each[0] > now}
+        if not request.deposit:
+            return wire.Reports(self._report(group), tuple(x for _, x in self._deposits.values()))
+        if request.deposit.name == asker and any(each.name == asker for each in group.members):
+            self._deposits[asker] = now + _DEPOSIT_LASTS_S, request.deposit
+        return wire.Reports(self._report(group))
 
     def _learners(self) -> list[tuple[str, str]]:
         return [(each.name, each.address) for each in self._group.status().learners]
@@ -117,6 +175,8 @@ class Admin:
     async def _answer(self, request: wire.Request, asker: str) -> wire.Message:
         if isinstance(request, wire.Share):
             return await self._revoker.answer(request, asker)
+        if isinstance(request, wire.AskReports):
+            return self._reports(request, asker)
         if isinstance(request, wire.AskStatus) and request.examine:
             self._group.examined(held := await self._donor.examine())
             return msgspec.structs.replace(self.status(), held=held)

@@ -7,17 +7,19 @@ import contextlib
 import logging
 import socket
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from socketserver import BaseServer, TCPServer, ThreadingMixIn
 from typing import Any
 from wsgiref.simple_server import WSGIRequestHandler, WSGIServer
 
+import msgspec
 from prometheus_client import CollectorRegistry, ProcessCollector, make_wsgi_app
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from swarmfill import shortage
 from swarmfill.net import address as addresses
+from swarmfill.ops.report import Report
 from swarmfill.ops.wire import PATIENCE_S, Status
 
 log = logging.getLogger(__name__)
@@ -80,15 +82,25 @@ async def serve(address: str, status: Callable[[], Status]) -> None:
     async def read() -> Status:
         return status()
 
+    def fetch() -> Status:
+        return asyncio.run_coroutine_threadsafe(read(), loop).result(PATIENCE_S)
+
+    def respond(environ: dict[str, Any], start: Any) -> Iterable[bytes]:
+        if environ["PATH_INFO"] != "/ready":
+            return list(scrape(environ, start))
+        is_ready = (seen := fetch()).group.run and seen.trainer
+        start("200 OK" if is_ready else "503 Service Unavailable", [("Content-Type", "text/plain")])
+        return [b"It holds a run's state.\n" if is_ready else b"It holds no state yet.\n"]
+
     class Scrape(Collector):
         def collect(self) -> Iterator[Metric]:
-            return families(asyncio.run_coroutine_threadsafe(read(), loop).result(PATIENCE_S))
+            return families(fetch())
 
     registry = CollectorRegistry()
     registry.register(Scrape())
     ProcessCollector(registry=registry)
-    server = await _open(address)
-    server.set_app(make_wsgi_app(registry))
+    server, scrape = await _open(address), make_wsgi_app(registry)
+    server.set_app(respond)
     serving = threading.Thread(target=server.serve_forever, name="swarmfill-metrics", daemon=True)
     while not shortage.try_start(serving):
         await asyncio.sleep(shortage.RETRY_S)
@@ -116,11 +128,21 @@ def _stop(server: BaseServer) -> None:
 
 def families(status: Status) -> Iterator[Metric]:
     group, donor, traffic = status.group, status.donor, status.group.traffic
-    figure = status.trainer.get
+    figure, report = status.trainer.get, status.report or Report(status.name, group.run)
+    meter = (msgspec.structs.asdict(report.meters) if report.meters else {}).get
     unready_s = (each.unready_s or 0 for each in group.learners)
     gauges: list[tuple[str, float | None, str]] = [
         ("step", group.step, "The last step decided, as far as this worker knows."),
         ("trainer_step", figure("step"), "The step that this worker's weights are of."),
+        ("training_step", meter("step"), "The step as this worker's program counts it."),
+        ("loss", meter("loss"), "The group's mean loss in the last update."),
+        ("tokens_per_second", meter("tokens_per_s"), "This worker's, over about a minute."),
+        ("training_ratio", meter("training_share"), "The share of that time spent training."),
+        ("held_back", report.held_back, "1 while this worker's offers are left out."),
+        ("link_up_bytes_per_second", report.up_bytes_per_s, "Its link, in the last large sum."),
+        ("link_down_bytes_per_second", report.down_bytes_per_s, "The same, the other way."),
+        ("start_timestamp_seconds", report.started_at_s, "When this worker started."),
+        ("checkpoint_timestamp_seconds", report.checkpoint_at_s, "The last that it knows of."),
         ("member", group.member, "1 if this worker is a member."),
         ("members", len(group.members), "Members of the group."),
         ("voters", sum(each.voter for each in group.members), "Members that vote."),
@@ -143,6 +165,8 @@ def families(status: Status) -> Iterator[Metric]:
         ("certificate_expiry_timestamp_seconds", status.expires_at_s, "When its certificate ends."),
     ]
     counters: list[tuple[str, float | None, str]] = [
+        ("batches", meter("steps"), "The batches that it has trained on."),
+        ("training_seconds", meter("training_s"), "Time between commits, or in the optimizer."),
         ("reloads", figure("reloads"), "Times that this worker had to pull the state again."),
         ("group_joins", group.joins_seen, "Joins that have ended while this worker was a member."),
         ("join_lost_seconds", group.lost_s, "Training time that those joins cost the group."),
@@ -161,5 +185,28 @@ def families(status: Status) -> Iterator[Metric]:
     )
     stalled.add_metric([group.stall_cause] if group.stalled else [], float(bool(group.stalled)))
     yield stalled
+    slow = GaugeMetricFamily("swarmfill_slow_link", "1 for each that has one.", labels=["name"])
+    yield _filled(slow, [(name, 1) for name in group.slow_links] or [("", 0)])
+    if report.meters:  # With its own label, a lab's sum outlasts this worker's `worker_info`.
+        meaning = "The sum of the weights of its gradients that counted."
+        tokens = CounterMetricFamily("swarmfill_tokens", meaning, labels=["lab"])
+        yield _filled(tokens, [(report.lab, report.meters.tokens)])
+    went = CounterMetricFamily("swarmfill_departures", "Those that it saw.", labels=["reason"])
+    yield _filled(went, group.departure_counts.items())
+    if join := report.join:
+        name, meaning = "swarmfill_join_phase_seconds", "They add up to its own join."
+        yield _filled(GaugeMetricFamily(name, meaning, labels=["phase"]), join.phases_s.items())
+        name, meaning = "swarmfill_join_donor_bytes", "What each sent for its own join."
+        yield _filled(GaugeMetricFamily(name, meaning, labels=["donor"]), join.donors.items())
+    region = next((each.region for each in group.members if each.name == status.name), "")
     labels = {"name": status.name, "run": group.run, "unit": status.unit}
+    labels |= {"lab": report.lab, "region": region, "release": report.release}
     yield InfoMetricFamily("swarmfill_worker", "Who this is, its run, and what a step is.", labels)
+
+
+def _filled(
+    family: CounterMetricFamily | GaugeMetricFamily, values: Iterable[tuple[str, float]]
+) -> Metric:
+    for label, value in values:
+        family.add_metric([label], value)
+    return family

@@ -15,6 +15,7 @@ from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Service, connect
 from swarmfill.net.revocation import Revocation
+from swarmfill.ops.report import Report
 from swarmfill.transfer.serve.donor import DonorStatistics
 
 PATIENCE_S = 10.0
@@ -30,6 +31,20 @@ class AskStatus(Message, frozen=True):
 
     examine: bool = False
     """Hash the state first."""
+
+
+class AskReports(Message, frozen=True):
+    """Answered by `Reports`."""
+
+    deposit: Report | None = None
+    """The asker's own, since it cannot be dialled."""
+    saved_run: str = ""
+    """The asker has just written a checkpoint of this run."""
+
+
+class Reports(Message, frozen=True):
+    own: Report
+    deposited: tuple[Report, ...] = ()
 
 
 class Reserve(Message, frozen=True):
@@ -98,6 +113,7 @@ class Status(Message, frozen=True):
     """If it was examined and holds a verified state: its step and root."""
     budget_bytes: int | None = None
     """Its `snapshot_budget_bytes`."""
+    report: Report | None = None
 
 
 class Shared(Message, frozen=True):
@@ -116,10 +132,12 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | Reserve | Recover | Move | Share
+Request = AskStatus | AskReports | Reserve | Recover | Move | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
-_ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(Status | Shared | Refused)
-Answer = TypeVar("Answer", Status, Shared)
+_ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
+    Status | Reports | Shared | Refused
+)
+Answer = TypeVar("Answer", Status, Reports, Shared)
 
 
 class NoAnswer(SwarmfillError):

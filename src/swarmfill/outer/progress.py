@@ -59,4 +59,4 @@ class Progress:
             self._stalled = _ALL_HELD if at_work else _ALL_HUNG
             log.warning("Training has stopped: %s.", self._stalled)
         overdue = tuple(name for name, each in timings.items() if each.hung)
-        return Trainers(overdue, self._trained_step, self._stalled)
+        return Trainers(overdue, self._trained_step, self._stalled, tuple(held))

@@ -164,7 +164,7 @@ class Worker:
     def __init__(self, training: Training, core: api.Worker) -> None:
         self._training, self.core = training, core
         handled.note_beginning()
-        core._reviews_rescue = False
+        core._reviews_rescue = core._is_metered = False
         core._engine.rescue.samplers = lambda: filter(None, [training.sampler])
         self._closed = False
         self._commits = 0
@@ -185,11 +185,20 @@ class Worker:
         """
         require_weight(weight)
         number = loss.item() if isinstance(loss, torch.Tensor) else loss
+        self.core._engine.meter.enter(time.monotonic())
+        result = self._commit(number, weight)
+        self._meter(float(weight) if result.used and weight != NO_WEIGHT else 0.0)
+        return result
+
+    def _meter(self, tokens: float) -> None:
+        self.core._engine.meter.leave(time.monotonic(), self.step, tokens, self.loss)
+
+    def _commit(self, loss: float | None, weight: float) -> Commit:
         with self._committing():
             if self._dealt_for and self._dealt_for != self._training.seat(self.core):
                 return dataclasses.replace(self._training.discard(self.core), used=False)
             try:
-                return self._training.commit(self.core, number, weight)
+                return self._training.commit(self.core, loss, weight)
             except GaveUp:
                 self._gave_up = True
                 return Commit(self.step, None, (), False)
@@ -247,13 +256,14 @@ class Worker:
 
     def _sit_out(self) -> None:
         """The program cannot act on a notice of preemption from in here, so `batches` ends."""
-        began = time.monotonic()
+        self.core._engine.meter.enter(began := time.monotonic())
         with self._committing():
             try:
                 self._training.sit_out(self.core)
                 self._gave_up = self.core._gives_up(began)
             except GaveUp:
                 self._gave_up = True
+        self._meter(0.0)
 
     @contextlib.contextmanager
     def _committing(self) -> Iterator[None]:

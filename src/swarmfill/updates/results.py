@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from swarmfill import shortage
-from swarmfill.group.events import STRIPED_BYTES, Contribute, Reduction, Stepped
+from swarmfill.group.events import IN_ORDER, STRIPED_BYTES, Contribute, Reduction, Stepped
 from swarmfill.net.frames import allocate
 from swarmfill.transfer import Source
 from swarmfill.updates import quantized
@@ -137,7 +137,7 @@ class Update:
             stepped.departed,
             stepped.reduction,
             means,
-            stepped.farewells,
+            {name: said for name, said in stepped.farewells.items() if said >= IN_ORDER},
             stepped.arrived,
             stepped.length,
             lifted,

@@ -88,6 +88,7 @@ class _Peer:
 
     def _tell_trainers(self, trainers: pipe.Trainers) -> None:
         """For `status`. A thread that commits for a hung trainer looks healthy to the group."""
+        self._engine.meter.held_back = self.name in trainers.held_back
         self._engine.sidecar.tell(trainers)
 
     def __enter__(self) -> Self:
@@ -102,6 +103,8 @@ class Worker(_Peer):
 
     _polled: Sequence[tuple[Sampler, int]] = ()
     """The state's samplers, each with its `reads` when a `poll` last moved this worker on."""
+    _is_metered = True
+    """False under an adapter, whose trainer's commits are not these."""
     _reviews_rescue = True
     """False under an adapter, which does that on its trainer's thread."""
 
@@ -165,6 +168,8 @@ class Worker(_Peer):
         )
         contribution = gradients.timed(contribution, reduction, next_length, period_s)
         self._polled, began_s = (), time.time()
+        if self._is_metered:
+            self._engine.meter.enter(time.monotonic())
         with self._engine.means.after(contribution if reduction == "mean" else None):
             try:
                 result = self._engine.run(life.commit(contribution), pauses=True)
@@ -174,6 +179,9 @@ class Worker(_Peer):
             raise ValueError(f"The group cannot use this gradient: {result.reason}.")
         if result.used:
             self._engine.note_used(began_s)
+        if self._is_metered:
+            tokens = contribution.weight if result.used else 0.0
+            self._engine.meter.leave(time.monotonic(), life.step, tokens)
         self._review_rescue()
         return result
 

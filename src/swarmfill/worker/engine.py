@@ -49,6 +49,7 @@ from swarmfill.worker.saving.backup import Backup
 from swarmfill.worker.saving.saver import Saver
 from swarmfill.worker.sidecar import pipe
 from swarmfill.worker.training.cadence import Cadence
+from swarmfill.worker.training.meter import Meter, join_of
 
 log = logging.getLogger(__name__)
 
@@ -104,7 +105,9 @@ class Engine:
         self._pulls_at_join = self._wire_bytes = 0
         self._torn = self._was_proven = False
         self._backup, self._cadence = Backup(), Cadence()
-        self.means = Means()
+        self.means, self.meter = Means(), Meter()
+        self._told_report: JoinReport | None = None
+        self._saved_at_s, self._has_announced_end = 0.0, False
         self._published_step = self._kept_step = 0
         self._kept_outvoted = False
         self._kept_run: bytes | None = None
@@ -248,6 +251,7 @@ class Engine:
         """
         parting = events.IN_ORDER if _is_orderly(sys.exception()) else batch_seed
         if parting is not None and not self.closed and self._owner.is_here:
+            self._has_announced_end = True
             self.sidecar.bid_farewell(parting)
 
     def save(self, path: Location) -> Location:
@@ -256,6 +260,7 @@ class Engine:
         saved = self._saver.save(path, bool(self.life.stalled))
         self.notice.answered = notices
         self.rescue.note_saved()
+        self._saved_at_s = time.time()
         return saved
 
     def read(self, reader: Callable[[Capture], T]) -> T:
@@ -287,7 +292,10 @@ class Engine:
         """An exception on this thread, or an exit with a bad status, keeps the rescue file."""
         error = handled.own(sys.exception())
         failed = isinstance(error, SystemExit) and bool(error.code)
-        self.rescue.note_ending(well=_is_orderly(error) and not failed)
+        self.rescue.note_ending(well := _is_orderly(error) and not failed)
+        if not self._has_announced_end and self._owner.is_here:
+            self._has_announced_end = True
+            self.sidecar.announce_end(well)
 
     def note_used(self, given_at_s: float) -> None:
         """The run was alive when that gradient was given, which an update alone does not show."""
@@ -336,6 +344,7 @@ class Engine:
             case effects.Apply(stepped=stepped, scope=scope):
                 began = time.monotonic()
                 skipped = self._step(stepped, scope)
+                self.meter.optimized(time.monotonic() - began)
                 self._cadence.applied(len(stepped.payload), began, time.monotonic())
                 return skipped
             case effects.Fetch() | effects.Scope() | effects.Check():
@@ -557,11 +566,17 @@ class Engine:
         if self._sealing and not self._sealing.seals.damaged:
             self.rescue.note_repaired()
         hashing = self._hasher.published(capture, spot)
+        self._tell_figures(step)
+        return hashing
+
+    def _tell_figures(self, step: int) -> None:
         figures = {"step": step, "join_s": self.report.join_s if self.report else 0.0}
         figures["entered_at_s"] = self._saver.entered_at_s
         figures |= self._cadence.figures() | {"parts": len(self._parts.names) if self._parts else 1}
-        self.sidecar.tell(pipe.Figures(figures | dataclasses.asdict(self.statistics())))
-        return hashing
+        figures |= dataclasses.asdict(self.statistics()) | {"saved_at_s": self._saved_at_s}
+        report, told, self._told_report = self.report, self._told_report, self.report
+        join = join_of(report, time.time()) if report and report is not told else None
+        self.sidecar.tell(pipe.Figures(figures, self.meter.read(time.monotonic()), join))
 
     def _pull(self, pull: effects.Pull) -> effects.Loaded | events.Behind:
         reuse = self._config.reuse_state or self.life.pulls > 0 or pull.run is not None

@@ -1,9 +1,14 @@
-"""One line in the log for each worker that comes or goes, or cannot be dialled."""
+"""Logs each worker that comes or goes or cannot be dialled, and remembers why the last went."""
 
 from __future__ import annotations
 
 import logging
+from collections import deque
+from typing import Literal
 
+import msgspec
+
+from swarmfill.group import events
 from swarmfill.group.log.records import Record, View
 
 log = logging.getLogger(__name__)
@@ -16,6 +21,52 @@ _DISSENT = (
     "%s held another state at step %d than %s, who went on without it. Either a bit had flipped "
     "there, or they run different programs. Its log names any rescue file that it has written."
 )
+_REMEMBERED = 32
+
+Reason = Literal["left", "failed", "killed", "lost", "restarted", "slow_link"]
+REASONS: dict[Reason, str] = {
+    "left": "left in order",
+    "failed": "crashed: its program raised an exception, or exited with a bad status",
+    "killed": "crashed: its program ended without closing the worker, as when it is killed",
+    "lost": "was evicted: its machine died or was cut off, or its trainer hung",
+    "restarted": "was replaced by a new worker of its name",
+    "slow_link": "was evicted while its link was too slow",
+}
+
+
+class Departure(msgspec.Struct, frozen=True):
+    name: str
+    reason: Reason
+    step: int
+    ago_s: float
+
+
+class Departures:
+    """Those that this worker has seen as a member."""
+
+    def __init__(self) -> None:
+        self.counts = dict.fromkeys(REASONS, 0)
+        self._recent: deque[tuple[str, Reason, int, float]] = deque(maxlen=_REMEMBERED)
+
+    def note(self, record: Record, before: View | None, after: View, now: float) -> None:
+        went = {name: _reason(name, record, after) for name in record.removed}
+        for each in record.admitted:
+            if before and before.members.get(each.name, each) != each:
+                went.setdefault(each.name, "restarted")
+        for name, reason in went.items():
+            self.counts[reason] += 1
+            self._recent.append((name, reason, after.step, now))
+
+    def recent(self, now: float) -> tuple[Departure, ...]:
+        return tuple(Departure(name, why, step, now - at) for name, why, step, at in self._recent)
+
+
+def _reason(name: str, record: Record, after: View) -> Reason:
+    if name in record.evicted:
+        return "slow_link" if name in after.slow_links else "lost"
+    if (said := record.farewells.get(name)) is None:
+        return "killed"
+    return "left" if said in (events.IN_ORDER, events.CLOSED) else "failed"
 
 
 def tell(record: Record, before: View, after: View, me: str) -> None:

@@ -81,7 +81,7 @@ class Node:
         """Its trainer's, with the run, until a record holds it."""
         self._told_view: View | None = None
         self.succession = recovery.Succession(context)
-        self.join_costs = JoinCosts()
+        self.join_costs, self.departures = JoinCosts(), chronicle.Departures()
         self._swept_at = 0.0
 
     @property
@@ -512,6 +512,7 @@ class Node:
             self.join_costs.stepped(entry.at, entry.record.joining, entry.member)
         welcome(self.context, entry)
         if self.phase is Phase.MEMBER:  # A learner may replay what was logged long ago.
+            self.departures.note(entry.record, self._told_view, entry.view, entry.at)
             chronicle.tell(
                 entry.record, self._told_view or entry.view, entry.view, self.context.me.name
             )

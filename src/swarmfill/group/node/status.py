@@ -10,6 +10,7 @@ import msgspec
 from swarmfill.group.events import Cause, Stalled
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import View
+from swarmfill.group.members.chronicle import Departure, Reason
 from swarmfill.group.node.machine import Node
 from swarmfill.group.node.stalls import stranded
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD, Survivor
@@ -94,6 +95,11 @@ class GroupStatus(msgspec.Struct, frozen=True):
     """Workers whose links are too slow for the sums. One that is no member stands aside."""
     lineage: Lineage | None = None
     """As `Survivor` has it."""
+    departures: tuple[Departure, ...] = ()
+    """The last few that this worker has seen, in order."""
+    departure_counts: dict[Reason, int] = {}
+    link_bytes_per_s: tuple[float | None, float | None] = (None, None)
+    """This worker's, up and down."""
 
     def with_lagging(self, names: Collection[str]) -> GroupStatus:
         replace = msgspec.structs.replace
@@ -169,6 +175,9 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         joins_seen=node.join_costs.count,
         lost_s=node.join_costs.total_s,
         last_lost_s=node.join_costs.last_s,
+        departures=node.departures.recent(context.clock.now),
+        departure_counts=dict(node.departures.counts),
+        link_bytes_per_s=context.link_times.rates_of(context.me.name),
         idle_s=node.beats.stalls.idle_s,
         single_point=_single_point(view),
         slow_links=tuple(view.slow_links),

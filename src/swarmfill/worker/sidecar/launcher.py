@@ -118,7 +118,14 @@ class Launcher:
                 self._commands.sendall(frames.pack(head, len(payload)), socket.MSG_NOSIGNAL)
                 self._commands.sendall(payload, socket.MSG_NOSIGNAL)
 
+    def announce_end(self, well: bool) -> None:
+        """A later farewell replaces it."""
+        self._send_parting(events.CLOSED if well else events.FAILED)
+
     def bid_farewell(self, parting: int) -> None:
+        self._send_parting(parting)
+
+    def _send_parting(self, parting: int) -> None:
         """It never waits for another message, which a signal's handler may have cut into."""
         if self._sending.acquire(timeout=_FAREWELL_S):
             try:

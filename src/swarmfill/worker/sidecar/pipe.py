@@ -16,6 +16,7 @@ from swarmfill import shortage
 from swarmfill.group import events
 from swarmfill.net import forks, frames, tcp
 from swarmfill.net.revocation import Revocation
+from swarmfill.ops.report import Join, Meters
 
 if TYPE_CHECKING:
     from swarmfill.group.log.records import Payload
@@ -45,6 +46,9 @@ class Figures(events.Event, frozen=True):
     """The trainer's numbers, for status and metrics."""
 
     values: dict[str, float]
+    meters: Meters | None = None
+    join: Join | None = None
+    """Only when it is new."""
 
 
 class Trainers(events.Event, frozen=True):
@@ -55,6 +59,7 @@ class Trainers(events.Event, frozen=True):
     trained_step: int | None = None
     """The last step that applied an offer."""
     stalled: str = ""
+    held_back: tuple[str, ...] = ()
 
 
 class AskAddresses(events.Event, frozen=True):

@@ -47,7 +47,7 @@ class Relay:
         self._start, self._credentials, self._state_reader = start, credentials, state_reader
         self._trainer = trainer
         self._lender, self._borrower = MemoryLender(loans), MemoryBorrower(loans)
-        self._figures: dict[str, float] = {}
+        self._figures = pipe.Figures({})
         self._trainers = pipe.Trainers()
         self._commands: asyncio.Queue[Any] = asyncio.Queue()
         """None says that the trainer is gone, and an exception that this process cannot go on."""
@@ -104,13 +104,8 @@ class Relay:
             self._credentials,
             self._group,
             *ends,
-            self._of_trainer,
+            lambda: (self._figures, self._trainers),
         )
-
-    def _of_trainer(self) -> tuple[dict[str, float], tuple[str, ...], str]:
-        trainers = self._trainers
-        step = {} if trainers.trained_step is None else {"step": trainers.trained_step}
-        return self._figures | step, trainers.overdue, trainers.stalled
 
     def _read(self, commands: io.BufferedReader, loop: asyncio.AbstractEventLoop) -> None:
         """On a thread, so that a large gradient is copied once, and not on the event loop."""
@@ -146,8 +141,8 @@ class Relay:
         | pipe.AskAddresses,
     ) -> None:
         match message:
-            case pipe.Figures(values=values):
-                self._figures = values
+            case pipe.Figures(join=join):
+                self._figures = msgspec.structs.replace(message, join=join or self._figures.join)
             case pipe.Trainers():
                 self._trainers = message
             case pipe.Fingerprints(step=step, digests=digests, peers=names):

@@ -12,7 +12,7 @@ from swarmfill.group.io.service import GroupService
 from swarmfill.net.credentials import Credentials
 from swarmfill.net.listener import Listener
 from swarmfill.ops import trust
-from swarmfill.ops.desk import Admin
+from swarmfill.ops.desk import Admin, OfTrainer
 from swarmfill.transfer.serve.donor import Donor
 from swarmfill.worker.sidecar import pipe
 
@@ -23,11 +23,17 @@ async def run(
     group: GroupService,
     listener: Listener,
     state_reader: socket.socket,
-    figures: Callable[[], tuple[dict[str, float], tuple[str, ...], str]],
+    told: Callable[[], tuple[pipe.Figures, pipe.Trainers]],
 ) -> None:
+    def trainer() -> OfTrainer:
+        own, others = told()
+        step = {} if others.trained_step is None else {"step": others.trained_step}
+        of_group = others.overdue, others.held_back, others.stalled
+        return OfTrainer(own.values | step, own.meters, own.join, *of_group)
+
     donor = Donor(state_reader, listener, group, headroom.free_memory_bytes)
     group.examine = donor.examine_then
-    admin = Admin(listener, credentials, Config(**start.config), group, donor, figures, start.unit)
+    admin = Admin(listener, credentials, Config(**start.config), group, donor, trainer, start.unit)
     async with asyncio.TaskGroup() as tasks:
         tasks.create_task(donor.run())
         tasks.create_task(admin.run())

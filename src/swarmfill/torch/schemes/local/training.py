@@ -231,7 +231,10 @@ class LocalTraining(Scheme, Generic[S]):
             bool(batch and batch.record.workers),
         )
         backs_off = overflows if retried else loss is None or math.isfinite(loss)
-        if not (used := inner.step(self._step, core.name, idle, backs_off, muted)):
+        began = time.monotonic()
+        used = inner.step(self._step, core.name, idle, backs_off, muted)
+        core._engine.meter.optimized(time.monotonic() - began)
+        if not used:
             self.put_back(core, faulty=not overflows)
             self._retry_backoffs += backs_off and retried
         if self.sampler and self._skipped != (skipped := self.sampler.skipped):

@@ -1,0 +1,166 @@
+"""Lays out what `swarmfill status` prints."""
+
+from __future__ import annotations
+
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+
+from rich.console import Group, RenderableType
+from rich.filesize import decimal
+from rich.table import Table
+
+from swarmfill.cli.options import plain
+from swarmfill.group.members.chronicle import REASONS
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.ops.overview import Overview, Sum
+from swarmfill.ops.report import Meters, Report
+from swarmfill.ops.trust import expiry_warning
+
+_DEPARTURES, _DONORS = 8, 4
+_GBPS = 125e6
+_IDLE_S = 3.0
+
+
+def render(seen: Overview) -> RenderableType:
+    """The longest table comes last, since a watch shows only what fits the screen."""
+    tables = filter(None, [_labs(seen), _departures(seen), _joins(seen), _workers(seen)])
+    return Group(_facts(seen), *(Group("", each) for each in tables))
+
+
+def _facts(seen: Overview) -> Table:
+    group = seen.group
+    facts = Table.grid(padding=(0, 2))
+    facts.add_column(style="bold", no_wrap=True)
+    facts.add_column(overflow="fold")
+    regions = Counter(member.region for member in group.members)
+    lagging = [member.name for member in group.members if member.lagging]
+    names = {member.name for member in group.members}
+    slow = [name + " (stands aside)" * (name not in names) for name in group.slow_links]
+    ages = {each.name: f" (for {each.unready_s or 0:.0f} s)" for each in group.learners}
+    joining = [name + ages.get(name, "") for name in seen.joining]
+    reports = list(filter(None, seen.workers.values()))
+    ends = [(seen.expires_at_s, seen.name), *((x.expires_at_s, x.name) for x in reports)]
+    first_end_s, first_to_end = min(ends)
+    for label, text, style in [
+        ("asked", seen.name + ("" if group.member else " (not a member)"), ""),
+        ("run", group.run[:16] or "none yet, so this worker cannot say whether it trains", ""),
+        (seen.unit, str(group.step), ""),
+        *_training(seen),
+        (f"no {seen.unit} for", f"{group.idle_s:.0f} s" * (group.idle_s > _IDLE_S), "yellow"),
+        ("stopped", group.stalled, "bold red"),
+        ("members", str(len(group.members)), ""),
+        ("regions", ", ".join(f"{name} ({count})" for name, count in regions.most_common()), ""),
+        ("lagging", ", ".join(lagging) or "nobody", "yellow" if lagging else ""),
+        ("slow link", ", ".join(slow), "yellow"),
+        ("held back", ", ".join(each.name for each in reports if each.held_back), "yellow"),
+        ("no answer", ", ".join(n for n, each in seen.workers.items() if not each), "yellow"),
+        ("joining", ", ".join(joining) or "nobody", ""),
+        ("standing by", ", ".join(seen.standbys), ""),
+        ("stable", ", ".join(each.name for each in group.members if each.stable), ""),
+        ("not dialable", ", ".join(each.name for each in group.members if each.hidden), ""),
+        ("revoked", ", ".join(seen.revoked), ""),
+        ("warning", expiry_warning(first_to_end, first_end_s, time.time()), "yellow"),
+        ("warning", _weakness(group), "yellow"),
+    ]:
+        if text:
+            facts.add_row(plain(label), plain(text, style))
+    return facts
+
+
+def _training(seen: Overview) -> Iterator[tuple[str, str, str]]:
+    if seen.training_step is not None:
+        rate, share = _short(seen.total.tokens_per_s), seen.total.training_share
+        yield "trainers' step", str(seen.training_step), ""
+        yield "loss", "" if seen.loss is None else f"{seen.loss:.4g}", ""
+        yield "rate", f"{rate} {_unit(seen)}/s, with {share:.0%} of the time spent training", ""
+
+
+def _weakness(group: GroupStatus) -> str:
+    if not group.single_point:
+        return ""
+    alone = sum(not member.hidden for member in group.members) == 1
+    why = "member that all the others can dial" if alone else "voter"
+    return f"{group.single_point} is a single point of failure: it is the only {why}."
+
+
+def _labs(seen: Overview) -> Table | None:
+    rows = [[lab or "-", str(each.workers), *_work(each)] for lab, each in seen.labs.items()]
+    return _table(["lab", "workers", *_work_headings(seen)], rows if any(seen.labs) else [])
+
+
+def _departures(seen: Overview) -> Table | None:
+    rows = [
+        [each.name, str(each.step), _ago(each.ago_s), REASONS[each.reason]]
+        for each in reversed(seen.group.departures[-_DEPARTURES:])
+    ]
+    return _table(["went", "after", "ago", "why"], rows)
+
+
+def _joins(seen: Overview) -> Table | None:
+    rows = []
+    for name, join in seen.joins.items():
+        donors = Counter(join.donors).most_common(_DONORS)
+        named = [f"{donor} {decimal(size)}" for donor, size in donors]
+        named += [f"{len(join.donors) - _DONORS} more"] * (len(join.donors) > _DONORS)
+        phases = " + ".join(f"{phase} {seconds:.2f}" for phase, seconds in join.phases_s.items())
+        rows.append([name, str(join.step), f"{join.join_s:.2f} = {phases}", ", ".join(named)])
+    return _table(["joined", "at", "seconds", "donors"], rows)
+
+
+def _workers(seen: Overview) -> Table | None:
+    group, rows = seen.group, []
+    for member in sorted(group.members, key=lambda each: (each.rank is None, each.rank, each.name)):
+        role = "proposer" if member.name == group.proposer else "voter" if member.voter else ""
+        rank = "-" if member.rank is None else str(member.rank)
+        report = seen.workers[member.name]
+        own = [report.release, *_work(report.meters), _link(report)] if report else []
+        rows.append(
+            [rank, member.name, member.region, member.address.partition("#")[0], role, *own]
+        )
+    known = ["rank", "name", "region", "address", "role", "release"]
+    return _table([*known, *_work_headings(seen), "Gbps up/down"], rows)
+
+
+def _unit(seen: Overview) -> str:
+    """A program that gives `commit` no weight counts one for each batch."""
+    return "tokens" if seen.total.tokens > seen.total.steps else "batches"
+
+
+def _work_headings(seen: Overview) -> list[str]:
+    return [f"{_unit(seen)}/s", "training", _unit(seen)]
+
+
+def _work(work: Meters | Sum | None) -> list[str]:
+    if not work or work.training_share is None:
+        return ["-"] * 3
+    return [_short(work.tokens_per_s), f"{work.training_share:.0%}", _short(work.tokens)]
+
+
+def _link(report: Report) -> str:
+    rates = report.up_bytes_per_s, report.down_bytes_per_s
+    return "/".join(f"{rate / _GBPS:.3g}" if rate else "-" for rate in rates)
+
+
+def _short(number: float) -> str:
+    for prefix in ("", "k", "M", "G"):
+        if number < 999.5:
+            return f"{number:.3g}{prefix}"
+        number /= 1000
+    return f"{number:.3g}T"
+
+
+def _ago(seconds: float) -> str:
+    for unit, length_s in (("d", 86400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * length_s:
+            return f"{seconds / length_s:.0f} {unit}"
+    return f"{seconds:.0f} s"
+
+
+def _table(headings: Sequence[str], rows: Sequence[Sequence[str]]) -> Table | None:
+    table = Table(box=None, pad_edge=False)
+    for heading in headings:
+        table.add_column(heading, overflow="fold")
+    for row in rows:
+        table.add_row(*map(plain, row))
+    return table if rows else None

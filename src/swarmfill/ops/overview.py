@@ -1,0 +1,128 @@
+"""Gathers every worker's report, and sums them by lab and for the whole run."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops.report import Join, Report, lab_of
+from swarmfill.ops.wire import AskReports, AskStatus, Reports, Status, ask_all, ask_first
+
+_PATIENCE_S, _FURTHER_S, _REPORT_S = 3.0, 1.0, 2.0
+_RECENT_JOINS = 8
+
+
+class Sum(msgspec.Struct, frozen=True):
+    """Of the workers that are there now. Those that did not answer count only in `workers`."""
+
+    workers: int
+    tokens_per_s: float
+    steps_per_s: float
+    training_share: float | None
+    tokens: float
+    steps: int
+
+
+class Overview(Status, frozen=True, kw_only=True, tag="Status"):
+    """One worker's status, with what all the others report."""
+
+    training_step: int | None
+    loss: float | None
+    total: Sum
+    labs: dict[str, Sum]
+    workers: dict[str, Report | None]
+    """The members and standbys. None for one that did not answer."""
+    joins: dict[str, Join]
+    """The latest first."""
+
+
+async def look(addresses: Sequence[str], credentials: Credentials) -> Status:
+    """The status of the first that answers, with what only certain others know.
+
+    The proposer knows every joiner, and the longest-serving member has seen the most departures.
+    Only one that trains knows whose trainers are overdue.
+    """
+    seen = await ask_first(addresses, credentials, AskStatus(), Status, _PATIENCE_S)
+    members = () if seen.group.stalled else seen.group.members
+    sound = [each for each in members if not (each.hidden or each.lagging)]
+    chosen = [*(each for each in members if each.name == seen.group.proposer), *sound[:1]]
+    trains = any(each.name == seen.name and each.rank is not None for each in members)
+    chosen += [] if trains else [each for each in sound if each.rank is not None][:2]
+    others = [each.address for each in chosen if each.name != seen.name]
+    answers, _ = await ask_all(others, credentials, AskStatus(), Status, _FURTHER_S)
+    for more in answers.values():
+        if more.group.run == seen.group.run:
+            seen = _merged(seen, more, trains)
+    return seen
+
+
+def _merged(seen: Status, more: Status, trains: bool) -> Status:
+    learners = {each.name: each for each in (*seen.group.learners, *more.group.learners)}
+    ready = {name for name, each in learners.items() if each.unready_s is None}
+    late = () if trains else {each.name for each in more.group.members if each.lagging}
+    group = msgspec.structs.replace(
+        seen.group.with_lagging(late),
+        learners=tuple(learners.values()),
+        departures=max(seen.group.departures, more.group.departures, key=len),
+    )
+    return msgspec.structs.replace(
+        seen,
+        group=group,
+        joining=tuple(sorted({*seen.joining, *more.joining} - ready)),
+        standbys=tuple(sorted({*ready, *(m.name for m in seen.group.members if m.standby)})),
+    )
+
+
+async def gather(seen: Status, credentials: Credentials) -> dict[str, Report]:
+    """A member that cannot be dialled has left its report with the proposer."""
+    group = seen.group
+    places = {each.name: each.address for each in group.learners if each.unready_s is None}
+    places |= {each.name: each.address for each in group.members if not each.hidden}
+    answers, _ = await ask_all(places.values(), credentials, AskReports(), Reports, _REPORT_S)
+    found = [report for each in answers.values() for report in each.deposited]
+    found += [each.own for each in answers.values()]
+    return {each.name: each for each in found if each.run == group.run}
+
+
+def overview(seen: Status, reports: Mapping[str, Report]) -> Overview:
+    if seen.report:
+        reports = {**reports, seen.name: seen.report}
+    names = [*(each.name for each in seen.group.members), *seen.standbys]
+    workers = {name: reports.get(name) for name in sorted(names)}
+    by_lab = defaultdict[str, list[Report | None]](list)
+    for name, report in workers.items():
+        by_lab[lab_of(name)].append(report)
+    meters = [each.meters for each in workers.values() if each and each.meters]
+    with_loss = [each for each in meters if each.loss is not None]
+    joins = [(name, each.join) for name, each in workers.items() if each and each.join]
+    joins.sort(key=lambda each: (each[1].step, each[1].ended_at_s), reverse=True)
+    return Overview(
+        **msgspec.structs.asdict(seen),
+        training_step=max((each.step for each in meters), default=None),
+        loss=max(with_loss, key=lambda each: each.step).loss if with_loss else None,
+        total=_sum(list(workers.values())),
+        labs={lab: _sum(by_lab[lab]) for lab in sorted(by_lab)},
+        workers=workers,
+        joins=dict(joins[:_RECENT_JOINS]),
+    )
+
+
+def _sum(reports: Sequence[Report | None]) -> Sum:
+    meters = [each.meters for each in reports if each and each.meters]
+    shares = [each.training_share for each in meters]
+    return Sum(
+        workers=len(reports),
+        tokens_per_s=sum((each.tokens_per_s for each in meters), 0.0),
+        steps_per_s=sum((each.steps_per_s for each in meters), 0.0),
+        training_share=sum(shares) / len(shares) if shares else None,
+        tokens=sum((each.tokens for each in meters), 0.0),
+        steps=sum(each.steps for each in meters),
+    )
+
+
+async def announce_checkpoint(run: bytes, donors: Sequence[str], credentials: Credentials) -> None:
+    """Their metrics then give the time of the run's last checkpoint."""
+    await ask_all(donors, credentials, AskReports(saved_run=run.hex()), Reports, _REPORT_S)

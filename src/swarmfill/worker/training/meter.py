@@ -1,0 +1,93 @@
+"""Counts a trainer's work and time for operators. It is given the time, and reads no clock."""
+
+from __future__ import annotations
+
+import itertools
+import math
+import threading
+from collections import deque
+from typing import NamedTuple
+
+from swarmfill.ops.report import Join, Meters
+from swarmfill.updates.results import JoinReport
+
+_WINDOW_S, _SAMPLE_S = 60.0, 1.0
+_LEAST_EXPIRY_S, _EXPIRY_STEPS = 10.0, 3
+
+
+class _Totals(NamedTuple):
+    at: float
+    steps: int = 0
+    tokens: float = 0.0
+    training_s: float = 0.0
+
+
+class Meter:
+    """The trainer's thread feeds it, and any thread may `read` it."""
+
+    def __init__(self) -> None:
+        self.held_back = False
+        self._samples: deque[_Totals] = deque()
+        self._latest: tuple[_Totals, _Totals, int, float] | None = None
+        """The window's two ends, the step and the loss. It is only ever replaced whole."""
+        self._committing: int | None = None
+        self._entered_at = self._optimizer_s = 0.0
+        self._read_at: float | None = None
+
+    def enter(self, now: float) -> None:
+        """The trainer has called `commit`."""
+        self._committing, self._entered_at, self._optimizer_s = threading.get_ident(), now, 0.0
+
+    def optimized(self, seconds: float) -> None:
+        """An optimizer's step is training, if it is the trainer that has spent the time."""
+        if threading.get_ident() == self._committing:
+            self._optimizer_s += seconds
+
+    def leave(self, now: float, step: int, tokens: float, loss: float = math.nan) -> None:
+        """`commit` returns. There are no `tokens` if it had no gradient, or that was not used."""
+        before = self._latest[1] if self._latest else _Totals(self._entered_at)
+        totals = _Totals(
+            now,
+            before.steps + bool(tokens),
+            before.tokens + (0.0 if self.held_back else tokens),
+            before.training_s + self._entered_at - before.at + self._optimizer_s,
+        )
+        samples, self._committing = self._samples, None
+        while len(samples) > 1 and now - samples[1].at >= _WINDOW_S:
+            samples.popleft()
+        if not samples or now - samples[-1].at >= _SAMPLE_S:
+            samples.append(totals)
+        self._latest = samples[0], totals, step, loss
+
+    def read(self, now: float) -> Meters | None:
+        """The result must last until the next call, which comes with the group's next step."""
+        since_read_s, self._read_at = now - (self._read_at or now), now
+        if not (latest := self._latest):
+            return None
+        first, last, step, loss = latest
+        span_s, steps = last.at - first.at, last.steps - first.steps
+        per_s = 1 / span_s if span_s else 0.0
+        interval_s = max(span_s / max(steps, 1), since_read_s)
+        return Meters(
+            step=step,
+            loss=float(loss) if math.isfinite(loss) else None,
+            steps_per_s=steps * per_s,
+            tokens_per_s=(last.tokens - first.tokens) * per_s,
+            training_share=(last.training_s - first.training_s) * per_s,
+            steps=last.steps,
+            tokens=last.tokens,
+            training_s=last.training_s,
+            expires_at=last.at + max(_LEAST_EXPIRY_S, _EXPIRY_STEPS * interval_s),
+        )
+
+
+def join_of(report: JoinReport, ended_at_s: float) -> Join:
+    """A promoted standby's join counts from its promotion. `ready` follows the last mark."""
+    began_s = report.phases.get("promoted", 0.0)
+    marks = sorted((at - began_s, name) for name, at in report.phases.items() if at > began_s)
+    ends = [(0.0, ""), *marks, (report.join_s, "ready")]
+    phases_s: dict[str, float] = {}
+    for (start, _), (end, name) in itertools.pairwise(ends):
+        phases_s[name] = phases_s.get(name, 0.0) + end - start
+    donors = dict(report.bytes_by_source)
+    return Join(ended_at_s, report.commit_step, report.join_s, phases_s, report.state_bytes, donors)

@@ -1,0 +1,158 @@
+"""`status` shows whether a run learns, who does the work, and who came and went."""
+
+import contextlib
+import importlib.metadata
+import io
+import json
+import random
+import re
+import signal
+import subprocess
+import sys
+import threading
+
+import msgspec
+import pytest
+from rich.console import Console
+
+import swarmfill
+from swarmfill.cli import status_page
+from swarmfill.group.link_times import DOWN, UP, LinkTimes
+from swarmfill.ops import wire
+from swarmfill.ops.overview import overview
+from swarmfill.ops.report import RELEASE, Join, Report
+from swarmfill.worker.training.meter import Meter
+from tests.cli.site import eventually
+from tests.ops.runs import run as run
+from tests.ops.statuses import report_of, status_of
+from tests.ports import free_address
+
+
+def page(seen):
+    Console(file=(text := io.StringIO()), width=200).print(status_page.render(seen))
+    return text.getvalue()
+
+
+def test_the_release_is_the_packages():
+    assert importlib.metadata.version("swarmfill") == RELEASE
+
+
+def test_rates_cover_the_last_minute_and_end_when_the_trainer_stops():
+    meter, now = Meter(), 0.0
+    for step in range(1, 201):
+        meter.enter(now := now + 1)
+        meter.optimized(0.5)
+        (other := threading.Thread(target=meter.optimized, args=[9.0])).start()
+        other.join()
+        meter.leave(now := now + 1, step, 100 if step <= 100 else 300, 2.5)
+    found = meter.read(now)
+    assert (found.step, found.loss, found.steps, found.tokens) == (200, 2.5, 200, 40_000)
+    assert (found.steps_per_s, found.tokens_per_s) == pytest.approx((0.5, 150))
+    assert found.at(now + 5).training_share == pytest.approx(0.75)
+    assert (found.at(now + 11).tokens_per_s, found.at(now + 11).tokens) == (0, 40_000)
+
+
+def test_the_work_of_a_worker_that_is_held_back_is_not_contributed():
+    meter = Meter()
+    for now, meter.held_back in enumerate([False, True, False]):
+        meter.enter(now)
+        meter.leave(now, now, 10)
+    assert meter.read(3).tokens == 20
+
+
+def test_a_fast_links_rate_is_kept_across_steps_that_time_nothing():
+    times = LinkTimes()
+    times.note("a", UP, 0.01, 1000)
+    times.note("a", DOWN, 0.0, 1000)
+    times.end_sum()
+    times.end_sum()
+    assert times.rates_of("a") == (100_000, None)
+
+
+def test_a_thousand_workers_are_summed_by_lab():
+    names = [f"lab{at % 5}/w{at}" for at in range(1000)]
+    reports = {name: report_of(name, step) for step, name in enumerate(names[:-1], 1)}
+    seen = overview(status_of(reports[names[0]], names), reports)
+    assert (seen.training_step, seen.loss, seen.total.tokens_per_s) == (999, 1 / 999, 999_000)
+    assert [each.tokens for each in seen.labs.values()] == [1e6] * 4 + [995_000]
+    assert next(iter(seen.joins)) == "lab3/w998"
+    assert re.search(r"no answer +lab4/w999.*lab0 +200 +200k +50% +1M", page(seen), re.S)
+
+
+def test_other_labs_words_stay_text():
+    odd = "[red]\x1b[2J"
+    report = report_of("a", release=odd, join=Join(0, 0, 1, {odd: 1}, 1, {odd: 1}))
+    text = page(overview(status_of(report, region=odd), {}))
+    assert "\x1b" not in text and text.count("[red]?[2J") == 5
+
+
+def test_any_report_that_can_be_decoded_can_be_shown():
+    dice, whole = random.Random(0), msgspec.msgpack.encode(report_of("b"))
+    status, shown = status_of(report_of("a"), "ab"), 0
+    for _ in range(400):
+        data = bytearray(whole)
+        data[dice.randrange(len(data))] = dice.choice([0x7F, 0xFF, dice.randrange(256)])
+        try:
+            report = msgspec.msgpack.decode(data, type=Report)
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            continue
+        shown += bool(page(overview(status, {"b": report})))
+    assert shown > 50
+
+
+def test_status_gives_each_workers_work_its_join_and_why_it_went(site):
+    def everyone_has_trained():
+        workers = (seen := site.status("a"))["workers"].values()
+        trained = [each and each["meters"] and each["meters"]["tokens_per_s"] for each in workers]
+        return len(trained) == 5 and all(trained) and seen
+
+    def departures():
+        return {each["name"]: each["reason"] for each in site.status("b")["group"]["departures"]}
+
+    site.issue("oslo/a", "oslo/b", "lima/c", "lima/d", "lima/e")
+    site.start("a")
+    site.start(*"bcde", via="a")
+    seen = eventually(everyone_has_trained)
+    tokens = [seen["workers"][f"oslo/{name}"]["meters"]["tokens"] for name in "ab"]
+    assert (seen["labs"]["oslo"]["tokens"], seen["labs"]["lima"]["workers"]) == (sum(tokens), 3)
+    assert 0 < seen["total"]["training_share"] <= 1 and len(seen["joins"]) == 4
+    for join in seen["joins"].values():
+        assert sum(join["phases_s"].values()) == pytest.approx(join["join_s"])
+        assert min(join["phases_s"].values()) >= 0 and join["donors"]
+
+    site.kill("e")
+    eventually(lambda: departures().get("lima/e") == "lost")
+    for name, number in ("d", signal.SIGKILL), ("c", signal.SIGINT):
+        site.jobs[name].send_signal(number)
+        eventually(lambda name=name: f"lima/{name}" not in site.members("b"))
+    # A sidecar that is paused for long enough is evicted before it can speak.
+    assert departures()["lima/d"] in ("killed", "lost")
+    assert departures()["lima/c"] in ("left", "lost")
+    assert re.search(r"lima/e +\d+ +\d+ \w+ +was evicted", site.run("status", "a").stdout)
+
+
+@pytest.mark.parametrize(
+    ("ending", "reason"),
+    [(None, "left"), (SystemExit(0), "left"), (SystemExit(1), "failed"), (KeyError(), "failed")],
+)
+def test_a_crash_is_told_from_a_leave(run, ending, reason):
+    with run.found("a") as first:
+        joiner = swarmfill.join({}, id, run.config("b", first))
+        with contextlib.suppress(KeyError, SystemExit), joiner:
+            if ending:
+                raise ending
+        went = eventually(lambda: run.ask(first, wire.AskStatus(), wire.Status).group.departures)
+    assert (went[-1].name, went[-1].reason) == ("b", reason)
+
+
+def test_a_member_that_cannot_be_dialled_is_reported_in_a_watch(site):
+    site.issue("a", "b")
+    site.start("a")
+    site.start("b", via="a", listen=free_address(), advertise=free_address())
+    words = ["status", site.addresses["a"], "--watch", "--json", "--credentials=operator"]
+    with subprocess.Popen([sys.executable, "-m", "swarmfill", *words], stdout=-1) as watch:
+        try:
+            report = eventually(lambda: json.loads(next(watch.stdout)).get("workers", {}).get("b"))
+        finally:
+            watch.kill()
+    assert report["release"] == RELEASE
