@@ -35,6 +35,10 @@ _RULES: dict[str, tuple[Any, str]] = {
     "stable": (bool, "true or false"),
     "wanted_size": (_Count | None, "a whole number, 1 or more"),
     "founder_wait_s": (Annotated[float, msgspec.Meta(ge=0)], "a number of seconds, 0 or more"),
+    "handover_folder": (
+        Annotated[str, msgspec.Meta(pattern=r"^[^\0]+$")] | None,
+        "a folder's path",
+    ),
     "metrics": (_Text | int | None, "a port or an address"),
 }
 
@@ -76,6 +80,11 @@ class Config:
     """How long a join goes on trying neighbors of which none is in a run yet."""
     metrics: str | int | None = None
     """Where to serve Prometheus metrics. A bare port is on loopback."""
+    handover_folder: Path | str | None = None
+    """Where this worker leaves its state for its next process, in a `swarmfill handover`.
+
+    There is no default, since only the operator knows which disk outlasts a restart.
+    """
 
     def __post_init__(self) -> None:
         for field in fields(self):
@@ -140,8 +149,8 @@ def _from_file(path: Path) -> dict[str, Any]:
     for name, value in table.items():
         _require_known(name, _RULES, str(path))
         _convert(name, value, f"{name} in {path}")
-    if "credentials" in table:
-        table["credentials"] = path.absolute().parent / os.path.expanduser(table["credentials"])
+    for name in table.keys() & {"credentials", "handover_folder"}:
+        table[name] = path.absolute().parent / os.path.expanduser(table[name])
     return dict(table)
 
 

@@ -84,3 +84,7 @@ class Misloaded(NotReproducible):
 
 class WorkerClosed(SwarmfillError):
     """The worker has left the group, or its sidecar has died."""
+
+
+class HandedOver(WorkerClosed):
+    """An operator has ended the run. Exit, and the program goes on when it is started again."""

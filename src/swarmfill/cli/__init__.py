@@ -17,12 +17,14 @@ COMMANDS = {
     "demo": "swarmfill.cli.demo:demo",
     "doctor": "swarmfill.cli.doctor:doctor",
     "export": "swarmfill.cli.export:export",
+    "handover": "swarmfill.cli.handover:handover",
     "hold": "swarmfill.cli.hold:hold",
     "lab": "swarmfill.cli.lab:lab",
     "pull": "swarmfill.cli.pull:pull",
     "recover": "swarmfill.cli.recover:recover",
     "revoke": "swarmfill.cli.revoke:revoke",
     "status": "swarmfill.cli.status:status",
+    "take-over": "swarmfill.cli.handover:take_over",
     "tune": "swarmfill.cli.tune:tune",
 }
 

@@ -103,7 +103,7 @@ def with_new_parts(saved: Mapping[str, Any], sources: Sequence[Sequence[int]]) -
     if repeated:
         log.warning(
             "About %d batches had reached only some of the old parts, and will count twice in some "
-            "of the weights. `swarmfill handover` avoids that.",
+            "of the weights. A multiple of the old number of parts avoids that.",
             repeated,
         )
     return state

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from swarmfill.group.events import Cause, Dissent, Flaw, Parting, Testimony
+from swarmfill.group.events import Cause, Dissent, Flaw, Handover, Parting, Testimony
 from swarmfill.group.link_times import MAX_REPORTED
 from swarmfill.group.log.records import Count, Digest, Member, Notes, Payload, Record, Text, View
 from swarmfill.roots import Lineage
@@ -370,10 +370,10 @@ class Knocked(Message, frozen=True):
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
 
 
-class Dissented(Message, frozen=True):
+class Motion(Message, frozen=True):
     """Passed on to the leader, and repeated until a record holds it."""
 
-    dissent: Dissent
+    entry: Dissent | Handover
     hops: Annotated[int, msgspec.Meta(ge=0, le=8)]
 
 
@@ -439,7 +439,7 @@ class Fingerprints(Message, frozen=True):
 
 
 Feed = Start | Decided | Listed | Fetch | Slice | TooOld
-Probing = Probe | Probed | Warm | Knocked | Dissented | Inquire | Attest
+Probing = Probe | Probed | Warm | Knocked | Motion | Inquire | Attest
 Deciding = Offer | Ballots | Aside
 Body = Beat | Part | Deciding | Feed | Petition | Moved | Probing | Shipping | Fingerprints
 

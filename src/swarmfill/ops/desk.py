@@ -16,6 +16,7 @@ import msgspec
 from swarmfill import _native
 from swarmfill.config import Config
 from swarmfill.errors import SwarmfillError
+from swarmfill.group.events import Stage
 from swarmfill.group.io.service import GroupService
 from swarmfill.group.link_times import DOWN, UP
 from swarmfill.group.node.status import GroupStatus
@@ -25,6 +26,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.link import Link, Service
 from swarmfill.net.listener import Listener
 from swarmfill.ops import wire
+from swarmfill.ops.handover import require_room
 from swarmfill.ops.report import Join, Meters, Report
 from swarmfill.ops.trust import Revoker, announce_expiry
 from swarmfill.transfer.serve.donor import Donor
@@ -172,6 +174,21 @@ class Admin:
         except SwarmfillError as error:
             link.send(wire.Refused(str(error)))
 
+    async def _hand_over(self, request: wire.HandOver, asker: str) -> wire.Message:
+        view, name = self._group.view, self._credentials.name
+        if view and view.run.hex() == request.run:
+            if not request.terms:
+                await asyncio.to_thread(require_room, self._config, name, view.state_bytes)
+                return self.status()
+            log.warning("Handing the run over, as %s asked", asker)
+            self._group.submit(request.terms)
+        while (view := self._group.view) and view.run.hex() == request.run:
+            if view.handover and view.stage is Stage.ENDED:
+                return wire.Ended(view.step, view.handover.founders[0])
+            await self._group.has_news.wait()
+            self._group.has_news.clear()
+        return wire.Refused("it is no longer in that run.")
+
     async def _answer(self, request: wire.Request, asker: str) -> wire.Message:
         if isinstance(request, wire.Share):
             return await self._revoker.answer(request, asker)
@@ -180,6 +197,8 @@ class Admin:
         if isinstance(request, wire.AskStatus) and request.examine:
             self._group.examined(held := await self._donor.examine())
             return msgspec.structs.replace(self.status(), held=held)
+        if isinstance(request, wire.HandOver):
+            return await self._hand_over(request, asker)
         if isinstance(request, wire.Reserve):
             self._group.reserve(request.origin, request.differing)
         if isinstance(request, wire.Recover):

@@ -10,6 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from swarmfill.errors import ProtocolError, SwarmfillError
+from swarmfill.group.events import Handover
 from swarmfill.group.log.records import Count, Digest, Text
 from swarmfill.group.node.status import GroupStatus
 from swarmfill.net.credentials import Credentials
@@ -69,6 +70,18 @@ class Move(Message, frozen=True):
     address: Text
     run: Digest
     step: Count
+
+
+class HandOver(Message, frozen=True):
+    """End `run`, and answer `Ended`. With no `terms`, only check that you could save your copy."""
+
+    run: str
+    terms: Handover | None = None
+
+
+class Ended(Message, frozen=True):
+    step: int
+    founder: str
 
 
 class Share(Message, frozen=True):
@@ -132,12 +145,12 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | AskReports | Reserve | Recover | Move | Share
+Request = AskStatus | AskReports | Reserve | Recover | Move | HandOver | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    Status | Reports | Shared | Refused
+    Status | Reports | Ended | Shared | Refused
 )
-Answer = TypeVar("Answer", Status, Reports, Shared)
+Answer = TypeVar("Answer", Status, Reports, Ended, Shared)
 
 
 class NoAnswer(SwarmfillError):

@@ -46,6 +46,8 @@ class Header(NamedTuple):
     """How many batches it needs to hold. See `Schedule.lead`."""
     lagging: tuple[str, ...] = ()
     """See `Hand`."""
+    stopped_at: int | None = None
+    """The inner step after which its trainer has taken no batch, because of a handover."""
 
     def entry(self, at: int) -> Entry:
         """A worker with no entry for one of the step's syncs has sent no offer for it."""

@@ -4,12 +4,15 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import logging
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Self, TypeVar
 
+from swarmfill import checkpoint
 from swarmfill.checkpoint.locations import Location
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, NoRunFound, SwarmfillError
@@ -20,6 +23,7 @@ from swarmfill.state.layout import Capture, Description
 from swarmfill.transfer import Puller
 from swarmfill.updates.results import JoinReport, Update
 from swarmfill.worker.engine import Engine
+from swarmfill.worker.saving import handover
 
 log = logging.getLogger(__name__)
 
@@ -32,10 +36,14 @@ class Holder:
     """Pulls the state, and then follows the run on a thread of its own until it is closed."""
 
     def __init__(self, config: Config) -> None:
+        copies: list[Path] = []
+        config = handover.resume(config, handover.Ways(copies.append, None, lambda c: c)) or config
         self.state, self._progress = HeldState(_describe(config)), Progress()
         self._failure: BaseException | None = None
+        restore = functools.partial(checkpoint.restore, self.state)
+        reuses = any(handover.restore_if_possible(path, restore) for path in copies)
         # With a wanted size, other standbys would leave a vacancy to this one.
-        config = dataclasses.replace(config, wanted_size=None, reuse_state=False)
+        config = dataclasses.replace(config, wanted_size=None, reuse_state=reuses)
         self._engine = engine = Engine(self.state, self._apply, config)
         engine.life.trains = False
         engine.run(engine.life.join(standby=True))

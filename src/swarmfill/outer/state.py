@@ -63,6 +63,8 @@ class OuterState:
         """How many have been applied."""
         self.shift = 0
         """As `Schedule` has it."""
+        self.stopped_at = 0
+        """In a handover, the last inner step that anybody trained. The next run begins there."""
         self.outer: dict[str, float] = {}
         """The `outer_rate` and `outer_momentum` that the run was given, if any."""
         self.memory = Memory.of(len(lengths))
@@ -113,6 +115,9 @@ class OuterState:
         """
         update, _ = last_word.heard(update)
         outcome = self._decide(update)
+        self.stopped_at = max(
+            (each.stopped_at or 0 for each in outcome.headers.values()), default=0
+        )
         for at, sync in enumerate(outcome.syncs):
             if sync.counted:
                 total, part = self._total(update, at), self.part(sync.number)
@@ -130,11 +135,13 @@ class OuterState:
         ]
         sizes = self.memory.plain()
         own = {"syncs": self.syncs, "outer": dict(self.outer), "sizes": sizes, "padding": padding}
-        return own | ({"shift": self.shift} if self.shift else {}) | self.buffers
+        rare = {"shift": self.shift, "stopped_at": self.stopped_at}
+        return own | {name: value for name, value in rare.items() if value} | self.buffers
 
     def load_state_dict(self, state_dict: Mapping[str, Any]) -> None:
         """A checkpoint of an earlier release may have nothing but `syncs`."""
         self.syncs, self.shift = state_dict["syncs"], state_dict.get("shift", 0)
+        self.stopped_at = state_dict.get("stopped_at", 0)
         self.outer = dict(state_dict.get("outer", {}))
         self.memory = Memory.of(len(self.names), state_dict.get("sizes"))
         self.buffers = {key: each for key, each in state_dict.items() if key == buffers.NOTE}

@@ -102,6 +102,13 @@ class Training(ABC):
         """Whether its next gradient will be dropped, for lack of a rank."""
         return not core.ranked
 
+    def drain(self, core: api.Worker) -> Commit | None:
+        """In a handover, sends all that was trained, and raises `HandedOver`. None in no handover.
+
+        It returns if a recovery has ended the handover. The gradient in hand is then gone.
+        """
+        return None
+
     def finished(self) -> bool:
         """Whether `batches` is at its end."""
         return bool(self.sampler and self.sampler.done)
@@ -198,7 +205,8 @@ class Worker:
             if self._dealt_for and self._dealt_for != self._training.seat(self.core):
                 return dataclasses.replace(self._training.discard(self.core), used=False)
             try:
-                return self._training.commit(self.core, loss, weight)
+                drained = self._training.drain(self.core)
+                return drained or self._training.commit(self.core, loss, weight)
             except GaveUp:
                 self._gave_up = True
                 return Commit(self.step, None, (), False)
@@ -235,7 +243,8 @@ class Worker:
         while not (self._training.finished() or self._gave_up):
             place, commits = self._training.place(self.core), self._commits
             self._deals, self._between_batches = True, False
-            if not (batch := sampler.batch(*place)):
+            drains = self.core._handover and self.core._engine.life.drains
+            if drains or not (batch := sampler.batch(*place)):
                 yield from self._without_batch()
             elif isinstance(loaded := load(*place), Unreadable):
                 self._training.put_back(self.core, faulty=True, samples=loaded.samples)
@@ -259,7 +268,8 @@ class Worker:
         self.core._engine.meter.enter(began := time.monotonic())
         with self._committing():
             try:
-                self._training.sit_out(self.core)
+                if not self._training.drain(self.core):
+                    self._training.sit_out(self.core)
                 self._gave_up = self.core._gives_up(began)
             except GaveUp:
                 self._gave_up = True

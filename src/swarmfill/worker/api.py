@@ -10,16 +10,19 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TypeVar, cast
+
+import msgspec
 
 from swarmfill import checkpoint, shortage
 from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint.locations import locate
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
-from swarmfill.errors import ConfigError
+from swarmfill.errors import ConfigError, WorkerClosed
 from swarmfill.group import events
 from swarmfill.group.leader.proposer import MAX_MEMBERS
+from swarmfill.ops.handover import Note
 from swarmfill.state import restoring
 from swarmfill.state.layout import State
 from swarmfill.state.parts import Declaration, Touches
@@ -30,10 +33,12 @@ from swarmfill.updates.results import Commit, JoinReport, Statistics, Update
 from swarmfill.worker.engine import Engine, Paused
 from swarmfill.worker.joining.preparation import Preparation
 from swarmfill.worker.joining.promotion import AfterPromotion, PromotionSignal
+from swarmfill.worker.saving import handover
 from swarmfill.worker.sidecar import pipe
 
 log = logging.getLogger(__name__)
 
+Enter = TypeVar("Enter", bound=Callable[..., Any])
 Apply = Callable[[Update], object]
 OnProgress = Callable[[Progress], object]
 OnStart = Callable[[Callable[[], None]], object]
@@ -226,6 +231,18 @@ class Worker(_Peer):
         if self._reviews_rescue:
             self._engine.rescue.review()
 
+    @property
+    def _handover(self) -> events.Handover | None:
+        standing = self._engine.life.standing
+        return standing.handover if standing else None
+
+    def _say_drained(self) -> None:
+        """For an adapter whose state `drains`. Safe from any thread."""
+        if handover := self._handover:
+            drained = msgspec.structs.replace(handover, stage=events.Stage.DRAINED)
+            with contextlib.suppress(OSError, WorkerClosed):  # The run may have ended already.
+                self._engine.sidecar.tell(drained)
+
     def _trains_on(self) -> None:
         """For an adapter. A program that does so after its save has outlived that notice."""
         notice = self._engine.notice
@@ -282,6 +299,33 @@ class Standby(_Peer):
         super().close()
 
 
+def _resuming(enter: Enter) -> Enter:
+    """After a handover, the note decides whether a worker founds or joins, and not its program."""
+
+    @functools.wraps(enter)
+    def resuming(state: Any, apply: Apply, config: Config, **options: Any) -> Any:
+        common = {
+            n: options[n] for n in options.keys() & {"seeded", "parts", "touches", "on_start"}
+        }
+        joining = {**common, "on_progress": options.get("on_progress")}
+
+        def found_next(config: Config, note: Note) -> Worker:
+            own = options if enter.__name__ == "found" else {**common, "reduction": note.reduction}
+            terms: dict[str, Any] = own | {"size": note.size, "step": note.step}
+            return found(state, apply, config, **terms)
+
+        ways = handover.Ways(
+            lambda path: restore(state, path, options.get("seeded")),
+            found_next,
+            lambda config: join(state, apply, config, **joining),
+        )
+        if enter.__name__ == "standby":
+            ways = ways._replace(standby=lambda config: enter(state, apply, config, **options))
+        return handover.resume(config, ways) or enter(state, apply, config, **options)
+
+    return cast(Enter, resuming)
+
+
 def prepare(config: Config) -> Preparation:
     """Starts the sidecar and warms streams from the neighbors, without waiting for either.
 
@@ -295,6 +339,7 @@ def prepare(config: Config) -> Preparation:
     return Preparation(config)
 
 
+@_resuming
 def found(
     state: Any,
     apply: Apply,
@@ -337,6 +382,7 @@ def found(
     return Worker(engine, state)
 
 
+@_resuming
 def join(
     state: Any,
     apply: Apply,
@@ -353,6 +399,7 @@ def join(
     return Worker(_enter(source, apply, config, on_progress, on_start, standby=False), state)
 
 
+@_resuming
 def standby(
     state: Any,
     apply: Apply,

@@ -68,6 +68,11 @@ class Rescue:
 
 
 @dataclass(frozen=True)
+class HandOver:
+    """Saves the published state for this worker's next process."""
+
+
+@dataclass(frozen=True)
 class Rejoin:
     """Follows a recovered run from the trainer's own step, dropping all earlier news."""
 
@@ -250,7 +255,7 @@ class Promoted:
 
 
 Rolling = Fetch | Scope | Check
-Keeping = Keep | Revert | Discard | Rescue
+Keeping = Keep | Revert | Discard | Rescue | HandOver
 Effect = (
     Tell
     | Receive

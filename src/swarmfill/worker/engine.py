@@ -44,7 +44,7 @@ from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.reseeding import Reseedable, Reseeder
 from swarmfill.worker.joining.versioning import Versioning
 from swarmfill.worker.life import Flow, Life
-from swarmfill.worker.saving import rescue
+from swarmfill.worker.saving import handover, rescue
 from swarmfill.worker.saving.backup import Backup
 from swarmfill.worker.saving.saver import Saver
 from swarmfill.worker.sidecar import pipe
@@ -126,6 +126,8 @@ class Engine:
             stack.callback(self.sidecar.close)
             stack.callback(self._release_dialer)
             self.life = Life(config.wanted_size, self.credentials.name, config.stable)
+            self.life.drains = getattr(state, "drains", False)
+            self.life.founding_wait_s = handover.founding_wait_s(config, self.life.name)
             self.sidecar.on_revoked = self.credentials.revocations.add
             self.sidecar.start(config, self.credentials.name, unit)
             self._saver = Saver(
@@ -385,6 +387,9 @@ class Engine:
                 self._backup.discard()
             case effects.Rescue(reason=reason):
                 self.write_rescue_file(reason)
+            case effects.HandOver() if standing := self.life.standing:
+                alive = self.sidecar.require_alive
+                handover.save(self._config, self.life.name, self._saver, standing, alive)
             case effects.Rejoin(run=run, step=step, sources=sources):
                 self._release_puller()
                 self._follow(run, step, sources, self._state.capture().describe().nbytes)

@@ -152,6 +152,7 @@ class Delivery:
             length=view.length,
             elders=_elders(view, name) if self.member and seated else None,
             split=view.split,
+            handover=view.handover,
             senior_missed=view.senior_missed,
             sole_juror=_sole_juror(view, name, seated),
             needed=view.stateless or (view.acting and seated and self.member),

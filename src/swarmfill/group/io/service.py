@@ -23,7 +23,7 @@ from swarmfill.group.io.dialing import Dials, knock
 from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.spacing import Spacer
 from swarmfill.group.io.turns import Turns
-from swarmfill.group.log.records import Member, Payload
+from swarmfill.group.log.records import Member, Payload, View
 from swarmfill.group.members import seconds
 from swarmfill.group.messages import (
     Disconnect,
@@ -100,6 +100,8 @@ class GroupService:
         self.examine: Callable[[Callable[[tuple[int, bytes] | None], None], int], None]
         self.examine = lambda answer, step: None
         """Has the trainer's state hashed, at this step or a later one."""
+        self.has_news = asyncio.Event()
+        """Set with each notice."""
         self._sounded: list[str] = []
         self._poll_due = False
         self._turns = Turns()
@@ -220,6 +222,10 @@ class GroupService:
         self._node.recover(list(survivors), time.monotonic())
         self._poll()
 
+    @property
+    def view(self) -> View | None:
+        return self._node.last_view
+
     def move(self, former: bytes, address: str, run: bytes, step: int) -> None:
         """Raises `SwarmfillError` if this worker is past the step at which `run` begins."""
         self._turns.finish()
@@ -332,6 +338,7 @@ class GroupService:
             else:
                 if isinstance(output, Stepped):
                     self._step_bytes = len(output.payload)
+                self.has_news.set()
                 self._on_notice(output)
         if (exchange := self._node.exchange) or self._exchanger:
             self._stripes().pursue(exchange)

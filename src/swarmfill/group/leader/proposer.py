@@ -12,9 +12,10 @@ from msgspec.structs import replace
 from swarmfill.group import bits
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context, Proposal
-from swarmfill.group.events import MAX_NAMED, Dissent, Verdict
+from swarmfill.group.events import MAX_NAMED, Dissent, Handover, Stage, Verdict
 from swarmfill.group.leader import jury, voters
 from swarmfill.group.leader.eviction import Inquiry
+from swarmfill.group.leader.handover import Closing, Founding
 from swarmfill.group.leader.hearing import Hearing
 from swarmfill.group.leader.heir import Bench, Seating
 from swarmfill.group.leader.patrol import Patrol, Plan
@@ -82,8 +83,9 @@ class Leader:
         self._slow_links = SlowLinks(context, self.inquiry)
         self._steward = Steward(context, self._slow_links)
         self._requests: dict[str, _Request] = {}
-        self.dissents: dict[str, Dissent] = {}
+        self._dissents: dict[str, Dissent] = {}
         """Those that have yet to be logged, by name."""
+        self._closing, self._founding = Closing(context), Founding(context)
         self._patrol = Patrol(context)
         self._quorate_since: float | None = -math.inf
         self._ruled: tuple[object, jury.Ruling | jury.Undecided] | None = None
@@ -107,6 +109,12 @@ class Leader:
                 return
         self._requests[name] = _Request(petition, now, now)
 
+    def move(self, entry: Dissent | Handover) -> None:
+        if isinstance(entry, Dissent):
+            self._dissents[entry.name] = entry
+        else:
+            self._closing.ask(entry)
+
     def next_record(self, round: Round, ballot: Ballot) -> tuple[Record, Payload] | None:
         context = self._context
         view, now = context.view, context.clock.now
@@ -118,7 +126,9 @@ class Leader:
             if now - request.last_at < _PETITION_S and self._open(request.petition)
         }
         audit = self._calls_audit(round)
-        ruling = None if audit else self._rule(round)
+        ruling = None if audit or view.stage is Stage.ENDED else self._rule(round)
+        if handover := self._closing.next_stage(ruling, round.collection.contributors):
+            ruling = None
         self._decidable_at = self._decidable_at if self.undecided else now
         if not (ruling or self._complete(round)):
             self._steward.foresee(round, self.inquiry.given_up, ballot)
@@ -131,15 +141,17 @@ class Leader:
         verdict = ruling.verdict if ruling else self._early_verdict(round)
         urgent |= hidden != view.hidden or lift is not None or (bool(verdict) and not stepping)
         links = self._next_slow_links(round, ruling, is_ruled)
-        self.dissents = {n: each for n, each in self.dissents.items() if each not in view.dissents}
-        urgent |= links != view.slow_links or bool(self.dissents)
+        self._dissents = {
+            n: each for n, each in self._dissents.items() if each not in view.dissents
+        }
+        urgent |= links != view.slow_links or bool(self._dissents or handover)
         # Such a record could pass only once the missing are back, and it would then be wrong.
         self._quorate_since = self._quorate_since or now if context.quorate() else None
         settled = now - (self._quorate_since or now) > _REGAINED_S
         evicted = self.inquiry.evictable() if settled else []
         calm = settled and view.started and not self.inquiry.suspects
         review = bool(self.roll.called) or (calm and now - self._reviewed_at > _REVIEW_S)
-        review |= not view.started and len(view.members) >= view.founding_size
+        review |= not view.started and len(view.members) >= self._founding.size()
         review |= settled and self.inquiry.mediator() is not None
         if not (stepping or urgent or evicted or self._requests or review):
             return None
@@ -198,9 +210,10 @@ class Leader:
             hidden=hidden,
             farewells=self._farewells(removed),
             slow_links=None if links == view.slow_links else links,
-            dissents=tuple(self.dissents.values())[:MAX_NAMED],
+            dissents=tuple(self._dissents.values())[:MAX_NAMED],
+            handover=handover,
         )
-        self.dissents = {}  # If the record is not chosen, they are sent again.
+        self._dissents = {}  # If the record is not chosen, they are sent again.
         return record, payload
 
     def _with_incarnations(self, verdict: Verdict) -> Verdict:
@@ -296,6 +309,8 @@ class Leader:
 
     def _calls_audit(self, round: Round) -> bool:
         view, collection = self._context.view, round.collection
+        if view.stage >= Stage.DRAINED:
+            return not view.audited
         return self._complete(round) and jury.needs_audit(
             view, collection.total(), collection.remarks
         )
@@ -506,7 +521,7 @@ class Leader:
         staying = {name: step for name, step in view.ranked.items() if name not in gone}
         ranked: tuple[str, ...] = ()
         if not view.started:
-            full = len(members) >= view.founding_size
+            full = len(members) >= self._founding.size()
             ranked = tuple(members) if full and not self.reports.awaited(members.values()) else ()
         elif ruling or not staying:
             early = self.reports.held_back() if staying else set()

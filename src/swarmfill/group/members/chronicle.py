@@ -79,6 +79,8 @@ def tell(record: Record, before: View, after: View, me: str) -> None:
     for each in record.admitted:
         where = f"{each.address} in {each.region}"
         log.info("%s joined at step %d, from %s. %s", each.name, after.step, where, size)
+    if record.handover and not before.handover:
+        log.warning("An operator has asked for a handover, at step %d.", after.step)
     for dissent in record.dissents:
         log.warning(_DISSENT, dissent.name, dissent.step, ", ".join(dissent.rivals))
     for name in sorted(after.slow_links.keys() - before.slow_links.keys()):

@@ -10,7 +10,7 @@ from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.log.records import Payload
 from swarmfill.group.members import seconds
-from swarmfill.group.messages import Dissented, Knocked, Petition
+from swarmfill.group.messages import Knocked, Motion, Petition
 from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
 from swarmfill.group.paxos.acceptor import Replica
 
@@ -52,19 +52,17 @@ def dispatch(
             petitioner.pass_on(replica, body)
     elif isinstance(body, messages.Inquire | messages.Attest):
         seconds.receive(context, peer, body)
-    elif isinstance(body, Knocked | Dissented):
+    elif isinstance(body, Knocked | Motion):
         report(context, replica, follower, body)
     elif isinstance(body, messages.Ballots):
         replica.agreement.receive(peer, body, payload)
 
 
-def report(
-    context: Context, replica: Replica, follower: Follower, body: Knocked | Dissented
-) -> None:
+def report(context: Context, replica: Replica, follower: Follower, body: Knocked | Motion) -> None:
     """It may be the leader that cannot be reached, so any member passes it on."""
     if office := replica.office:
-        if isinstance(body, Dissented):
-            office.dissents[body.dissent.name] = body.dissent
+        if isinstance(body, Motion):
+            office.move(body.entry)
         else:
             office.reports.take(body, office.inquiry.suspects)
     elif body.hops:

@@ -29,7 +29,7 @@ from swarmfill.group.members import chronicle, seconds
 from swarmfill.group.members.neighbors import Neighbors
 from swarmfill.group.members.reachability import Knocker
 from swarmfill.group.members.stragglers import TrainerWatch
-from swarmfill.group.messages import Disconnect, Dissented, Envelope, Knocked, Moved
+from swarmfill.group.messages import Disconnect, Envelope, Knocked, Motion, Moved
 from swarmfill.group.node.dispatch import dispatch, report
 from swarmfill.group.node.heartbeats import Beats
 from swarmfill.group.node.lifecycle import PETITION_HOPS, Petitioner
@@ -77,8 +77,8 @@ class Node:
         """What the neighbors that were dialled before a `Follow` call themselves."""
         self.phase = Phase.IDLE
         self._displacements = 0
-        self._dissent: tuple[bytes, events.Dissent] | None = None
-        """Its trainer's, with the run, until a record holds it."""
+        self._motions: dict[events.Dissent | events.Handover, bytes] = {}
+        """What it wants logged, with the run, until a record holds that."""
         self._told_view: View | None = None
         self.succession = recovery.Succession(context)
         self.join_costs, self.departures = JoinCosts(), chronicle.Departures()
@@ -166,9 +166,9 @@ class Node:
                 seconds.ask(context, command)
                 if not context.member:
                     self._knocker.walled()
-            case events.Dissent():
-                self._dissent = context.run, command
-                self._send_dissent()
+            case events.Dissent() | events.Handover():
+                self._motions[command] = context.run
+                self._send_motions()
             case events.Stranded():
                 self._strand(command)
             case events.Alive(proven=proven):
@@ -297,6 +297,8 @@ class Node:
         """Starts a new run from this worker's last step. The old one can never rejoin it."""
         context, old = self.context, self.last_view
         context.clock.advance(now)
+        if old and old.stage is events.Stage.ENDED:
+            raise SwarmfillError("Cannot recover a run that has been handed over.")
         following = self.view and (
             context.testimony or (self.member and not self._trainer.repairing)
         )
@@ -495,15 +497,19 @@ class Node:
         else:
             dispatch(self.context, replica, self._follower, self._petitioner, peer, body, payload)
 
-    def _send_dissent(self) -> None:
-        if self._dissent and self.replica:
-            run, dissent = self._dissent
-            if run != self.context.run or dissent in self.context.view.dissents:
-                self._dissent = None
-            else:
-                report(
-                    self.context, self.replica, self._follower, Dissented(dissent, PETITION_HOPS)
-                )
+    def _send_motions(self) -> None:
+        context = self.context
+        for entry, run in [*self._motions.items()] if self.replica else ():
+            view = context.view
+            logged = (
+                entry in view.dissents
+                if isinstance(entry, events.Dissent)
+                else view.stage >= entry.stage
+            )
+            if logged or run != context.run:
+                del self._motions[entry]
+            elif self.replica:
+                report(context, self.replica, self._follower, Motion(entry, PETITION_HOPS))
 
     def _appended(self, entry: Entry) -> None:
         self._follower.progressed(len(entry.payload) if entry.record.update else None)
@@ -659,6 +665,6 @@ class Node:
         self._swept_at = context.clock.now
         context.outputs += map(Disconnect, context.peers.sweep())
         self.succession.call()
-        self._send_dissent()
+        self._send_motions()
         if self.replica and (context.member or self._petitioner.admitting):
             self._knocker.poll()

@@ -135,6 +135,11 @@ class Group:
                 "ReduceLROnPlateau follows a metric that each worker computes for itself, and no "
                 "joiner could replay. Nothing was started. Use a schedule of steps or epochs."
             )
+        if self.config.handover_folder:
+            raise ConfigError(
+                "A handover would lose the state of the tool's callbacks. Nothing was started. "
+                "Remove handover_folder from the settings, and resume from the tool's checkpoints."
+            )
         self._dataset, micro = _dataset_of(loader), _size_of(loader)
         self._loading = {name: getattr(loader, name) for name in _LOADER_OPTIONS}
         self._loading["collate_fn"] = _Split(

@@ -5,7 +5,9 @@ from __future__ import annotations
 import contextlib
 import functools
 import gc
+import operator
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any, TypeVar
 
 import torch
@@ -16,6 +18,7 @@ from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team
 from swarmfill.updates.gradients import require_room
 from swarmfill.worker import api
+from swarmfill.worker.saving import handover
 
 T = TypeVar("T")
 
@@ -33,20 +36,47 @@ class Scheme(Training):
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
         self._drop_gradients()
-        enter = functools.partial(self._found, config, size, step)
+        enter = self._resuming(config, lambda: self._found(config, size, step))
         return ranks.found(self.team, enter) if self.team else enter()
 
     def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
         """Overwrites this model with the group's, and returns once this worker is a member."""
         self._drop_gradients()
-        enter = functools.partial(self._join, config, on_progress)
+        enter = self._resuming(config, lambda: self._join(config, on_progress), on_progress)
         return ranks.join(self.team, enter, config.reuse_state) if self.team else enter()
 
     def standby(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Standby:
         """Like `join`, but stops short of membership. Call `wait` next."""
         self._drop_gradients()
-        enter = functools.partial(self._standby, config, on_progress)
+        enter = self._resuming(
+            config, lambda: self._standby(config, on_progress), on_progress, True
+        )
         return ranks.standby(self.team, enter, config.reuse_state) if self.team else enter()
+
+    def _resuming(
+        self,
+        config: Config,
+        enter: Callable[[], T],
+        on_progress: api.OnProgress | None = None,
+        stands_by: bool = False,
+    ) -> Callable[[], T]:
+        """After a handover, the note decides whether this worker founds or joins."""
+
+        def restore(path: Path) -> None:
+            """Only rank 0 is here, inside a call that hands the result to the others."""
+            around, self.state.around_restore = self.state.around_restore, operator.call
+            try:
+                api.restore(self.state, path)
+            finally:
+                self.state.around_restore = around
+
+        ways = handover.Ways(
+            restore,
+            lambda config, note: self._found(config, note.size, note.step),
+            functools.partial(self._join, on_progress=on_progress),
+            functools.partial(self._standby, on_progress=on_progress) if stands_by else None,
+        )
+        return lambda: handover.resume(config, ways) or enter()
 
     def _drop_gradients(self) -> None:
         """One that an earlier worker never committed is of a batch that is dealt again."""

@@ -45,7 +45,7 @@ class Life(LifeState):
         if self.check.parts:
             roots = Table().after(self.step, self.check.root, (), self.check.parts)
             found = msgspec.structs.replace(found, roots=roots)
-        yield effects.Tell(found)
+        yield effects.Tell(msgspec.structs.replace(found, wait_s=self.founding_wait_s))
         yield effects.Publish(self.step)
         yield from self._following.until(lambda: bool(self.standing and self.standing.started))
 

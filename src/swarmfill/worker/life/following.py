@@ -5,13 +5,15 @@ from __future__ import annotations
 import logging
 from collections.abc import Callable
 
-from swarmfill.errors import CredentialsError, JoinRefused, WorkerClosed
+from msgspec.structs import replace
+
+from swarmfill.errors import CredentialsError, HandedOver, JoinRefused, WorkerClosed
 from swarmfill.group import events
 from swarmfill.worker import effects
 from swarmfill.worker.checking import credence
 from swarmfill.worker.checking.spots import Spots
 from swarmfill.worker.life.auditing import Auditing
-from swarmfill.worker.life.state import PATIENCE_S, Flow, LifeState, Reload
+from swarmfill.worker.life.state import HANDED_OVER, PATIENCE_S, Flow, LifeState, Reload
 from swarmfill.worker.saving.custody import Copy
 
 log = logging.getLogger(__package__)
@@ -69,6 +71,8 @@ class Following:
                 life.credence.note(news)
                 if news.split:
                     raise credence.split(news.split)
+                if news.handover:
+                    yield from self._hand_over(news, news.handover)
             case events.Verdict(step=step, root=None):
                 if life.check.changed:
                     raise credence.changed_at_rest(step, life.check.broken)
@@ -100,6 +104,19 @@ class Following:
                 )
             case effects.Promoted():
                 life.is_promoted = True
+
+    def _hand_over(self, standing: events.Standing, handover: events.Handover) -> Flow[None]:
+        life = self._life
+        if handover.stage is events.Stage.DRAINING and life.rank is not None and not life.drains:
+            yield effects.Tell(replace(handover, stage=events.Stage.DRAINED))
+        if handover.stage is not events.Stage.ENDED:
+            return
+        if life.is_verified and life.step == standing.step and not life.is_joining:
+            yield from self._auditing.inspect() if life.check.is_sealed else life.check.hash()
+            if life.check.root == handover.root:
+                yield effects.HandOver()
+                raise HandedOver(HANDED_OVER.format(step=life.step, copy="has saved its copy"))
+        life.require_run()
 
     def _outlast_the_run(self) -> Flow[None]:
         """A standby's copy may be the last, so it is kept until an operator ends the worker."""

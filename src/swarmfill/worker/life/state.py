@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable, Generator, Iterator
 from typing import Any, TypeVar
 
+from swarmfill.errors import HandedOver
 from swarmfill.group import events
 from swarmfill.roots import Table
 from swarmfill.worker import effects
@@ -23,6 +24,10 @@ Flow = Generator[effects.Effect, Any, T]
 
 PATIENCE_S = 60.0
 """How long a joiner waits for a group that says nothing."""
+HANDED_OVER = (
+    "An operator has handed the run over at step {step}, and this worker {copy}. Start its program "
+    "again, and it enters the next run."
+)
 
 
 class Reload(Exception):
@@ -65,6 +70,9 @@ class LifeState:
         """The last step whose update was not skipped here."""
         self.trains = True
         """False for a holder, which is a standby that nothing can promote."""
+        self.drains = False
+        """Its trainer holds work that it has yet to send, and says when a handover may end."""
+        self.founding_wait_s: float | None = None
         self.news: deque[object] = deque()
         """Notices that have been received, and not yet acted on."""
         self.loaded: effects.Loaded | None = None
@@ -164,6 +172,10 @@ class LifeState:
         """A worker that is being repaired takes no news, and would wait for donors for ever."""
         if (standing := self.latest_standing) and standing.split:
             raise credence.split(standing.split)
+        if standing and standing.handover and standing.handover.stage is events.Stage.ENDED:
+            raise HandedOver(
+                HANDED_OVER.format(step=standing.step, copy="had no copy of that step")
+            )
 
     def listen(self, done: Callable[[], bool], end: float) -> Flow[None]:
         """Gathers news until `end` at the latest, and takes none."""

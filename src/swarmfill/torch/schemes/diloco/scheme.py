@@ -185,6 +185,11 @@ class DiLoCo(LocalTraining[PlainSyncThread]):
         self._sync_thread.await_repair()
         return self._finish_step(self._sync_thread, used=False, resting=not self._borrower.step())
 
+    def _drain_step(self, thread: PlainSyncThread, stopped_at: int) -> tuple[Commit, bool]:
+        """It ends the round at once. Every trainer has heard of the handover when that is over."""
+        is_in_time, self._done = not thread.over, self._inner_steps - 1
+        return self._finish_step(thread, used=False), is_in_time
+
     def apply(self, update: Update) -> None:
         if not update.partial:
             self.state.complete()

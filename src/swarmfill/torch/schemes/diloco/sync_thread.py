@@ -215,6 +215,10 @@ class PlainSyncThread(SyncThread):
         with self._changed:
             now, batch = time.monotonic(), self._in_hand()
             answer = self._timetable.answer(now, self._left, quarantine.patience_s(batch))
+            if self._core._handover and not (self._stopped or self._end or answer.hung):
+                answer = answer._replace(
+                    starting=True
+                )  # The others end this round without warning.
             self._sent = closing = self._round.closing and self._core.ranked
             offer = self._offer if closing else Offer()
             stuck_on = batch.start if batch and self._timetable.overruns(now) else -1

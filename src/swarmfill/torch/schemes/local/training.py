@@ -44,6 +44,7 @@ class LocalState(TorchState):
 
     unit = "group step"
     """For operators. Some of the group's steps only compare timings, and change no weight."""
+    drains = True
     before_load: Callable[[], None] | None = None
     arrivals: Arrivals | None = None
     schedules = b""
@@ -213,6 +214,22 @@ class LocalTraining(Scheme, Generic[S]):
         if self.sampler and idle and not self._borrower.in_hand:
             return self.sit_out(core)
         return self._commit(core, None if loss is None else as_number(loss), as_number(weight))
+
+    def drain(self, core: api.Worker) -> Commit | None:
+        """It sits out until the end, since the last record needs an audit of this worker too."""
+        last, has_said, stopped_at = None, False, self._step
+        while core._handover:
+            assert self._sync_thread
+            self._sync_thread.await_repair()
+            last, is_drained = self._drain_step(self._sync_thread, stopped_at)
+            if is_drained and not has_said:
+                has_said = True
+                core._say_drained()
+        return last
+
+    @abstractmethod
+    def _drain_step(self, thread: S, stopped_at: int) -> tuple[Commit, bool]:
+        """A step with no batch, and whether the group now has all that anybody has trained."""
 
     def _commit_note(self, core: api.Worker, note: bytes) -> None:
         assert self._sync_thread

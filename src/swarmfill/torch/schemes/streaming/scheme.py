@@ -159,7 +159,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
         self.seeded = SeededGuard(weights)
-        self._group_is_idle = self._fell_short = self._was_spoiled = False
+        self._group_is_idle = self._is_drained = self._fell_short = self._was_spoiled = False
         self._life: forks.Owner | None = None
         self._syncs = self._commits = 0
         self._waited_s = self._round_began = 0.0
@@ -214,7 +214,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         before = Schedule(
             int(settings["inner_steps"]), int(settings["parts"]), 0, self._synced.shift
         )
-        self._synced.shift += before.step_after(self._synced.syncs) - self._group_steps()
+        inner_step = self._synced.stopped_at or before.step_after(self._synced.syncs)
+        self._synced.shift += inner_step - self._group_steps()
         self._take_shift()
         self._recut.fill()
         self._synced.seals.bind(None)
@@ -315,6 +316,10 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
             self._resume(self._sync_thread)
             return Commit(self._step, False, (), news.reloaded)
         return self._finish_step(self._sync_thread, Header(), False, not self._borrower.step())
+
+    def _drain_step(self, thread: StreamingSyncThread, stopped_at: int) -> tuple[Commit, bool]:
+        commit = self._finish_step(thread, Header(stopped_at=stopped_at), False, resting=True)
+        return commit, self._is_drained
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -433,6 +438,8 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 self._averaged.merge(windows.at(sync), sync)
         if news.last:
             self.loss = news.last.loss
+            working = (each for each in news.last.headers.values() if not each.hung)
+            self._is_drained = not any(each.stopped_at is None or each.pending for each in working)
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if news.held:
             self._start_again(thread)

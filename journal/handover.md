@@ -1,0 +1,42 @@
+# Releases hand over, and do not mix
+
+## The problem
+
+An upgrade or a new setting meant stopping every lab by hand, pulling a checkpoint, and sending the whole state to every worker again. A streaming run could not change `inner_steps` or `parts` even then, although its own log advised that.
+
+| option | result |
+| --- | --- |
+| Let two releases train together. | Not built. The sampler's logic runs inside `apply`, so every later fix to it would have to keep the old bits too. |
+| `pull`, stop, restore, join. | That is 27 GB to each of 160 workers, and half a round of each worker's batches trained again. |
+| **A last record, local saves, and joins with what each has.** | No weights move. The only contract between releases is the checkpoint and a note in JSON. |
+
+## Choices
+
+- **The stages are in the log.** The command may die, and so may the leader. A drain that never ends is cut short by the leader's clock, which is harmless: a restore deals the unsent batches again.
+- **The last record follows an audit.** The others take the founder's bytes wherever theirs differ, so a founder with a flipped bit would overwrite them all. The leader picks it from those that gave the right root.
+- **`found`, `join` and `standby` resume by themselves.** A `resume` call of its own would have had to be in the program before anybody thought of a handover. And a founder's script that calls `found` again would have begun at step 0.
+- **`handover_folder` has no default.** With the working directory as one, a group of containers without volumes would all have saved, exited, and lost the run.
+- **A worker that cannot save does not exit,** since the others may have failed in the same way.
+- **The founder marks its note before it founds.** A crash just then needs `take-over`. Marking it afterwards could start two histories.
+- **A joiner first waits for a run with another id.** Members of the old run may still be saving, and a join that reached one would be refused for its release or its settings.
+- **A restore keeps the count of syncs, and shifts the schedule.** Deriving a new count from the inner step would have moved that step by up to a stride.
+- **A new part has carried a batch only if every old part under it had.** Masks by ranges of parameters would be exact, but would burden every sync for a rare event. After a drain there are no such batches, unless a worker has just died.
+
+## What failed
+
+The drain first counted as inner steps, so a run that stopped at step 133 went on at 233, and its schedule skipped a round. Each header now says where its trainer stopped.
+
+Under plain DiLoCo the early end of a round at first left out a trainer that was in the middle of a step, with all of its round. The round now stays open until each has stopped or hangs.
+
+## Figures
+
+Three streaming workers with 25 million parameters and steps of 0.1 s, on four shared cores over loopback, one run each. `inner_steps` went from 100 to 60, `parts` from 100 to 30, and `bits` from 4 to 2.
+
+| | no fault | one worker killed in the drain |
+| --- | --- | --- |
+| Drain of 100 parts | 2.5 s | 2.3 s |
+| Save, exit, and start of Python and PyTorch | 5.1 s | 5.2 s |
+| Restore and join | 1.0 s | 0.9 s |
+| Bytes of state that were sent | 0 | 0, and 35 MB to the killed worker |
+| Of 1,000 samples, never trained on | 0 | 0 |
+| Trained on twice | 0 | 61, the killed worker's unsent ones |

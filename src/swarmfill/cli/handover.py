@@ -1,0 +1,139 @@
+"""`swarmfill handover` ends a run so that it can go on otherwise. `take-over` names its founder."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+import click
+from msgspec.structs import replace
+
+from swarmfill import checkpoint
+from swarmfill.cli.options import talks_to_group
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.group.events import MAX_NAMED, Handover
+from swarmfill.group.node.status import GroupStatus
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import wire
+from swarmfill.ops.handover import folder_of, read_note, successors, write_note
+from swarmfill.ops.survey import survey
+
+_SECONDS = click.IntRange(0, 86_400)
+_LAST_STEP_S = 900.0
+
+
+@click.command()
+@talks_to_group
+@click.option("--founder", metavar="NAME", help="Who starts the next run.  [default: the oldest]")
+@click.option(
+    "--drain",
+    "drain_s",
+    type=_SECONDS,
+    default=600,
+    show_default=True,
+    metavar="SECONDS",
+    help="The longest wait for what was trained to reach every part. The rest is trained again.",
+)
+@click.option(
+    "--wait",
+    "wait_s",
+    type=_SECONDS,
+    default=8,
+    show_default=True,
+    metavar="SECONDS",
+    help="The next run starts without the rest once no worker has come back for so long.",
+)
+@click.option("-y", "--yes", is_flag=True, help="Do not ask first.")
+def handover(config: Config, founder: str | None, drain_s: int, wait_s: int, yes: bool) -> None:
+    """Stop the run at one step, so that it goes on under a new release or new settings.
+
+    Every worker saves its copy in its handover_folder, and exits. When the programs start again,
+    they go on from those copies by themselves. Install the change on every machine first.
+    """
+    credentials = Credentials.load(config.credentials)
+    found = asyncio.run(survey(config.neighbors, credentials))
+    group = _live_group(found)
+    trainers = [each for each in group.members if each.rank is not None]
+    reached = {each.name: at for at, each in found.items() if each.group.run == group.run}
+    asked = [reached[each.name] for each in trainers if each.name in reached]
+    _, errors = asyncio.run(wire.ask_all(asked, credentials, wire.HandOver(group.run), wire.Status))
+    if errors:
+        raise SwarmfillError(f"{' '.join(map(str, errors.values()))} Nothing was changed.")
+    fit = [each.name for each in trainers if each.name in reached and not each.hidden]
+    if not fit or founder not in (None, *fit):
+        who = f"{founder} is not a" if founder else "There is no"
+        raise ConfigError(f"{who} member that trains and that all can dial. Nothing was changed.")
+    founders = tuple(dict.fromkeys(filter(None, (founder, *fit))))[:MAX_NAMED]
+    if unchecked := [each.name for each in trainers if each.name not in reached]:
+        click.echo(f"Not reached, so their folders were not checked: {', '.join(unchecked)}")
+    if not yes:
+        click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
+    click.echo("Draining. The handover goes on even if this command is stopped.")
+    request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s))
+    end = asyncio.run(_await_end([reached[name] for name in founders], credentials, request))
+    click.echo(f"Run {group.run[:16]} has ended at step {end.step}.")
+    click.echo(
+        f"Each worker now saves and exits. Start them again, and {end.founder} founds the next."
+    )
+
+
+def _live_group(found: Mapping[str, wire.Status]) -> GroupStatus:
+    groups = [each.group for each in found.values() if each.group.member]
+    live = [each for each in groups if each.stall_cause not in STOPPED_FOR_GOOD]
+    if len({each.run for each in live}) > 1:
+        raise SwarmfillError("Those addresses lead to several runs. Nothing was changed.")
+    if not live:
+        why = groups[0].stalled if groups else "no member has answered"
+        raise SwarmfillError(f"Only a run that trains can be handed over, but {why}.")
+    return max(live, key=lambda each: each.index)
+
+
+async def _await_end(
+    addresses: Sequence[str], credentials: Credentials, request: wire.HandOver
+) -> wire.Ended:
+    """Asks several, since any may die meanwhile."""
+    assert request.terms
+    patience_s, errors = request.terms.drain_s + _LAST_STEP_S, []
+    asks = [wire.ask(at, credentials, request, wire.Ended, patience_s) for at in addresses]
+    tasks = [*map(asyncio.create_task, asks)]
+    try:
+        for answer in asyncio.as_completed(tasks):
+            try:
+                return await answer
+            except SwarmfillError as error:
+                errors.append(error)
+    finally:
+        for each in tasks:
+            each.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    raise SwarmfillError(f"{errors[0]} The handover may still go on: see `swarmfill status`.")
+
+
+@click.command("take-over")
+@click.option(
+    "--config",
+    "path",
+    type=click.Path(dir_okay=False),
+    help="This worker's settings file.  [env: SWARMFILL_CONFIG]",
+)
+@click.option("-y", "--yes", is_flag=True, help="Do not ask: no other worker will found the run.")
+def take_over(path: str | None, yes: bool) -> None:
+    """Make this machine's worker found the run after a handover, when it next starts.
+
+    Use it if the named founder is lost, or to go back to the handover's step. Make sure that the
+    other founder is gone: if it is only cut off, there will be two runs.
+    """
+    config = Config.load(path)
+    credentials = Credentials.load(config.credentials)
+    name, folder = credentials.name, folder_of(config, credentials.name)
+    if not (folder and (note := read_note(folder))):
+        raise ConfigError(f"{name} has no copy from a handover. Run this with a worker's settings.")
+    checkpoint.read(folder / note.file, "take over from")
+    if members := asyncio.run(successors([*note.addresses, *config.neighbors], credentials, note)):
+        raise SwarmfillError(f"The run has gone on, at {members[0]}. Nothing was changed.")
+    if not yes:
+        click.confirm(f"Have {name} found the run from step {note.step}?", abort=True)
+    write_note(folder, replace(note, founder=name, pending=True))
+    click.echo(f"Start {name} again, and it founds the run from step {note.step}.")

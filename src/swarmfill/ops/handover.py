@@ -1,0 +1,110 @@
+"""The note that a handover leaves beside each worker's copy, and the search for the next run."""
+
+from __future__ import annotations
+
+import asyncio
+import os
+import shutil
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+
+from swarmfill.config import Config
+from swarmfill.errors import ConfigError, SwarmfillError
+from swarmfill.group.events import Reduction
+from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
+from swarmfill.net.credentials import Credentials
+from swarmfill.ops import wire
+
+_NOTE = "handover.json"
+_PATIENCE_S = 3.0
+
+
+class Note(msgspec.Struct, frozen=True):
+    """Other releases read it, so a field may be added with a default, but never changed."""
+
+    file: str
+    run: str
+    step: int
+    founder: str
+    addresses: tuple[str, ...]
+    size: int
+    wait_s: float
+    reduction: Reduction
+    trained: bool
+    """This worker had a rank."""
+    pending: bool = True
+    """It has yet to enter the next run."""
+
+
+def folder_of(config: Config, name: str) -> Path | None:
+    """Each worker has one of its own, so several may share a `handover_folder`."""
+    if config.handover_folder is None:
+        return None
+    return Path(config.handover_folder).absolute() / f"worker-{quote(name, safe='')}"
+
+
+def read_note(folder: Path) -> Note | None:
+    try:
+        return msgspec.json.decode((folder / _NOTE).read_bytes(), type=Note)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise ConfigError(
+            f"Cannot read {folder / _NOTE}: {error}. Delete it, and this worker joins as usual."
+        ) from None
+
+
+def write_note(folder: Path, note: Note) -> None:
+    draft = folder / f"{_NOTE}.partial"
+    with draft.open("wb") as file:
+        file.write(msgspec.json.format(msgspec.json.encode(note)))
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(folder / _NOTE)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def require_room(config: Config, name: str, state_bytes: int) -> None:
+    """Raises `SwarmfillError` unless this worker could save its copy now."""
+    if (folder := folder_of(config, name)) is None:
+        raise SwarmfillError(f"{name} has no handover_folder in its settings.")
+    try:
+        folder.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=folder).close()
+        free = shutil.disk_usage(folder).free
+    except OSError as error:
+        raise SwarmfillError(f"{name} cannot write to {folder}: {error.strerror}.") from None
+    if free < state_bytes:
+        raise SwarmfillError(f"{name} needs {state_bytes:,} bytes in {folder}, and has {free:,}.")
+
+
+async def successors(addresses: Sequence[str], credentials: Credentials, note: Note) -> list[str]:
+    """Some members of a live run other than the note's, as soon as any answers."""
+
+    async def ask(address: str) -> list[str]:
+        question = wire.AskStatus()
+        answers, _ = await wire.ask_all([address], credentials, question, wire.Status, _PATIENCE_S)
+        for group in (each.group for each in answers.values()):
+            if group.member and group.run != note.run and group.stall_cause not in STOPPED_FOR_GOOD:
+                others = {each.address for each in group.members if not each.hidden}
+                return [*dict.fromkeys((address, *filter(others.__contains__, addresses)))]
+        return []
+
+    asks = [asyncio.create_task(ask(address)) for address in addresses]
+    try:
+        for answer in asyncio.as_completed(asks):
+            if members := await answer:
+                return members
+        return []
+    finally:
+        for each in asks:
+            each.cancel()
+        await asyncio.gather(*asks, return_exceptions=True)

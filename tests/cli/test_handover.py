@@ -1,0 +1,157 @@
+"""An operator hands a run of real processes over to a build whose protocols differ."""
+
+import json
+import re
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+import swarmfill
+from swarmfill.cli import main
+from tests.ports import free_address
+
+NAMES = "a", "b", "c"
+PROGRAM = """
+import logging, os, time, numpy as np, swarmfill
+from swarmfill.net.link import Service
+
+logging.basicConfig(level=logging.INFO)
+state = {"steps": np.zeros(1), "weights": np.random.rand(1 << 20)}
+
+def apply(update):
+    state["steps"] += 1
+    state["weights"] += 1
+
+config = swarmfill.Config.load()
+if os.path.exists("found"):
+    os.remove("found")
+    worker = swarmfill.found(state, apply, config, size=3)
+else:
+    worker = swarmfill.standby(state, apply, config).wait() if os.path.exists("spare") else None
+    worker = worker or swarmfill.join(state, apply, config)
+with worker:
+    moved = worker.report.wire_bytes if worker.report else "founder"
+    logging.info("entered: %d %d %s", Service.GROUP.value[2], worker.step, moved)
+    while True:
+        assert state["steps"] == worker.step
+        time.sleep(0.05)
+        logging.info("trains with %d", len(worker.commit(np.ones(4, np.float32)).contributors))
+"""
+
+
+@pytest.fixture(scope="module")
+def next_release(tmp_path_factory):
+    """The command of a Python in which three protocols have the version 99."""
+    folder = tmp_path_factory.mktemp("release")
+    skipped = shutil.ignore_patterns("lab", "torch", "link.*.pyc")
+    shutil.copytree(Path(swarmfill.__file__).parent, folder / "swarmfill", ignore=skipped)
+    link = folder / "swarmfill/net/link.py"
+    text, count = re.subn(r'b"SF\\x..([GTS])"', r'b"SF\\x63\1"', link.read_text())
+    assert count == 3
+    link.write_text(text)
+    return ["env", f"PYTHONPATH={folder}", sys.executable]
+
+
+@pytest.fixture
+def run(site):
+    site.issue(*NAMES)
+    site.program = ["-c", PROGRAM]
+    site.addresses = {name: free_address() for name in NAMES}
+    (site.folder / "a/found").touch()
+    return site
+
+
+def start(site, *names, **settings):
+    for name in names:
+        given = {"listen": site.addresses[name], "handover_folder": "kept", **settings}
+        site.launch(name, neighbors=site.addresses["a"], **given)
+
+
+def entered(site, name):
+    version, step, moved = site.logged(name, r"entered: (\d+) (\d+) (\w+)\n").groups()
+    return int(version), int(step), moved if moved == "founder" else int(moved)
+
+
+def hand_over(site, *options):
+    """Gives the last step and the founder, once every worker has exited."""
+    start(site, *NAMES)
+    site.logged("a", "trains with 3")
+    result = site.run("handover", "a", "--yes", *options)
+    assert result.exit_code == 0, result.output
+    for name in NAMES:
+        assert site.jobs[name].wait() == 1
+        site.logged(name, "HandedOver: .* has saved its copy")
+    found = re.search(r"ended at step (\d+)\.\n.* and (\w) founds", result.output)
+    return int(found[1]), found[2]
+
+
+def test_the_run_goes_on_under_the_next_release_and_no_state_crosses_a_link(run, next_release):
+    step, founder = hand_over(run, "--founder=b", "--wait=600")
+    (run.folder / founder / "spare").touch()  # As a standby that had been promoted starts again.
+    run.python = next_release
+    start(run, *NAMES)
+    expected = [(99, step, "founder" if name == founder else 0) for name in NAMES]
+    assert [entered(run, name) for name in NAMES] == expected
+    run.logged("c", "trains with 3")
+
+
+def test_a_late_lab_joins_as_usual_and_the_founder_founds_only_once(run):
+    step, founder = hand_over(run, "--wait=0")
+    start(run, founder)
+    run.logged(founder, "trains with 1")
+    late = sorted({*NAMES} - {founder})
+    start(run, *late)
+    assert all(entered(run, name)[1] > step for name in late)
+    run.kill(*NAMES)
+    start(run, founder, founder_wait_s="0")
+    run.logged(founder, "Cannot join")
+
+
+def test_another_worker_takes_over_from_a_lost_founder_and_goes_back(run, next_release):
+    """The founder dies under the next release, before anybody has joined it."""
+    step, founder = hand_over(run, "--wait=1")
+    old, run.python = run.python, next_release
+    start(run, founder)
+    run.logged(founder, "Going on from the handover")
+    run.kill(founder)
+    heir, other = sorted({*NAMES} - {founder})
+    settings = run.folder / heir / "worker.toml"
+    settings.write_text('credentials = "."\nhandover_folder = "kept"')
+    take_over = ["take-over", f"--config={settings}", "--yes"]
+    assert CliRunner().invoke(main, take_over).exit_code == 0
+    run.python = old
+    start(run, heir, other)
+    assert entered(run, heir)[1:] == (step, "founder")
+    run.logged(other, "trains with 2")
+    assert "The run has gone on" in CliRunner().invoke(main, take_over).output
+    note = run.folder / founder / f"kept/worker-{founder}/handover.json"
+    note.write_text(json.dumps(json.loads(note.read_text()) | {"pending": True}))
+    start(run, founder)
+    run.logged(founder, "trains with 3")
+
+
+def test_a_worker_that_could_not_save_is_named_and_nothing_stops(run):
+    start(run, "a", "c")
+    start(run, "b", handover_folder="")
+    run.logged("a", "trains with 3")
+    (run.folder / "c/kept").touch()
+    result = run.run("handover", "a", "--yes")
+    assert result.exit_code == 1
+    assert "b has no handover_folder" in result.output and "c cannot write to" in result.output
+    assert all(job.poll() is None for job in run.jobs.values())
+    assert "handover" not in (run.folder / "a/log").read_text()
+
+
+def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run):
+    (obstacle := run.folder / "c/kept/worker-c/handover.json.partial").mkdir(parents=True)
+    start(run, *NAMES)
+    run.logged("a", "trains with 3")
+    assert "nobody is not a member" in run.run("handover", "a", "--founder=nobody").output
+    assert run.run("handover", "a", "--yes").exit_code == 0
+    run.logged("c", "cannot save its state")
+    assert run.jobs["c"].poll() is None
+    obstacle.rmdir()
+    run.logged("c", "HandedOver: .* has saved its copy")

@@ -1,0 +1,143 @@
+"""A handover of a PyTorch run loses and repeats no sample, and moves no weights."""
+
+import dataclasses
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from click.testing import CliRunner
+
+import swarmfill
+from swarmfill.cli import main
+from swarmfill.outer.holder import Holder
+from swarmfill.torch import DiLoCo, Replica, StreamingDiLoCo
+from swarmfill.torch.schemes.diloco import roll_call
+from swarmfill.torch.schemes.local.stopwatch import Stopwatch
+from tests.ports import free_address
+from tests.torch import nodes
+from tests.torch.schemes.streaming import Trainer
+from tests.torch.support import Net
+
+LENGTH, WIDTH = 160, 1 << 18
+SCHEMES = {
+    "replica": (Replica, {}, {}),
+    "diloco": (DiLoCo, {"inner_steps": 7}, {"inner_steps": 5}),
+    "streaming": (
+        StreamingDiLoCo,
+        {"inner_steps": 8},
+        {"inner_steps": 10, "parts": 5, "bits": 2, "outer_rate": 0.5},
+    ),
+}
+
+
+def hand_over(config, address, *options):
+    words = ["handover", address, f"--credentials={config.credentials}", "--yes", "--wait=600"]
+    result = CliRunner().invoke(main, [*words, *options])
+    assert result.exit_code == 0, result.output
+
+
+@pytest.mark.parametrize("scheme", SCHEMES)
+def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, monkeypatch, scheme):
+    monkeypatch.setattr(Stopwatch, "hangs", lambda *_: False)
+    monkeypatch.setattr(roll_call, "PATIENCE_S", 1e6)
+    make, before, after = SCHEMES[scheme]
+    addresses = configs[0].listen, free_address(), free_address()
+    seen, stopped, resumed, under_way = [], [], [], threading.Event()
+
+    def live(index, config, options):
+        model = torch.nn.ParameterList([torch.rand(WIDTH) for _ in range(4)])
+        steps = options["inner_steps"] if make is DiLoCo else 1
+        sampler = swarmfill.Sampler(LENGTH, 1, inner_steps=steps)
+        replica = make(model, torch.optim.SGD(model.parameters(), 0.1), sampler=sampler, **options)
+        with replica.join(config) if index else replica.found(config, size=3) as worker:
+            if make is not DiLoCo and options is after:
+                resumed.append(worker.step)
+            for batch in worker.batches(range(LENGTH)):
+                sum(each[batch].sum() for each in model).backward()
+                seen.extend(batch.tolist() if worker.commit().used else [])
+                stopped.extend([worker.step] if options is before else [])
+                if len(seen) > 30 and options is before:
+                    under_way.set()
+                    asked.wait()
+            return worker.report
+
+    def program(index):
+        config = dataclasses.replace(configs[index], handover_folder=tmp_path / "kept")
+        config = dataclasses.replace(config, listen=addresses[index])
+        with pytest.raises(swarmfill.HandedOver, match="has saved its copy"):
+            live(index, config, before)
+        return live(index, config, after)
+
+    def hear(record):
+        if "asked for a handover" in record.getMessage():
+            asked.set()
+        return True
+
+    asked = threading.Event()
+    caplog.handler.addFilter(hear)
+    with ThreadPoolExecutor(3) as pool:
+        reports = pool.map(program, range(3))
+        under_way.wait()
+        hand_over(configs[1], configs[0].listen)
+        reports = [*reports]
+    caplog.handler.removeFilter(hear)
+    assert {*seen} == {*range(LENGTH)} and reports.count(None) == 1
+    # A worker that a busy machine has made late may have to train on some batches again.
+    if not any(word in caplog.text for word in ("dropped", "late", "hung", "too large")):
+        assert len(seen) == LENGTH and "count twice" not in caplog.text
+        assert make is DiLoCo or min(resumed) == max(stopped)
+        assert all(each.wire_bytes < each.state_bytes / 100 for each in filter(None, reports))
+
+
+def test_a_holder_goes_on_from_its_own_copy(configs, tmp_path):
+    own, held = (
+        dataclasses.replace(each, handover_folder=tmp_path / "kept") for each in configs[:2]
+    )
+    trainer = Trainer(Net(0, width=512))
+    with trainer.replica.found(own) as worker, Holder(held) as holder, ThreadPoolExecutor() as pool:
+        command = pool.submit(hand_over, configs[2], own.listen)
+        with pytest.raises(swarmfill.HandedOver):
+            trainer.until(worker, lambda _: False)
+        with pytest.raises(swarmfill.HandedOver, match="has saved its copy"):
+            holder.wait(200)
+        command.result()
+    with Trainer(Net(1, width=512)).replica.found(own), Holder(held) as holder:
+        assert holder.report.wire_bytes < holder.report.state_bytes / 100
+
+
+def through_a_handover(scheme, config, founds):
+    for life in ("before", "after"):
+        options = {"inner_steps": 6} if (scheme, life) == ("streaming", "after") else {}
+        job = nodes.Job(
+            scheme, "fsdp", seed=0 if (founds, life) == (True, "before") else None, **options
+        )
+        try:
+            with (
+                job.replica.found(config, size=2)
+                if founds and life == "before"
+                else job.replica.join(config) as worker
+            ):
+                if life == "after":
+                    entered = worker.step, job.weights()
+                    job.step(worker)
+                    return entered
+                while True:
+                    job.step(worker)
+                    if worker.step > 8:
+                        nodes.tell("under way")
+        except swarmfill.HandedOver:
+            assert life == "before"
+    return None
+
+
+@pytest.mark.parametrize("scheme", ["replica", "streaming"])
+def test_workers_of_several_ranks_go_on_with_the_same_weights(lab, scheme):
+    configs = [lab.config(*each, handover_folder="kept") for each in (("a", ""), ("b", "a"))]
+    workers = [lab.start(2, through_a_handover, scheme, c, c is configs[0]) for c in configs]
+    nodes.hear("under way")
+    hand_over(lab.config("operator"), configs[0].listen, "--founder=b")
+    ends = [end for worker in workers for end in lab.results(worker)]
+    frozen = nodes.whole(nodes.Model(0).frozen.weight)
+    assert all(step > 8 and weights["frozen.weight"] == frozen for step, weights in ends)
+    assert all(end == ends[0] for end in ends if end[0] == ends[0][0])
