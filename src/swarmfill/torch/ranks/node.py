@@ -44,6 +44,7 @@ class Node:
         self._owner = forks.Owner("worker")
         self._tasks: list[Callable[..., Any]] = []
         self._life = self._taken_bytes = 0
+        self._others_are_busy = False
         weakref.finalize(self, self.links.hang_up).atexit = False
 
     def take(self, like: torch.Tensor) -> torch.Tensor:
@@ -63,15 +64,34 @@ class Node:
 
     def task(self, work: Callable[P, T]) -> Callable[P, list[T]]:
         """Gives what rank 0 may use inside `lead` to have every rank do `work`."""
-        number = len(self._tasks)
-        self._tasks.append(work)
+        number = self._register(work)
 
         def everywhere(*arguments: P.args, **_: P.kwargs) -> list[T]:
+            self.await_others()
             with self._in_step():
                 self._send("task", [number, arguments])
                 return [self._tasks[number](*arguments), *self._bodies()]
 
         return everywhere
+
+    def task_for_others(self, work: Callable[P, object]) -> Callable[P, None]:
+        """Like `task`, but rank 0 goes on meanwhile. It waits only for the one before."""
+        number = self._register(work)
+
+        def elsewhere(*arguments: P.args, **_: P.kwargs) -> None:
+            self.await_others()
+            with self._in_step():
+                self._send("task", [number, arguments])
+                self._others_are_busy = True
+
+        return elsewhere
+
+    def await_others(self) -> None:
+        """Until they have finished the last `task_for_others`."""
+        if self._others_are_busy:
+            with self._in_step():
+                self._others_are_busy = False
+                self._bodies()
 
     def all(self, flag: bool) -> bool:
         """For use inside a task."""
@@ -100,6 +120,10 @@ class Node:
             self.links.watch(None)
             self._send("left", orderly)
             self._life += 1
+
+    def _register(self, work: Callable[..., Any]) -> int:
+        self._tasks.append(work)
+        return len(self._tasks) - 1
 
     def _end_at_exit(self) -> None:
         self.end_life(orderly=not hasattr(sys, "last_value"))

@@ -150,6 +150,7 @@ class Team:
                 return lead(gathered)
             finally:
                 if not self.node.links.cause:
+                    self.node.await_others()
                     self._hand_out()
 
         self._sharding.reshard()

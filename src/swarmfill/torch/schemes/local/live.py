@@ -99,6 +99,11 @@ class Live:
         widens = (each.dtype is not dtype for each in targets)
         return list(map(Mirror, starts, HostViews(targets).buffers, widens))
 
+    def write_landed(self, part: int, values: torch.Tensor, mirrored: bool) -> None:
+        """Writes what a pull has not: everything, unless it has filled the `mirrors`."""
+        if not mirrored:
+            self.write(part, values)
+
     def addresses(self) -> list[int]:
         return [local(param).data_ptr() for param in self._params]
 

@@ -9,7 +9,6 @@ from typing import Any, cast
 
 import torch
 
-from swarmfill.state.arrivals import Mirror
 from swarmfill.torch.memory import copy_values
 from swarmfill.torch.ranks.node import name_of
 from swarmfill.torch.ranks.team import Team
@@ -51,6 +50,7 @@ class SpreadLive(Live):
         super().__init__(params, parts, copies, team.node.rank)
         self._team = team
         self._move = team.node.task(self._move_own)
+        self._write_elsewhere, self._half = team.node.task_for_others(self._write_own), 0
 
     def read(self, part: int, out: torch.Tensor) -> None:
         self._move("read", part, name_of(out.dtype))
@@ -64,16 +64,28 @@ class SpreadLive(Live):
     def write(self, part: int, values: torch.Tensor) -> None:
         self._pass("write", part, values)
 
-    def mirrors(self, part: int, dtype: torch.dtype) -> list[Mirror]:
-        """The other ranks' rows are out of this process's reach."""
-        return []
+    def write_landed(self, part: int, values: torch.Tensor, mirrored: bool) -> None:
+        """Rank 0 fills one half of the window while the others still read the other half."""
+        self._half, dtype = 1 - self._half, name_of(values.dtype)
+        copy_values(self._half_window(self._half, part, dtype), values)
+        self._write_elsewhere(self._half, part, dtype)
+        if not mirrored:
+            super().write(part, values)
 
     def add(self, part: int, values: torch.Tensor) -> None:
         self._pass("add", part, values)
 
     def _pass(self, method: str, part: int, values: torch.Tensor) -> list[Any]:
+        self._team.node.await_others()  # They may be reading the window.
         copy_values(self._team.window(values.shape, values.dtype), values)
         return self._move(method, part, name_of(values.dtype))
+
+    def _write_own(self, half: int, part: int, dtype: str) -> None:
+        super().write(part, self._half_window(half, part, dtype))
+
+    def _half_window(self, half: int, part: int, dtype: str) -> torch.Tensor:
+        window = self._team.window([2, max(self.lengths)], getattr(torch, dtype))
+        return window[half, : self.lengths[part]]
 
     def _move_own(self, method: str, part: int, dtype: str) -> Any:
         window = self._team.window([self.lengths[part]], getattr(torch, dtype))

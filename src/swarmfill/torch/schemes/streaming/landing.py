@@ -59,8 +59,7 @@ class Landing:
 
     def landed(self, tensor: str, mirrored: bool) -> None:
         if self._may_write and (part := self._parts.get(tensor)) is not None:
-            if not (mirrored and part in self._mirrored):
-                self._write(part)
+            self._write(part, mirrored and part in self._mirrored)
             self._equal.add(part)
 
     def stepped(self, parts: Iterable[int]) -> None:
@@ -77,6 +76,6 @@ class Landing:
         self.forget()
         return equal
 
-    def _write(self, part: int) -> None:
+    def _write(self, part: int, mirrored: bool = False) -> None:
         self.is_torn = True
-        self._live.write(part, self._synced.weights(part))
+        self._live.write_landed(part, self._synced.weights(part), mirrored)
