@@ -52,7 +52,7 @@ class Draft:
         self._worthless = self._resumable = False
         self._saving: form.Contents | None = None
         self._placed: Placed | None = None
-        self._beating = contextlib.ExitStack()
+        self._threads = contextlib.ExitStack()
         try:
             self._target = _target_of(path)
             self._through_link = self._target.name != path.name or _was_linked(self._target)
@@ -131,7 +131,7 @@ class Draft:
             self._placed = saved.args[0]
             return contents
         assert self._path
-        self._beating.enter_context(writers.beating(self._path))
+        self._threads.enter_context(writers.beating(self._path))
         with self._writing(), open(self._file.fileno(), "wb", closefd=False) as file:
             tensors = read_tensors(capture, description, form.order(description.tensors))
             form.write(file, room, text, itertools.chain(tensors, tail.values()))
@@ -178,6 +178,8 @@ class Draft:
             except OSError as error:
                 self._give_up(f"Cannot create a file in {self._target.parent}", error)
         self.description, self._worthless = description, not self._resumable
+        self._threads.close()  # Those of an earlier try.
+        self._threads.enter_context(file_store.writing_back(self._file))
 
     def _noted(self, contents: form.Contents, keep: int | None) -> form.Contents:
         keep = retention.told_to_keep(self._target) if keep is None else keep
@@ -213,7 +215,7 @@ class Draft:
             shutil.copyfileobj(source, copy, 1 << 20)
 
     def _release(self) -> None:
-        self._beating.close()
+        self._threads.close()
         if self._path and not self._file.closed:
             writers.release(self._file)
 

@@ -6,21 +6,25 @@ through a mapping, and a file system that copies on write may do so in spite of 
 
 from __future__ import annotations
 
+import contextlib
 import errno
-import mmap
 import os
-from collections.abc import Callable, Sequence
+import threading
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, Any
 
 from swarmfill import shortage
 from swarmfill.bulk.blocks import BLOCK_BYTES
 from swarmfill.checkpoint import file_format as form
+from swarmfill.state import pages
 from swarmfill.state.layout import Description
 from swarmfill.state.store import Cutter, Range
 from swarmfill.transfer.store import HostStore
 
-_STAGE_BYTES = 64 << 20
+_STAGE_BYTES, _STAGE_SHARE = 64 << 20, 32
+"""A large state has large shards, and many under way. Their blocks gather in the stage."""
+_WRITE_BACK_S = 0.5
 _READ_BYTES = 64 * BLOCK_BYTES
 
 
@@ -48,6 +52,29 @@ def _move_up(file: IO[Any], start: int, size: int, by: int) -> None:
 def path_of(file: IO[Any]) -> Path:
     """It leads to this very file, whether that has a name or not."""
     return Path(f"/proc/self/fd/{file.fileno()}")
+
+
+@contextlib.contextmanager
+def writing_back(file: IO[Any]) -> Iterator[None]:
+    """Keeps the disk busy meanwhile. Linux would leave gigabytes in its cache for the last `fsync`.
+
+    It opens the file anew, so that the writer's own `fsync` still reports any error.
+    """
+    done = threading.Event()
+
+    def work() -> None:
+        while not done.wait(_WRITE_BACK_S):
+            with contextlib.suppress(OSError), path.open("rb") as again:
+                os.fdatasync(again.fileno())
+
+    path, thread = path_of(file), threading.Thread(target=work, name="swarmfill-save", daemon=True)
+    started = shortage.try_start(thread)
+    try:
+        yield
+    finally:
+        done.set()
+        if started:
+            thread.join()
 
 
 def room_in(file: IO[Any]) -> int:
@@ -91,7 +118,9 @@ class FileStore:
         return None
 
     def staging(self) -> memoryview:
-        return memoryview(mmap.mmap(-1, _STAGE_BYTES, mmap.MAP_PRIVATE))
+        share_bytes = sum(each.stop - each.start for each in self._places) // _STAGE_SHARE
+        size_bytes = min(max(share_bytes, _STAGE_BYTES), 8 * _STAGE_BYTES)
+        return memoryview(pages.zeroed_at_once(size_bytes))
 
     def _each(
         self, move: Callable[[IO[Any], int, memoryview], None], wanted: Range, buffer: memoryview
