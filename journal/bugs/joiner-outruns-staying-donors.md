@@ -1,12 +1,12 @@
 # A joiner that is a step ahead of its donors waits out a checkpoint
 
-Subject: Views. Rank 4. Open.
+Subject: Views. Rank 4. Fixed.
 
 **Found by** the simulator. While the donors stay at a step for a slow checkpoint, the next update may
-already be decided. A joiner that applies it can fetch nothing until they move on. It then joins, but
-the story below takes 128 s or more instead of 72 s.
+already be decided. A joiner that applied it could fetch nothing until they moved on.
 
-**Not tried.** `Rolling.advance` could wait while parts are missing and the donors stay at its step.
+**Fix.** A joiner that still lacks parts does not go past donors that all stay at its step. In the story of
+`test_a_worker_joins_while_training_waits_for_a_checkpoint[60.0]`, four of ten seeds took 128 s, and now take 83.
+The other six take 72 to 79 s, as before.
 
-**Test.** None that fails. `test_a_worker_joins_while_training_waits_for_a_checkpoint[60.0]`, in
-`tests/lab/simulator/test_crowds.py`, shows it with seed 1 in place of its seed 0.
+**Test.** `tests/transfer/test_stays.py::test_a_joiner_that_lacks_parts_does_not_outrun_donors_that_stay`

@@ -12,6 +12,7 @@ for which the donors then have no room left. At 6.91 s w7 gives up with "no live
 Seed 930025473 is like it, with steps of 0.4 s. One of three joiners is 80 ms from its donors, and begins again twice before its first byte: "no member can describe step 2", and then
 "no live donor holds all of step 5". It takes 3.65 s.
 
-**Tried.** Nothing. The retry is right, and it is 0.04 s over the limit.
+**Tried.** Nothing. The retry is right, and it is 0.04 s over the limit. Both seeds pass at 08635c8, but their stories have changed, so that shows no fix.
+Only a state without parts is pulled at one step, so a streaming run never meets it.
 
 **Test.** `tests/known/test_stories.py::test_a_join_among_several_is_quick_although_steps_are_slow`

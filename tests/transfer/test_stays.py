@@ -240,3 +240,29 @@ def test_a_joiner_waits_for_a_witness_while_it_stays_for_another_pull_and_no_lon
     with pytest.raises(JoinRefused, match="too few members vouched"):
         list(Rolling._witnesses(joiner, check))
     assert joiner.now == 100 + LAST_VOTE_S + 1
+
+
+@pytest.mark.parametrize(
+    ("donors", "landed", "advances"),
+    [
+        ([(3, True), (3, True)], False, False),
+        ([(3, True), (3, True)], True, True),
+        ([(3, True), (3, False)], False, True),
+        ([(3, True), (4, True)], False, True),
+        ([], False, True),
+    ],
+)
+def test_a_joiner_that_lacks_parts_does_not_outrun_donors_that_stay(donors, landed, advances):
+    target = mock.Mock(touched=lambda _: None)
+    pull = Rolling(Terms("j0", (), b"join"), None, target, join.Calls(), 0.0)
+    pull.roster = mock.Mock(
+        donors=[
+            mock.Mock(position=mock.Mock(step=step), opened=mock.Mock(staying=stays))
+            for step, stays in donors
+        ]
+    )
+    pull._ledger = ledger = Ledger(Shape(b"layout", (0, 1000, 1000)), 3)
+    if landed:
+        ledger.presume()
+    list(pull.advance())
+    assert ledger.step == 3 + advances
