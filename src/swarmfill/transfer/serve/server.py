@@ -181,6 +181,8 @@ class ShardServer:
             case ipc.Unreadable():
                 self._unreadable(message)
             case ipc.Rooted() | ipc.Described() | ipc.Missed():
+                # A joiner ignores a description that comes before `Opened`, and asks only once.
+                self._introduce([each for each in self.sessions if not each.opened], now)
                 self._inquiries.hear(message, bytes(memory or b""))
                 if isinstance(message, ipc.Missed):
                     self.orders.missed(message)
