@@ -101,6 +101,7 @@ bool watch_forks(void);
 /* No fork happens while a thread is inside the gate, so it must not block there. */
 void gate_enter(void);
 void gate_leave(void);
+#define GATED(call) ({ gate_enter(); bool succeeded = (call); gate_leave(); succeeded; })
 /* These two need the gate. A forked child closes its copy of every adopted socket. */
 void socket_adopt(Socket *sock);
 void socket_close(Socket *sock);
@@ -142,12 +143,13 @@ void threads_join(ThreadSet *threads);
 enum { MAX_BATCH_BLOCKS = 8 }; /* So many can be written before a flush, without blocking. */
 typedef struct { uint8_t *data; size_t start, stop; } Buffer;
 typedef struct {
-    Buffer in, out;
+    Buffer in, out, plain; /* The last has what was decrypted, and is yet to be read. */
     uint64_t received_bytes;
     size_t due_bytes; /* At least so many more are needed by the read under way. */
     size_t waits, wake_bytes; /* How much is worth waking for, if more than is due comes that soon. */
     int wake_ms;              /* How soon that is. */
-    bool long_run;
+    bool long_run, backlog; /* The second says that the last `recv` filled the buffer. */
+    bool muted;             /* OpenSSL may send nothing more. */
     _Atomic double behind_since; /* Its socket has had unread bytes from then on; or 0. */
 } Transport;
 struct Stream;
@@ -155,17 +157,37 @@ struct Stream;
 BIO_METHOD *transport_method(void); /* For a BIO whose data is its stream. */
 bool transport_buffer(struct Stream *stream); /* Not for a stranger. */
 void transport_free(Transport *transport);
+void buffer_compact(Buffer *buffer); /* Moves what is unread to the front. */
+/* These two need the gate, take up to a record's size, and return NULL if the stream has ended. */
+uint8_t *transport_append(struct Stream *stream, size_t size);     /* Room for bytes that the next flush sends. */
+const uint8_t *transport_take(struct Stream *stream, size_t size); /* The next bytes, valid until the next call. */
+bool stream_flush(struct Stream *stream);
 
-/* tls.c: TLS 1.3 on an external pre-shared key. */
+/* records.c: what a stream carries after its handshake. */
+enum { RECORD_BYTES = 16 << 10, RECORD_HEADER_BYTES = 5, TAG_BYTES = 16, SECRET_BYTES = 32 };
+typedef struct {
+    EVP_CIPHER_CTX *context; /* NULL until it has a key. */
+    uint8_t secret[SECRET_BYTES], iv[12];
+    uint64_t records; /* Under the present key. */
+} Cipher;
+
+bool records_init(void);
+bool cipher_start(Cipher *cipher, const uint8_t *secret, bool seals);
+void cipher_free(Cipher *cipher);
+/* A stream must end once either of these has failed. A read is of a block at most, and lasts until the next. */
+const uint8_t *stream_read(struct Stream *stream, size_t size);
+bool stream_write(struct Stream *stream, const void *data, size_t size);
+
+/* tls.c: TLS 1.3's handshake, on an external pre-shared key. */
 typedef struct { uint8_t identity[IDENTITY_BYTES], secret[KEY_BYTES]; } Key;
 typedef struct { uint64_t delivered_bytes, resent_bytes; uint32_t rtt_us, least_rtt_us; bool flying, recent; } Path;
 typedef struct Stream {
     Socket sock;
-    SSL *ssl;
+    SSL *ssl; /* Until the handshake has ended. */
+    Cipher cipher;
     Transport transport;
     double deadline_s;                /* Of the handshake; 0 after it. */
     _Atomic uint64_t *read_bytes;     /* Counts what the socket delivers, if set. */
-    uint64_t keyed_bytes;             /* Written under the present key. */
     bool sends;
     atomic_bool flushing;             /* Its socket is locked, and `path` is from just before. */
     Path path;
@@ -179,9 +201,6 @@ bool stream_begin(Stream *stream);
 bool stream_confirm(Stream *stream);
 /* The end of a stream's thread: frees it, leaves the set and closes its socket. */
 void stream_end(Stream *stream, ThreadSet *threads);
-bool stream_read(Stream *stream, void *data, size_t size);
-bool stream_write(Stream *stream, const void *data, size_t size);
-bool stream_flush(Stream *stream);
 
 /* end.c: one end of the streams between two workers. Either end may dial, and the other accepts. */
 typedef struct End {

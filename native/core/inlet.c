@@ -39,11 +39,13 @@ static const Expected *await_sink(Inlet *self, uint32_t number) {
 /* The block is verified in this thread's own scratch space before it may touch the sink. */
 static bool receive_block(Inlet *self, Stream *stream) {
     BlockHeader header;
-    _Alignas(64) uint8_t packed[BLOCK_BYTES], data[BLOCK_BYTES], hash[HASH_BYTES];
-    if (!stream_read(stream, &header, sizeof header)) return false;
+    _Alignas(64) uint8_t data[BLOCK_BYTES], hash[HASH_BYTES];
+    const uint8_t *head = stream_read(stream, sizeof header), *packed = NULL;
+    if (!head) return false;
+    memcpy(&header, head, sizeof header);
     size_t size = le32toh(header.bytes), wire_bytes = le32toh(header.wire_bytes);
     bool good = wire_bytes <= size && size <= BLOCK_BYTES;
-    if (good && !stream_read(stream, packed, wire_bytes)) return false;
+    if (good && !(packed = stream_read(stream, wire_bytes))) return false;
     const uint8_t *content = !wire_bytes ? NULL : wire_bytes == size ? packed : data;
     if (good && content == data) good = unpack_block(packed, wire_bytes, data, size);
     if (good && content && !self->end.urgent) hash_block(content, size, hash), good = !memcmp(hash, header.hash, HASH_BYTES);

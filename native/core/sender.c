@@ -127,7 +127,7 @@ void outlet_serve(End *end, Stream *stream) {
     double confirm_at = now_s() + early_s, paced = -1;
     struct timespec until = deadline_in(early_s);
     Tuning tuning = {0};
-    bool active = false, closes = closes_when_idle(events.fd), open = stream_flush(stream);
+    bool active = false, closes = closes_when_idle(events.fd), open = true;
     for (size_t turns = 0, most = 1; open && !end->threads.stopping; turns++) {
         Turn turn;
         bool early = stream->deadline_s;

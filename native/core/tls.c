@@ -12,13 +12,9 @@
 #endif
 
 enum { HANDSHAKE_S = 10 };
-/* AES-GCM allows one key 389 GB (RFC 8446, 5.5). An update costs so little that it comes far sooner. */
-enum { KEY_LIFE_BYTES = 64 << 20 };
 
 static SSL_CTX *context;
 static BIO_METHOD *method;
-
-#define GATED(call) ({ gate_enter(); bool succeeded = (call); gate_leave(); succeeded; })
 
 int key_converter(PyObject *bytes, void *key) {
     if (!PyBytes_Check(bytes) || PyBytes_GET_SIZE(bytes) != sizeof(Key)) {
@@ -57,9 +53,22 @@ static int look_up_key(SSL *ssl, const unsigned char *identity, size_t size, SSL
     return stream->key && (*session = session_for(ssl, stream->key)) != NULL;
 }
 
+/* The key log is OpenSSL's one way to hand over a secret. Each line is a label, the client's
+   random and the secret, in hex. A stream needs only that of the end that sends. */
+static void take_secret(const SSL *ssl, const char *line) {
+    Stream *stream = SSL_get_app_data(ssl);
+    const char *label = stream->sends == SSL_is_server(ssl) ? "SERVER_TRAFFIC_SECRET_0 " : "CLIENT_TRAFFIC_SECRET_0 ";
+    uint8_t secret[SECRET_BYTES];
+    size_t size;
+    if (strncmp(line, label, strlen(label)) || stream->cipher.context) return;
+    if (OPENSSL_hexstr2buf_ex(secret, sizeof secret, &size, strrchr(line, ' ') + 1, 0) && size == sizeof secret)
+        cipher_start(&stream->cipher, secret, stream->sends);
+    OPENSSL_cleanse(secret, sizeof secret);
+}
+
 static void make_context(void) {
     SSL_CTX *made = SSL_CTX_new(TLS_method());
-    if (!made || !(method = transport_method()) || !SSL_CTX_set_min_proto_version(made, TLS1_3_VERSION) ||
+    if (!made || !records_init() || !(method = transport_method()) || !SSL_CTX_set_min_proto_version(made, TLS1_3_VERSION) ||
         !SSL_CTX_set_ciphersuites(made, "TLS_AES_128_GCM_SHA256") ||
         !SSL_CTX_set1_groups_list(made, "X25519")) {
         SSL_CTX_free(made);
@@ -70,6 +79,7 @@ static void make_context(void) {
     SSL_CTX_clear_options(made, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
     SSL_CTX_set_psk_use_session_callback(made, offer_key);
     SSL_CTX_set_psk_find_session_callback(made, look_up_key);
+    SSL_CTX_set_keylog_callback(made, take_secret);
     context = made;
 }
 
@@ -97,6 +107,8 @@ static bool begin(Stream *stream) {
     SSL_set_app_data(stream->ssl, stream);
     if (server) { /* This checks the client's proof of the key. It takes no early data itself. */
         int outcome = SSL_read_early_data(stream->ssl, &(char){0}, 1, &(size_t){0});
+        /* An alert of OpenSSL's would now use the key and the nonce of our first record. */
+        stream->transport.muted = true;
         return outcome == SSL_READ_EARLY_DATA_FINISH && SSL_session_reused(stream->ssl);
     }
     SSL_set_verify(stream->ssl, SSL_VERIFY_PEER, NULL); /* No roots: no certificate will do. */
@@ -110,40 +122,28 @@ bool stream_begin(Stream *stream) {
            (stream->find_key || TEMP_FAILURE_RETRY(send(stream->sock.fd, preamble, 4, MSG_MORE | MSG_NOSIGNAL)) == 4);
 }
 
+static bool finish(Stream *stream) {
+    bool proven = SSL_do_handshake(stream->ssl) == 1 && SSL_session_reused(stream->ssl);
+    SSL_free(stream->ssl);
+    stream->ssl = NULL;
+    return proven;
+}
+
 bool stream_confirm(Stream *stream) {
-    if (!GATED(SSL_do_handshake(stream->ssl) == 1)) return false;
+    if (!stream->deadline_s) return true;
+    if (!GATED(finish(stream))) return false;
     stream->deadline_s = 0;
     set_timeout(stream->sock.fd, 0);
-    return SSL_session_reused(stream->ssl);
+    return true;
 }
 
 void stream_end(Stream *stream, ThreadSet *threads) {
     gate_enter();
     SSL_free(stream->ssl);
+    cipher_free(&stream->cipher);
     transport_free(&stream->transport);
     OPENSSL_thread_stop(); /* Or it would take its locks as the thread exits. */
     threads_leave(threads, &stream->sock);
     socket_close(&stream->sock);
     gate_leave();
 }
-
-static bool read_all(Stream *stream, uint8_t *data, size_t size) {
-    for (size_t part; (stream->transport.due_bytes = size); data += part, size -= part)
-        if (!SSL_read_ex(stream->ssl, data, size, &part)) return false;
-    return true;
-}
-
-bool stream_read(Stream *stream, void *data, size_t size) { return GATED(read_all(stream, data, size)); }
-
-static bool write_all(Stream *stream, const void *data, size_t size) {
-    if (stream->deadline_s) return SSL_write_early_data(stream->ssl, data, size, &(size_t){0});
-    if ((stream->keyed_bytes += size) > KEY_LIFE_BYTES) {
-        stream->keyed_bytes = size;
-        if (!SSL_key_update(stream->ssl, SSL_KEY_UPDATE_NOT_REQUESTED)) return false;
-    }
-    return SSL_write_ex(stream->ssl, data, size, &(size_t){0});
-}
-
-bool stream_write(Stream *stream, const void *data, size_t size) { return GATED(write_all(stream, data, size)); }
-
-bool stream_flush(Stream *stream) { return GATED(BIO_flush(SSL_get_wbio(stream->ssl)) > 0); }

@@ -1,5 +1,4 @@
-/* What lies between OpenSSL and a stream's socket. It makes one system call for many records.
-   OpenSSL's own read-ahead would too, but it moves all that it holds again for each record. */
+/* A stream's bytes on the wire. It makes one system call for many records. */
 #include "outlet.h"
 
 #include <poll.h>
@@ -12,6 +11,7 @@ enum { FRAME_BYTES = BLOCK_BYTES + 256 }; /* With its header, and those of its r
 enum { LEAST_AWAITED_BYTES = 4 << 10, MOST_AWAITED_BYTES = 60 << 10, AWAIT_MS = 25 };
 enum { WAKE_MS = 8, LEAST_WAKE_MS = 5, MOST_WAKE_BYTES = 4 * FRAME_BYTES, RESIZE_WAITS = 8 };
 enum { RECEIVE_BYTES = 2 * FRAME_BYTES, SEND_BYTES = MAX_BATCH_BLOCKS * FRAME_BYTES };
+enum { PLAIN_BYTES = BLOCK_BYTES + RECORD_BYTES }; /* All of a read but one byte, and then a record with its type. */
 
 /* A thread waits outside the fork gate. Stopping and continuing a process can interrupt a call,
    though its signals are blocked. */
@@ -63,37 +63,46 @@ static void await_bytes(int fd, Transport *transport, size_t due_bytes) {
     setsockopt(fd, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof(int));
 }
 
-static int on_read(BIO *bio, char *data, size_t room, size_t *size) {
-    Stream *stream = BIO_get_data(bio);
-    Buffer *in = &stream->transport.in;
-    if (!in->data) return (*size = receive(stream, data, room)) > 0;
-    size_t *due = &stream->transport.due_bytes;
-    if (in->start == in->stop) {
-        bool drained = in->stop < RECEIVE_BYTES;
-        if (drained) await_bytes(stream->sock.fd, &stream->transport, GREATER(room, *due));
-        in->start = 0, in->stop = receive(stream, in->data, RECEIVE_BYTES);
-        if (in->stop < RECEIVE_BYTES) stream->transport.behind_since = 0;
-        else if (drained) stream->transport.behind_since = now_s();
-    }
-    memcpy(data, in->data + in->start, *size = LESSER(room, in->stop - in->start));
-    in->start += *size;
-    *due -= LESSER(*due, *size);
-    return *size > 0;
+void buffer_compact(Buffer *buffer) {
+    memmove(buffer->data, buffer->data + buffer->start, buffer->stop - buffer->start);
+    buffer->stop -= buffer->start;
+    buffer->start = 0;
 }
+
+const uint8_t *transport_take(Stream *stream, size_t size) {
+    Transport *transport = &stream->transport;
+    Buffer *in = &transport->in;
+    while (in->stop - in->start < size) {
+        buffer_compact(in);
+        if (!transport->backlog) await_bytes(stream->sock.fd, transport, GREATER(size, transport->due_bytes) - in->stop);
+        size_t come = receive(stream, in->data + in->stop, RECEIVE_BYTES - in->stop);
+        bool full = (in->stop += come) == RECEIVE_BYTES;
+        if (full != transport->backlog) transport->behind_since = full ? now_s() : 0;
+        transport->backlog = full;
+        if (!come) return NULL;
+    }
+    in->start += size;
+    return in->data + in->start - size;
+}
+
+uint8_t *transport_append(Stream *stream, size_t size) {
+    Buffer *out = &stream->transport.out;
+    if (size > SEND_BYTES - out->stop && !flush(stream)) return NULL;
+    out->stop += size;
+    return out->data + out->stop - size;
+}
+
+bool stream_flush(Stream *stream) { return GATED(flush(stream)); }
+
+/* OpenSSL asks for exactly the bytes of the handshake's records, and so leaves those that follow. */
+static int on_read(BIO *bio, char *data, size_t room, size_t *size) { return (*size = receive(BIO_get_data(bio), data, room)) > 0; }
 
 static int on_write(BIO *bio, const char *data, size_t size, size_t *written) {
     Stream *stream = BIO_get_data(bio);
-    Buffer *out = &stream->transport.out;
-    *written = size;
-    if (!out->data || size > SEND_BYTES - out->stop) return flush(stream) && send_all(stream, (const uint8_t *)data, size);
-    memcpy(out->data + out->stop, data, size);
-    out->stop += size;
-    return true;
+    return !stream->transport.muted && send_all(stream, (const uint8_t *)data, *written = size);
 }
 
-static long on_control(BIO *bio, int command, long number, void *pointer) {
-    return command == BIO_CTRL_FLUSH && flush(BIO_get_data(bio));
-}
+static long on_control(BIO *bio, int command, long number, void *pointer) { return command == BIO_CTRL_FLUSH; }
 
 BIO_METHOD *transport_method(void) {
     BIO_METHOD *method = BIO_meth_new(BIO_TYPE_SOURCE_SINK | BIO_get_new_index(), "swarmfill");
@@ -107,10 +116,12 @@ BIO_METHOD *transport_method(void) {
 
 bool transport_buffer(Stream *stream) {
     Transport *transport = &stream->transport;
-    return stream->sends ? (transport->out.data = malloc(SEND_BYTES)) : (transport->in.data = malloc(RECEIVE_BYTES));
+    if (stream->sends) return (transport->out.data = malloc(SEND_BYTES));
+    return (transport->in.data = malloc(RECEIVE_BYTES)) && (transport->plain.data = malloc(PLAIN_BYTES));
 }
 
 void transport_free(Transport *transport) {
     free(transport->in.data);
     free(transport->out.data);
+    free(transport->plain.data);
 }

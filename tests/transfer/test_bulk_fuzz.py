@@ -4,13 +4,10 @@ The donor here is a mock that holds the key. A model says what the joiner must m
 """
 
 import contextlib
-import ctypes
-import ctypes.util
 import os
 import random
 import signal
 import socket
-import struct
 
 import pytest
 import xxhash
@@ -18,25 +15,13 @@ import xxhash
 from swarmfill import _native
 from swarmfill.bulk.blocks import BLOCK_BYTES, block_count
 from tests.bulk.packing import STRETCH_BYTES, make_packed, unpack
+from tests.transfer.openssl import HEADER, KEY, OPENSSL, give_secret
 from tests.transfer.streams import STEP, VERSION, Target, accept, counters, dial, wait_until
 
 STREAMS = int(os.environ.get("FUZZ_STREAMS", 800))
 SEEDS = 8
-HEADER = struct.Struct("<Q6I16s")
 SINKS = 1, 3, (1 << 32) - 1
 """No number is beyond the last, so no block waits for its sink."""
-IDENTITY, SECRET = b"sixteen letters.", bytes(range(32))
-
-# The `ssl` module has pre-shared keys only from Python 3.13. So the mock uses the system's library.
-OPENSSL = ctypes.CDLL(ctypes.util.find_library("ssl"))
-for function in (OPENSSL.TLS_method, OPENSSL.SSL_CTX_new, OPENSSL.SSL_new):
-    function.restype = type("Pointer", (ctypes.c_void_p,), {})
-
-
-@ctypes.CFUNCTYPE(ctypes.c_uint, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p, ctypes.c_uint)
-def give_secret(_ssl, _identity, into, _room):
-    ctypes.memmove(into, SECRET, len(SECRET))
-    return len(SECRET)
 
 
 @pytest.fixture
@@ -47,7 +32,7 @@ def deliver():
     OPENSSL.SSL_CTX_set_psk_server_callback(context, give_secret)
 
     def deliver(data, sinks):
-        inlet = _native.Inlet(IDENTITY + SECRET)
+        inlet = _native.Inlet(KEY)
         for sink in sinks:
             inlet.expect(sink, 1)
         dial(inlet, listener, 1)
