@@ -72,7 +72,7 @@ typedef struct { Memory *memory; size_t start, bytes; } Span;
 
 /* From a tuple (memory, start, bytes). The span then holds a reference to the memory. */
 bool span_parse(PyObject *tuple, Span *span);
-/* A block's bytes: in place if one buffer holds them, otherwise gathered into scratch. */
+/* A block's bytes: in place if one contiguous buffer holds them, otherwise gathered into scratch. */
 const uint8_t *span_read(const Span *span, size_t block, uint8_t *scratch);
 /* Without `data`, the block is there already, and only its mirrors are written. */
 void span_write(const Span *span, size_t block, const uint8_t *data);
@@ -80,6 +80,10 @@ void copy_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 /* From `size` bytes of bfloat16 to twice as many of float32. */
 void widen_past_cache(uint8_t *to, const uint8_t *from, size_t size);
 void prefer_huge_pages(const Py_buffer *view);
+
+/* strided.c: `start` and `size` count bytes in C order. It `gathers` them into `flat`, or else scatters that. */
+void strided_copy(const Py_buffer *view, size_t start, size_t size, uint8_t *flat, bool gathers);
+static inline bool is_strided(const Py_buffer *view) { return !PyBuffer_IsContiguous(view, 'C'); }
 
 /* first_touch.c: maps each huge page once, however many threads write to it. */
 enum { HUGE_PAGE_BYTES = 2 << 20 };
@@ -268,6 +272,7 @@ PyObject *sync_add(PyObject *module, PyObject *args);
 
 /* pages.c: mapping and filling large buffers. */
 PyObject *copy_values(PyObject *module, PyObject *args);
+PyObject *copy_strided(PyObject *module, PyObject *args);
 PyObject *map_pages(PyObject *module, PyObject *args);
 
 PyObject *add_up(PyObject *module, PyObject *args);

@@ -69,12 +69,14 @@ static void copy_block(const Span *span, size_t block, uint8_t *gathered, const 
         size_t part = LESSER(size - done, memory->starts[view + 1] - start - done);
         if (!part) continue;
         size_t at = start + done - memory->starts[view];
-        uint8_t *place = (uint8_t *)memory->views[view].buf + at;
-        if (gathered) {
-            memcpy(gathered + done, place, part);
+        const Py_buffer *buffer = &memory->views[view];
+        if (gathered && is_strided(buffer)) {
+            strided_copy(buffer, at, part, gathered + done, true);
+        } else if (gathered) {
+            memcpy(gathered + done, (uint8_t *)buffer->buf + at, part);
         } else {
-            first_touch(&memory->views[view], at, part, memory->serial);
-            copy_past_cache(place, scattered + done, part);
+            first_touch(buffer, at, part, memory->serial);
+            copy_past_cache((uint8_t *)buffer->buf + at, scattered + done, part);
         }
         done += part;
     }
@@ -83,7 +85,7 @@ static void copy_block(const Span *span, size_t block, uint8_t *gathered, const 
 const uint8_t *span_read(const Span *span, size_t block, uint8_t *scratch) {
     const Memory *memory = span->memory;
     size_t start = span->start + block * BLOCK_BYTES, view = find_view(memory, start);
-    if (start + block_size(span->bytes, block) <= memory->starts[view + 1])
+    if (start + block_size(span->bytes, block) <= memory->starts[view + 1] && !is_strided(&memory->views[view]))
         return (uint8_t *)memory->views[view].buf + (start - memory->starts[view]);
     copy_block(span, block, scratch, NULL);
     return scratch;
@@ -192,7 +194,7 @@ static PyObject *memory_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     while (!PyErr_Occurred() && self->count < count) {
         Py_buffer *view = &self->views[self->count];
         PyObject *buffer = PyTuple_GET_ITEM(buffers, self->count);
-        if (PyObject_GetBuffer(buffer, view, writable ? PyBUF_WRITABLE : PyBUF_SIMPLE) == 0)
+        if (PyObject_GetBuffer(buffer, view, writable ? PyBUF_WRITABLE : PyBUF_STRIDES) == 0)
             self->starts[++self->count] = self->bytes += view->len;
     }
     Py_DECREF(buffers);

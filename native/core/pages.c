@@ -22,7 +22,7 @@ static void run(Sweep *sweep, int threads) {
     pthread_t helpers[MAX_THREADS];
     int started = 0;
     Py_BEGIN_ALLOW_THREADS
-    prefer_huge_pages(sweep->to);
+    if (!is_strided(sweep->to)) prefer_huge_pages(sweep->to);
     while (started + 1 < LESSER(threads, MAX_THREADS) && start_thread(work, sweep, &helpers[started])) started++;
     work(sweep);
     while (started) pthread_join(helpers[--started], NULL);
@@ -50,6 +50,28 @@ PyObject *copy_values(PyObject *module, PyObject *args) {
     if (to.len == from.len) run(&(Sweep){copy_run, &to, &from}, threads);
     else if (to.len == 2 * from.len && !(((uintptr_t)to.buf | to.len) % 4)) run(&(Sweep){widen_run, &to, &from}, threads);
     else PyErr_SetString(PyExc_ValueError, "a copy has the same size, or an aligned float32 for each bfloat16");
+    return release(&to, &from);
+}
+
+static void gather_run(const Sweep *self, size_t start, size_t stop) {
+    strided_copy(self->other, start, stop - start, (uint8_t *)self->to->buf + start, true);
+}
+
+static void scatter_run(const Sweep *self, size_t start, size_t stop) {
+    strided_copy(self->to, start, stop - start, (uint8_t *)self->other->buf + start, false);
+}
+
+PyObject *copy_strided(PyObject *module, PyObject *args) {
+    PyObject *target, *source;
+    Py_buffer to = {0}, from = {0};
+    int threads;
+    if (!PyArg_ParseTuple(args, "OOi", &target, &source, &threads) || PyObject_GetBuffer(target, &to, PyBUF_STRIDED) < 0 ||
+        PyObject_GetBuffer(source, &from, PyBUF_STRIDED_RO) < 0)
+        return release(&to, &from);
+    if (to.len != from.len || (is_strided(&to) && is_strided(&from)))
+        PyErr_SetString(PyExc_ValueError, "a copy has the same size, and one side of it is contiguous");
+    else if (to.len && is_strided(&to)) run(&(Sweep){scatter_run, &to, &from}, threads);
+    else if (to.len) run(&(Sweep){is_strided(&from) ? gather_run : copy_run, &to, &from}, threads);
     return release(&to, &from);
 }
 

@@ -96,6 +96,9 @@ def remap(mapping: mmap, fd: int, /) -> None:
 def copy_values(to: memoryview, source: ReadableBuffer, threads: int, /) -> None:
     """If `to` is twice as long, bfloat16 values are widened to float32. They must not overlap."""
 
+def copy_strided(to: object, source: object, threads: int, /) -> None:
+    """Copies the bytes in C order between two buffers, of which one may have any strides."""
+
 def map_pages(pages: memoryview, stop: bytearray, threads: int, /) -> None:
     """Maps fresh pages by writing zeros. It ends early once `stop[0]` is set."""
 
@@ -103,7 +106,7 @@ def prefault(mapping: ReadableBuffer, /) -> None: ...
 
 @final
 class Memory:
-    """Contiguous buffers, seen as one byte stream."""
+    """Buffers, seen as one byte stream in C order. Writable ones must be contiguous."""
 
     nbytes: int
     def __init__(self, buffers: Sequence[ReadableBuffer], writable: bool = False) -> None: ...

@@ -13,7 +13,6 @@ import swarmfill
 from swarmfill import transfer
 from swarmfill.lab import scenario
 from swarmfill.net.authority import throwaway_run
-from swarmfill.state.tree import Tree
 from swarmfill.transfer.fetch.wall import Wall
 from tests.faults.playing import Played
 from tests.net.hosts import eventually, followers, host  # noqa: F401
@@ -75,17 +74,6 @@ def test_small_arrays_are_pulled_at_a_pace_of_200_000_in_2_s(tmp_path):
         began = time.monotonic()
         transfer.pull(ours, keys["b"], [server.address], patience_s=120)
         assert time.monotonic() - began < 0.2
-
-
-@known("every read transposes the arrays on one thread", strict=False)
-def test_a_transposed_state_is_hashed_about_as_fast_as_any_other():
-    def cost_s(array):
-        began = time.process_time()
-        transfer.root_of(Tree({"w": array}).capture())
-        return time.process_time() - began
-
-    array = np.ones((2048, 2048), np.float32)
-    assert min(cost_s(array.T) for _ in range(3)) < 2 * min(cost_s(array) for _ in range(3))
 
 
 @known("the donors stay at the step when their budgets cannot hold it", strict=False)

@@ -1,13 +1,18 @@
-"""Arrays that are not in C order are copied only as far as they are read."""
+"""Arrays that are not in C order are read where they lie."""
+
+import math
+import operator
+import threading
 
 import numpy as np
 import pytest
 
+from swarmfill import _native, transfer
 from swarmfill.group.events import TURN, Spot
 from swarmfill.state import arrays
 from swarmfill.state.store import Range
 from swarmfill.state.tree import Tree
-from swarmfill.transfer.store import HostStore, store_of
+from swarmfill.transfer.store import store_of
 from swarmfill.worker.checking.hasher import Hasher
 
 
@@ -16,22 +21,19 @@ def watch_copies(monkeypatch, on_copy):
     monkeypatch.setattr(arrays, "bytes_of", lambda each: on_copy(each.nbytes) or bytes_of(each))
 
 
-def test_a_narrow_spot_does_not_copy_a_whole_state_of_transposed_arrays(monkeypatch):
+def test_a_hash_of_transposed_arrays_copies_none_of_them(monkeypatch):
     state, copied = {"w": np.ones((512, 512)).T}, []
     watch_copies(monkeypatch, copied.append)
     Hasher().root(Tree(state), Spot(0, TURN // 64))
-    assert sum(copied) < state["w"].nbytes / 2
+    transfer.root_of(Tree(state).capture())
+    assert not copied
 
 
-def test_a_read_of_a_transposed_array_gives_way_to_a_step(monkeypatch):
-    array, copied = np.ones((512, 512)).T, []
-    store, everything = store_of(Tree({"w": array}).capture()), [Range((0,), 0, array.nbytes)]
-    scan = store.scan(everything)
-    watch_copies(monkeypatch, lambda size: copied.append(size) or scan.cancel())
+def test_a_read_of_a_transposed_array_gives_way_to_a_step():
+    endless = np.broadcast_to(np.ones((512, 512)).T, (1 << 18, 512, 512))
+    scan = store_of(Tree({"w": endless}).capture()).scan([Range((0,), 0, endless.nbytes)])
+    threading.Timer(0.01, scan.cancel).start()
     assert scan.run(1) is None
-    assert sum(copied) < array.nbytes / 2
-    plain = HostStore([memoryview(array.tobytes())])
-    assert store.scan(everything).run(1) == plain.scan(everything).run(1)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -55,22 +57,34 @@ def test_any_range_has_the_bytes_of_c_order(seed):
     assert [bytes(each) for each in store.memory(places)] == [made[at].tobytes() for at in places]
 
 
-def test_a_wide_read_makes_few_copies_since_each_may_wait_for_the_gil(monkeypatch):
-    array, copied = np.ones((2048, 2048)).T, []
-    store = store_of(Tree({"w": array}).capture())
-    watch_copies(monkeypatch, copied.append)
-    store.scan([Range((0,), array.nbytes // 2, 1)]).run(1)
-    store.scan([Range((0,), 0, array.nbytes)]).run(1)
-    assert sum(copied) == array.nbytes and len(copied) < 16 and max(copied) <= 8 << 20
+def random_view(rng, base):
+    """Its axes are in any order, and some are reversed, cut short or have gaps."""
+    steps = rng.choice([1, 1, -1, 2], base.ndim)
+    view = base[tuple(slice(None, None, step) for step in steps)]
+    view = view[tuple(slice(rng.integers(min(size, 2)), None) for size in view.shape)]
+    return view.transpose(rng.permutation(base.ndim))
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_copies_in_strips_keep_every_value_in_its_place(seed):
-    rng = np.random.default_rng(seed)
-    shape = [(5000, 3), (301, 257), (40, 1, 33, 21)][seed % 3]
-    array = rng.integers(1 << 15, size=shape).astype(rng.choice(["i2", ">f4", "c16"]))
-    array = array.transpose(rng.permutation(array.ndim))[:: rng.choice([1, -1]), ...]
-    content = arrays.bytes_of(array)
-    assert bytes(content) == array.tobytes()
-    arrays.fill(blank := np.zeros_like(array), content)
-    assert np.array_equal(blank, array)
+@pytest.mark.parametrize("dtype", ["u1", "i2", ">f4", "f8", "c16", "S3", "M8[s]"])
+def test_every_byte_of_a_view_keeps_its_place_and_no_other_is_written(dtype):
+    rng, dtype = np.random.default_rng(0), np.dtype(dtype)
+    for shape in 6 * [(50_000, 3), (601, 457), (40, 1, 33, 21, 9), (150_001,), (2,) * 17]:
+        content = bytearray(rng.bytes(math.prod(shape) * dtype.itemsize))
+        base, seed = np.frombuffer(content, dtype).reshape(shape), rng.integers(1 << 32)
+        ours, numpys = np.zeros_like(base), np.zeros_like(base)
+        view, *targets = (random_view(np.random.default_rng(seed), a) for a in (base, ours, numpys))
+        expected, start = view.tobytes(), int(rng.integers(view.nbytes))
+        piece = bytearray(int(rng.integers(view.nbytes - start)) + 1)
+        _native.Scan([(_native.Memory([view]), start, len(piece))], [piece]).run(2)
+        arrays.fill(targets[0], expected)
+        targets[1][...] = view
+        found = bytes(arrays.bytes_of(view)), piece, ours.tobytes()
+        wanted = expected, expected[start : start + len(piece)], numpys.tobytes()
+        assert list(map(operator.eq, found, wanted)) == [True] * 3
+
+
+def test_filling_some_fields_of_transposed_records_leaves_the_others():
+    records = np.ones((300, 300), "i4,i4,i4")
+    view = records[["f0", "f2"]].T
+    arrays.fill(view, bytes(view.nbytes))
+    assert (records == np.array((0, 1, 0), records.dtype)).all()

@@ -7,6 +7,7 @@ import ctypes
 import functools
 import itertools
 import math
+import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -14,6 +15,7 @@ import numpy as np
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
+from swarmfill import _native
 from swarmfill.errors import ProtocolError
 from swarmfill.state import placement
 from swarmfill.state.layout import Tensor
@@ -31,8 +33,10 @@ _RECORDS = "(numpy.record, "
 _ALIGNMENT_BYTES = 16
 """Numpy's own allocations have no more than this in common."""
 _X87_MANTISSA_BITS, _X87_BYTES = 63, 10
-_STRIP_WIDTH, _STRIP_VALUES = 16, 4096
-"""A strip is wider if it would otherwise have fewer values than are worth a call."""
+_MOST_THREADS, _THREAD_BYTES = 8, 2 << 20
+_CACHED_BYTES = 64 << 10
+"""Numpy copies so small an array quickly in any order. Of a larger one that is transposed, it uses
+one value of each cache line that it reads."""
 
 
 def dtype_name(dtype: np.dtype[Any]) -> str:
@@ -56,32 +60,29 @@ def own_bytes(array: Array, otherwise: memoryview) -> memoryview:
 def bytes_of(array: Array | np.generic) -> memoryview:
     """The values in C order. Padding holds whatever was there before, so it is given as zeros."""
     values = np.asarray(array)
-    if values.size > _STRIP_VALUES and not values.flags.c_contiguous:
-        values = _copy(np.empty(values.shape, values.dtype), values)
+    if values.nbytes > _CACHED_BYTES and is_strided(values):
+        flat = np.empty(values.nbytes, np.uint8)
+        _native.copy_strided(flat, values, _threads(values))
+        return flat.data
     raw = values.ravel().view(np.uint8)
     mask = _value_mask(array.dtype)
     return (raw if mask is None else (raw.reshape(-1, len(mask)) & mask).ravel()).data
 
 
 def fill(array: Array, content: bytes | memoryview) -> None:
-    _copy(array, np.frombuffer(content, array.dtype).reshape(array.shape))
+    if array.nbytes > _CACHED_BYTES and is_strided(array):
+        _native.copy_strided(array, content, _threads(array))
+    else:
+        array[...] = np.frombuffer(content, array.dtype).reshape(array.shape)
 
 
-def _copy(to: Array, source: Array) -> Array:
-    """Transposes in narrow strips. Numpy alone would use one value of each cache line it reads."""
-    if to.size <= _STRIP_VALUES or (axis := _tightest_axis(to)) == _tightest_axis(source):
-        to[...] = source
-        return to
-    width = max(_STRIP_WIDTH, _STRIP_VALUES * to.shape[axis] // to.size)
-    for start in range(0, to.shape[axis], width):
-        strip = (*[slice(None)] * axis, slice(start, start + width))
-        to[strip] = source[strip]
-    return to
+def _threads(array: Array) -> int:
+    return min(len(os.sched_getaffinity(0)), _MOST_THREADS, 1 + array.nbytes // _THREAD_BYTES)
 
 
-def _tightest_axis(array: Array) -> int:
-    axes = (axis for axis, size in enumerate(array.shape) if size > 1)
-    return min(axes, key=lambda axis: abs(array.strides[axis]))
+def is_strided(array: Array) -> bool:
+    """Whether it differs from `bytes_of` only in the order of its items, which have no padding."""
+    return not array.flags.c_contiguous and _value_mask(array.dtype) is None
 
 
 def has_nan(dtype: str, content: bytes) -> bool:

@@ -8,7 +8,7 @@ from typing import Any
 
 from swarmfill.state import arrays, codec, collector, sharing
 from swarmfill.state.arrays import Array
-from swarmfill.state.buffers import copy_of, with_copies
+from swarmfill.state.buffers import with_copies
 from swarmfill.state.layout import Tensor
 from swarmfill.state.outline import Outline
 from swarmfill.state.placement import Place
@@ -125,7 +125,9 @@ class Memory:
         return arrays.places_of(self._named, self._own)
 
     def buffers(self) -> Sequence[memoryview]:
-        return with_copies(self._own, self._copied, lambda at: copy_of(self._arrays[at]))
+        copied = self.copied()
+        strided = {at: array for at, array in copied.items() if arrays.is_strided(array)}
+        return with_copies(self._own, copied, lambda at: arrays.bytes_of(copied[at]), strided)
 
     def copied(self) -> dict[int, Array]:
         """By place, the arrays whose `buffers` are copies."""

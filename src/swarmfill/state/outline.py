@@ -55,7 +55,8 @@ class Outline:
         self._mappings = [each for each in self._containers if type(each) in MAPPINGS]
         self._lengths = list(map(len, self._containers))
         self._keys, self._items = list(self._live_keys()), list(self._live_items())
-        self._forms = list(map(_FORM, self.arrays.values()))
+        shared: dict[Any, Any] = {}  # Few forms differ, and those few stay in the cache.
+        self._forms = [shared.setdefault(each, each) for each in map(_FORM, self.arrays.values())]
         self.values = b""
         """As `codec.encode` gives them."""
         self._fill_gaps()

@@ -239,6 +239,9 @@ class _Root:
     ) -> _Filling:
         said = _sharing_of(theirs) or Sharing(flat.twins)
         same = specs is flat.memory.tensors or tuple(specs) == flat.memory.tensors
+        ordinary = not (said.rebound or flat.memory.places or theirs.places or self._odd)
+        if same and ordinary and all(each.flags.writeable for each in flat.arrays.values()):
+            return _Filling(self, flat, flat.arrays, theirs, said, {})  # Every array stays.
         names = {name: name for name in flat.arrays}
         if follows and (said.rebound or not same):
             names = flat.namesakes(specs, values, said.rebound)
