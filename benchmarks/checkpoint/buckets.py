@@ -79,7 +79,6 @@ def main():
         for name in s3_server.foreign_settings():
             del os.environ[name]
         os.environ.update(s3_server.settings(port))
-        time.sleep(15)  # Until then, SeaweedFS adds no second volume.
         for name, times_s in measure(Path(folder), int(options.gb * 1e9), options.repeats).items():
             print(f"{name:22}", *(f"{each:6.2f}" for each in times_s), "s")
 

@@ -116,7 +116,7 @@ class Folder:
         return {each: keys for each, keys in found.items() if keys}
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def s3_port(tmp_path_factory):
     if not s3_server.program("weed"):
         pytest.skip("needs SeaweedFS: make .venv/s3")

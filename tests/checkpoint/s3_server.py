@@ -78,6 +78,8 @@ def serving(folder):
         try:
             give_up_at = time.monotonic() + _START_S
             for port, method, path, status in (
+                # A write before there is a volume would make a later one wait for 13 s.
+                (ports["master.port"], "GET", f"/dir/assign?collection={BUCKET}", 200),
                 (ports["filer.port"], "PUT", f"/buckets/{BUCKET}/ready", 201),
                 (ports["s3.port"], "GET", f"/{BUCKET}/ready", 403),
             ):

@@ -10,6 +10,7 @@ from safetensors import safe_open
 import swarmfill
 from swarmfill import checkpoint
 from swarmfill.checkpoint.draft import Draft
+from swarmfill.state import parts
 from tests.checkpoint.donors import contents, noise, sample
 from tests.checkpoint.donors import donor as donor
 
@@ -126,3 +127,15 @@ def test_two_pulls_cannot_share_a_file(donor):
     ):
         donor.pull(1, noise(1))
     assert not list(donor.path.parent.iterdir())
+
+
+def test_a_large_array_that_changes_as_it_is_restored_is_named(donor, monkeypatch):
+    def finish_and_flip(*given):
+        finish(*given)
+        state["w"][-1] ^= 1
+
+    donor.pull(1, state := {"small": np.ones(2), **noise(17)})
+    finish = parts.finish
+    monkeypatch.setattr(parts, "finish", finish_and_flip)
+    with pytest.raises(swarmfill.NotReproducible, match="'w' has other bytes"):
+        swarmfill.restore(state, donor.path)

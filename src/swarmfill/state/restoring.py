@@ -8,13 +8,15 @@ from __future__ import annotations
 import logging
 import re
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 from typing import Any, Protocol, runtime_checkable
 
-from xxhash import xxh3_128_digest
+import numpy as np
+from xxhash import xxh3_128
 
+from swarmfill import shortage
 from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
 from swarmfill.state import codec, parts
 from swarmfill.state.layout import Description, Load, State
@@ -23,6 +25,7 @@ from swarmfill.state.store import Range, own_store
 log = logging.getLogger(__name__)
 
 _MOST_NAMED = 4
+_THREADS, _THREAD_WORTH_BYTES, _SLICE_BYTES = 8, 1 << 20, 16 << 20
 _SIDE = re.compile(r"checkpoint|program|group [0-9]{1,9}")
 
 
@@ -91,9 +94,7 @@ class Saved:
             ranges = [Range((at,), 0, each.nbytes) for at, each in enumerate(self.contents)]
             store.write(ranges, self.contents)
         else:
-            for buffer, content in zip(load.buffers(), self.contents, strict=True):
-                if content:
-                    buffer.cast("B")[:] = content
+            _in_slices(_copy, zip(load.buffers(), self.contents, strict=True))
         parts.finish(load, self.description)
 
     def load_into(self, state: State) -> None:
@@ -105,9 +106,33 @@ class Saved:
         if {*held} != saved.keys():
             raise Misloaded("it has other tensors")
         buffers = () if own_store(capture) else capture.buffers()
-        for tensor, buffer in zip(held, buffers, strict=False):
-            if tensor.nbytes and xxh3_128_digest(buffer) != xxh3_128_digest(saved[tensor]):
-                raise Misloaded(f"{tensor.name!r} has other bytes")
+        pairs = ((buffer, saved[tensor]) for tensor, buffer in zip(held, buffers, strict=False))
+        if places := _in_slices(_differs, pairs):
+            raise Misloaded(f"{held[min(places)].name!r} has other bytes")
+
+
+def _in_slices(
+    work: Callable[[memoryview, memoryview], object], pairs: Iterable[tuple[memoryview, memoryview]]
+) -> list[int]:
+    """Gives the places of the pairs for which `work` is true. Large ones go to several threads."""
+    found, jobs = [], []
+    with shortage.Pool(_THREADS, "swarmfill-restore") as pool:
+        for place, (buffer, content) in enumerate(pairs):
+            if len(content) >= _THREAD_WORTH_BYTES:
+                for at in range(0, len(content), _SLICE_BYTES):
+                    where = slice(at, at + _SLICE_BYTES)
+                    jobs.append((place, pool.submit(work, buffer.cast("B")[where], content[where])))
+            elif content and work(buffer.cast("B"), content):
+                found.append(place)
+        return found + [place for place, job in jobs if job.result()]
+
+
+def _copy(buffer: memoryview, content: memoryview) -> None:
+    np.copyto(np.asarray(buffer), np.asarray(content))  # It lets other threads run meanwhile.
+
+
+def _differs(buffer: memoryview, content: memoryview) -> bool:
+    return xxh3_128(buffer).digest() != xxh3_128(content).digest()
 
 
 @runtime_checkable
