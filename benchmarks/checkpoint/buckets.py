@@ -1,6 +1,6 @@
 """Times a save, a pull and a restore through a real S3 server on loopback, beside rclone.
 
-    make .venv/s3 && .venv/bin/python -m benchmarks.checkpoint.buckets --gb 4
+    make .venv/s3 && .venv/bin/python -m benchmarks.checkpoint.buckets
 
 rclone copies the same checkpoint as one file, from and to memory (/dev/shm), with its default
 settings and with as many requests of the same size as Swarmfill makes.
@@ -40,6 +40,7 @@ def measure(folder, size_bytes, repeats):
         began = time.monotonic()
         work(*arguments)
         times_s[name].append(time.monotonic() - began)
+        print(f"{name}: {times_s[name][-1]:.2f} s", flush=True)
 
     chance, keys = np.random.default_rng(), throwaway_run(folder, ["worker", "operator"])
     state = {str(at): chance.random(size_bytes // 4 // 300, np.float32) for at in range(300)}

@@ -57,7 +57,6 @@ def serving(folder):
         "ip.bind": "127.0.0.1",
         "master.telemetry": "false",
         "master.peers": "none",
-        "master.volumeSizeLimitMB": 4096,
         "dir": ".",
         "volume.max": 64,
         "volume.minFreeSpace": "0",
