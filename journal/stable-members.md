@@ -44,3 +44,16 @@ In the simulator, with 160 workers in five regions 80 ms apart, one stable membe
 With the lab's stand-in trainer in 40 real workers on one 8-core VM, 80 ms between five regions and 30 MB of state, 36 died at once. The gap was 1,807 ms with
 five stable workers, and 1,980 ms with three and two standbys. Five replacements then joined together from the four survivors in 0.5 to 1.2 s. With four
 standbys as the only survivors, which were not to train, they joined in 0.3 to 1.2 s and the run went on. One run each.
+
+## One seat for a machine
+
+A trainer and the holder beside it could both vote. With three stable members on two machines, the loss of one machine stopped the run.
+
+| how to tell a machine | verdict |
+| --- | --- |
+| Its address or host name | Labs share private addresses and names, and each container has its own. |
+| `/etc/machine-id` | Cloned disks and container images share it. |
+| A setting | It is easily forgotten, as was the advice to mark only one of the two as stable. |
+| **The kernel's boot id** | Chosen. Machines that were resumed from one memory snapshot share it, which costs only seats. |
+
+A strict rule would leave a group on one or two machines with one voter, whose crash would stop the run. So it applies from three machines on.

@@ -44,6 +44,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.net.frames import allocate
 from swarmfill.net.link import Service
 from swarmfill.net.listener import Listener
+from swarmfill.net.machine import machine_id
 
 if TYPE_CHECKING:
     from swarmfill.group.io.exchanger import Exchanger
@@ -84,7 +85,9 @@ class GroupService:
     ) -> None:
         """`take` gives the memory for an update that is summed in stripes."""
         incarnation = int.from_bytes(os.urandom(7))
-        me = Member(credentials.name, incarnation, address, region, stable, False, wanted_size)
+        me = Member(
+            credentials.name, incarnation, address, region, stable, False, wanted_size, machine_id()
+        )
         self._node = Node(me, agreement, neighbors=neighbors)
         self._node.context.take = self._take_touched
         self._touchers = shortage.Pool(_TOUCHERS, "swarmfill-pages")

@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection, Mapping
 from swarmfill.group.log.records import Member
 
 MAX_VOTERS = 9
-LEAST_STABLE = 3
+LEAST_STABLE = _LEAST_MACHINES = 3
 """Fewer would not survive the death of one of them."""
 
 
@@ -33,6 +33,18 @@ def choose(
     Hidden members that have dialled each other have the same entry in `labs`.
     """
     pool = eligible(members, seasoned, current, suspects)
+
+    def unfitness(name: str) -> tuple[bool, ...]:
+        doubts = name in suspects, name in untried, name in hidden, name in overdue
+        return *doubts, not members[name].stable, name != first, name not in current
+
+    # Members on one machine die together. On fewer machines, sharing still survives a process.
+    fittest = {members[n].machine or n: n for n in sorted(pool, key=unfitness)[::-1]}
+    unsure = {*suspects, *untried, *hidden}
+    if sum(name not in unsure for name in fittest.values()) >= _LEAST_MACHINES:
+        doubles = {*pool} - {*fittest.values()}
+        members = {name: each for name, each in members.items() if name not in doubles}
+        pool = [name for name in pool if name not in doubles]
     pool = (_sound(pool, suspects) or pool) if shrinking else pool
     stable = _stable(
         members, [name for name in pool if name not in untried], current, suspects, hidden
