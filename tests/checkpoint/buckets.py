@@ -21,6 +21,8 @@ from tests.checkpoint.folders import THREE, run_id
 
 DROP = -1
 """The request reaches the server, but its answer is lost."""
+CUT = -2
+"""Only half of the answer's body arrives."""
 
 
 class Proxy(http.server.ThreadingHTTPServer):
@@ -47,7 +49,7 @@ class _Forwarding(http.server.BaseHTTPRequestHandler):
         self.server.requests.append((method, path))
         if len(body) < size:
             return
-        if (status := self.server.meddle(method, path)) and status != DROP:
+        if (status := self.server.meddle(method, path)) and status > 0:
             self.send_error(status)
             return
         if "list-type=2" in path:
@@ -64,7 +66,7 @@ class _Forwarding(http.server.BaseHTTPRequestHandler):
                     self.send_header(name, value)
             self.send_header("Content-Length", len(data))
             self.end_headers()
-            self.wfile.write(data)
+            self.wfile.write(data[: len(data) // 2] if status == CUT else data)
 
     do_GET = do_PUT = do_POST = do_DELETE = forward
 

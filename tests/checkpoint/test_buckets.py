@@ -23,7 +23,7 @@ from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.cli import main
 from swarmfill.errors import ConfigError, SwarmfillError
 from tests.checkpoint import s3_server
-from tests.checkpoint.buckets import DROP, save, state_of
+from tests.checkpoint.buckets import CUT, DROP, save, state_of
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
 from tests.checkpoint.donors import contents, noise, sample
@@ -218,6 +218,16 @@ def test_a_request_that_fails_once_is_repeated(bucket, failure):
     for step in 1, 2:
         bucket.save("x", step)
     assert bucket.restored() == 2
+
+
+def test_a_download_that_is_cut_short_goes_on(bucket):
+    def meddle(*request):
+        return CUT * ("?" not in request[1] and bucket.proxy.requests.count(request) == 1)
+
+    bucket.save("x", 1)
+    bucket.proxy.requests.clear()
+    bucket.proxy.meddle = meddle
+    assert bucket.restored() == 1
 
 
 def test_a_pull_whose_bucket_fails_midway_says_so(bucket, donor):

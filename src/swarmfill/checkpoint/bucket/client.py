@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import errno
 import importlib.util
@@ -10,7 +11,7 @@ import queue
 import socket
 import subprocess
 import sys
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, Self
 from urllib.parse import quote
 
@@ -70,33 +71,41 @@ class Bucket:
 
     def put(self, key: str, *pieces: bytes | memoryview) -> None:
         """The object appears whole or not at all."""
-        with self._asking("put", key, pieces):
-            pass
+        self._ask("put", key, pieces)
 
     def get(self, key: str, most_bytes: int) -> bytes:
         """Empty if the object is larger."""
-        with self._asking("get", key, [b"%d" % most_bytes]) as (_, size, channel):
-            return channel.read(size)
+        pieces = []
+        self._ask("get", key, [b"%d" % most_bytes], lambda source, n: pieces.append(source.read(n)))
+        return b"".join(pieces)
 
     def get_into(self, key: str, buffers: Sequence[memoryview]) -> bool:
         """False if the object's size is not that of the buffers together."""
-        wanted = sum(map(len, buffers))
-        with self._asking("get", key, [b"%d" % wanted]) as (_, size, channel):
-            for each in buffers if size == wanted else [memoryview(bytearray(size))]:
-                channel.read_into(each)
-        return size == wanted
+        left = collections.deque(buffers)
+
+        def take(source: service.Channel, size: int) -> None:
+            while size:
+                if not left:
+                    raise OSError(errno.EIO, "the server sent more than it had announced")
+                source.read_into(piece := (buffer := left.popleft())[:size])
+                size -= len(piece)
+                if len(piece) < len(buffer):
+                    left.appendleft(buffer[len(piece) :])
+
+        self._ask("get", key, [b"%d" % sum(map(len, buffers))], take)
+        return not left
 
     def list(self, folder: str = "") -> Listing:
-        with self._asking("list", folder) as (answer, _, _):
-            objects = {_last(key): Entry(*facts) for key, *facts in answer["objects"]}
-            return Listing(objects, [*map(_last, answer["folders"])])
+        answer = self._ask("list", folder)
+        objects = {_last(key): Entry(*facts) for key, *facts in answer["objects"]}
+        return Listing(objects, [*map(_last, answer["folders"])])
 
     def delete(self, keys: Iterable[str]) -> None:
         """In any order. Another writer may have been quicker."""
 
         def delete(key: str) -> None:
-            with contextlib.suppress(FileNotFoundError), self._asking("delete", key):
-                pass
+            with contextlib.suppress(FileNotFoundError):
+                self._ask("delete", key)
 
         for _ in self.pool.map(delete, keys):
             pass
@@ -111,16 +120,21 @@ class Bucket:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    @contextlib.contextmanager
-    def _asking(
-        self, verb: str, key: str, data: Sequence[bytes | memoryview] = ()
-    ) -> Iterator[tuple[Any, int, service.Channel]]:
+    def _ask(
+        self,
+        verb: str,
+        key: str,
+        data: Sequence[bytes | memoryview] = (),
+        take: Callable[[service.Channel, int], object] = service.Channel.read,
+    ) -> Any:
+        """`take` reads so many more of an object's bytes."""
         channel = self._idle.get()
         try:
             channel.send((verb, key), sum(map(len, data)), data)
             answer, size = channel.receive()
-            if "error" not in answer:
-                yield answer, size, channel
+            while answer is None:
+                take(channel, size)
+                answer, size = channel.receive()
         except BaseException as error:  # Half a message is left, so nothing may follow it.
             with contextlib.suppress(OSError):
                 channel.connection.shutdown(socket.SHUT_RDWR)
@@ -131,6 +145,7 @@ class Bucket:
             self._idle.put(channel)
         if "error" in answer:
             raise OSError(*answer["error"])
+        return answer
 
 
 def _last(key: str) -> str:

@@ -16,11 +16,12 @@ import socket
 import struct
 import sys
 import threading
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any
 
 ENDED = "the process that talks to the bucket has ended"
 _LENGTHS = struct.Struct("<QQ")
+_PIECE_BYTES = 256 << 10
 _PART_BYTES = 16 << 20
 """A larger object is uploaded in parts, of which S3 takes 10,000."""
 
@@ -62,18 +63,20 @@ def _nonzero(count: int) -> int:
 
 
 def _answer(store: Any, channel: Channel) -> None:
+    """It sends any object's bytes as they arrive, and then a message with the outcome."""
     (verb, key), size = channel.receive()
     part_bytes = max(_PART_BYTES, size // 9_000)
     parts = (channel.read(min(part_bytes, size - at)) for at in range(0, size, part_bytes))
     answer: dict[str, Any] = {}
-    data: list[memoryview] = []
     try:
         if verb == "put" and size > part_bytes:
             store.put(key, parts, chunk_size=part_bytes)
         elif verb == "put":
             store.put(key, next(parts, b""), use_multipart=False)
         elif verb == "get":
-            data = list(_get(store, key, int(next(parts))))
+            if (result := store.get(key)).meta["size"] <= int(next(parts)):
+                for each in result.stream(_PIECE_BYTES):
+                    channel.send(None, len(each), [memoryview(each)])
         elif verb == "delete":
             store.delete(key)
         else:
@@ -88,7 +91,7 @@ def _answer(store: Any, channel: Channel) -> None:
         answer["error"] = code, _reason(error)
         for _ in parts:
             pass
-    channel.send(answer, sum(map(len, data)), data)
+    channel.send(answer)
 
 
 def _reason(error: BaseException) -> str:
@@ -96,12 +99,6 @@ def _reason(error: BaseException) -> str:
     if "BadScheme" in details:
         return "its endpoint does not use HTTPS. If that is meant, set AWS_ALLOW_HTTP=true"
     return " ".join(summary.split())[:1000]
-
-
-def _get(store: Any, key: str, most_bytes: int) -> Iterator[memoryview]:
-    """An object that is larger than expected is as good as an empty one."""
-    if (result := store.get(key)).meta["size"] <= most_bytes:
-        yield from (memoryview(each) for each in result.stream(1 << 20))
 
 
 class _Unusable:
