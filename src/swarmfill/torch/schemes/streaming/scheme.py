@@ -56,6 +56,8 @@ T = TypeVar("T")
 _PRECISIONS = (torch.bfloat16, torch.float32)
 _SPARE_COPIES = 2
 _NOTABLE_WAIT_S = 10.0
+_ABSENT_S = 5.0
+"""How long a drain waits for a member that misses the sums."""
 
 
 class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
@@ -159,8 +161,11 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self.state.seals = self._synced.seals
         self.state.arrivals = self._landing = Landing(self._live, self._synced)
         self.seeded = SeededGuard(weights)
-        self._group_is_idle = self._is_drained = self._fell_short = self._was_spoiled = False
+        self._group_is_idle = self._fell_short = self._was_spoiled = False
         self._life: forks.Owner | None = None
+        self._headers: Mapping[str, Header] = {}
+        self._drained_at = math.inf
+        """Since when every worker that was heard has had nothing left to send."""
         self._syncs = self._commits = 0
         self._waited_s = self._round_began = 0.0
         self._work = [Work()] * schedule.parts
@@ -319,7 +324,12 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
 
     def _drain_step(self, thread: StreamingSyncThread, stopped_at: int) -> tuple[Commit, bool]:
         commit = self._finish_step(thread, Header(stopped_at=stopped_at), False, resting=True)
-        return commit, self._is_drained
+        working, now = [each for each in self._headers.values() if not each.hung], time.monotonic()
+        if not working or any(each.stopped_at is None or each.pending for each in working):
+            self._drained_at = math.inf
+            return commit, False
+        self._drained_at = min(self._drained_at, now)
+        return commit, len(self._headers) >= self._core.size or now > self._drained_at + _ABSENT_S
 
     def apply(self, update: Update) -> None:
         if not update.partial:
@@ -438,8 +448,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 self._averaged.merge(windows.at(sync), sync)
         if news.last:
             self.loss = news.last.loss
-            working = (each for each in news.last.headers.values() if not each.hung)
-            self._is_drained = not any(each.stopped_at is None or each.pending for each in working)
+            self._headers = news.last.headers
             self._group_is_idle = all(header.idle for header in news.last.headers.values())
         if news.held:
             self._start_again(thread)

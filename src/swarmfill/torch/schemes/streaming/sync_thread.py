@@ -329,7 +329,7 @@ class StreamingSyncThread(SyncThread):
             left_s=left_s,
             due=due if self._pace.near else 0,
             hung=hung,
-            pending=self._header.pending or bool(self._staged),
+            pending=self._header.pending or bool(self._staged or self._news.unsent),
             lead=self._schedule.lead,
         )
 
