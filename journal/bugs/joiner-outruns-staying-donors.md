@@ -1,4 +1,4 @@
-# A joiner that is a step ahead of its donors waits out a checkpoint
+# A joiner that was a step ahead of its donors waited out a checkpoint
 
 Subject: Views. Rank 4. Fixed.
 

@@ -189,3 +189,12 @@ def test_an_update_that_is_listed_with_another_size_than_its_records_is_refused(
     listed = Envelope(group.view.run, group.view.members["w0"].incarnation, Listed(record, 1 << 40))
     with pytest.raises(ProtocolError, match="another size"):
         group.nodes["w1"].receive("w0", "w0", listed, b"", group.now)
+
+
+def test_updates_are_kept_for_a_learner_whose_links_take_seconds_to_reach_their_rate():
+    """The log's cap holds under three updates, as it does of a 7B model's."""
+    group = Group(LARGE_BYTES, [0.1] * 3, log_bytes=int(2.7 * LARGE_BYTES)).follow(1)
+    group.run(3)
+    for link in group.links.values():
+        link.bytes_per_s = group.needed
+    group.require_caught_up(3)

@@ -107,3 +107,12 @@ def test_a_request_that_a_peer_was_not_ready_for_is_repeated_soon():
     crowd.carried = lambda _, send: send
     crowd.play(0.6)
     assert all(crowd.got[name] for name in crowd.learners)
+
+
+def test_learners_are_not_refused_for_the_time_that_they_wait_for_each_other():
+    crowd = Crowd(4)
+    crowd.uplink.bytes_per_s = 0.5 * crowd.needed
+    crowd.play(8)
+    crowd.uplink.bytes_per_s = 4 * crowd.needed
+    crowd.play(6)
+    crowd.require_all_right()

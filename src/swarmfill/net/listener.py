@@ -23,6 +23,9 @@ MAX_STRANGERS = 512
 """Connections that have yet to authenticate. Beyond this the oldest is dropped."""
 _STRANGERS_SHARE = 4
 """Under a low limit on descriptors, they get one in this many."""
+_TURN_HANDSHAKES, _TURN_CONNECTIONS = 3, 32
+"""The most in one turn of the loop, which a step's messages wait for. A handshake takes
+milliseconds, and handing a stream to its thread takes a tenth of one."""
 _REFUSAL_S = 2.0
 _PASSING = (errno.EADDRINUSE, errno.EADDRNOTAVAIL, socket.EAI_AGAIN)
 _OTHER_VERSION = bytes.fromhex("15 0303 0002 02 46")
@@ -137,8 +140,10 @@ class Listener:
             self._loop.add_reader(self._socket, self._accept, self._loop)
 
     def _accept(self, loop: asyncio.AbstractEventLoop) -> None:
-        # Each handshake takes milliseconds, and a step's messages wait for the loop's next turn.
-        for _ in range(3):
+        handshakes = 0
+        for _ in range(_TURN_CONNECTIONS):
+            if handshakes == _TURN_HANDSHAKES:
+                return
             try:
                 with forks.gate:
                     sock = forks.private(self._socket.accept()[0])
@@ -150,6 +155,9 @@ class Listener:
                 loop.call_later(1.0, self._resume)
                 return
             sock.setblocking(False)
+            if self._hand_over_raw(sock):
+                continue
+            handshakes += 1
             if tcp.window_segments(sock) >= tuning.FIRST_WINDOW_SEGMENTS:
                 tcp.pace(sock, tuning.START_BYTES_PER_S)
             if len(self._strangers) >= self._max_strangers:
@@ -160,6 +168,22 @@ class Listener:
             self._strangers[task] = None
             self._tasks.add(task)
             task.add_done_callback(self._forget)
+
+    def _hand_over_raw(self, sock: socket.socket) -> bool:
+        """A crowd dials thousands of streams. One whose preamble has come needs no task."""
+        try:
+            handler = self._raw_handlers.get(sock.recv(PREAMBLE_BYTES, socket.MSG_PEEK))
+        except OSError:
+            return False
+        if handler:
+            try:
+                sock.recv(PREAMBLE_BYTES)
+                _pace_by_window(sock)
+                handler(sock)
+            except OSError as error:
+                log.debug("Connection ended: %r", error)
+                sock.close()
+        return handler is not None
 
     def _forget(self, task: asyncio.Task[None]) -> None:
         self._tasks.discard(task)

@@ -21,7 +21,6 @@ from swarmfill.state import collector
 from swarmfill.state.layout import Capture, Tensor
 from swarmfill.state.parts import Parts
 from swarmfill.state.store import Range, Store
-from swarmfill.transfer.store import store_of
 
 COMMON = 0
 """The part group of the tensors that no part claims. It comes with the description, and not in
@@ -151,6 +150,8 @@ def whole_root(roots: Mapping[int, bytes]) -> bytes:
 
 def root_of(capture: Capture) -> bytes:
     """The root of one step taken whole, so that it is the same whatever parts a worker declares."""
+    from swarmfill.transfer.store import store_of  # It imports numpy, which a sidecar does without.
+
     description = capture.describe()
     division = divided(description.tensors, None)
     return whole_root(

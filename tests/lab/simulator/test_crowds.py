@@ -49,9 +49,9 @@ def test_a_join_that_fits_no_pools_holds_up_one_step_for_no_longer_than_its_pull
     assert max(others) < 0.5 < longest < 2
 
 
-@pytest.mark.parametrize("transfer_s", [20.0, 60.0])
-def test_a_worker_joins_while_training_waits_for_a_checkpoint(transfer_s):
-    world = group("aab", part_bytes=PARTS, usual_shards=2, transfer_s=transfer_s)
+@pytest.mark.parametrize(("transfer_s", "seed"), [(20.0, 0), (60.0, 0), (60.0, 1), (60.0, 2)])
+def test_a_worker_joins_while_training_waits_for_a_checkpoint(transfer_s, seed):
+    world = group("aab", seed, part_bytes=PARTS, usual_shards=2, transfer_s=transfer_s)
     take_steps(world, 3)
     checkpoint = Checkpoint(world, "a", ("w0",))
     world.fault("the checkpoint", "is slow")

@@ -5,6 +5,7 @@ import pytest
 from swarmfill.lab.simulator import story
 from swarmfill.lab.simulator.line import Line
 from swarmfill.lab.simulator.model import Host
+from swarmfill.lab.simulator.target import Target
 from swarmfill.lab.simulator.violation import Violation
 from swarmfill.transfer.fetch.logged import LogCheck
 from swarmfill.transfer.fetch.swarm import SwarmPlanner
@@ -117,8 +118,10 @@ def a_peer_passes_on_a_flipped_bit(monkeypatch):
     """It flips after the importer has checked that part, and before the others fetch it."""
     refill = Refill(monkeypatch, 4)
     world, (victim, *others) = refill.world, refill.joiners
-    run_briskly_until(world, lambda: victim.pulls.rolling and victim.pulls.rolling._passed_on - {0})
-    victim.flip_bit(part := max(victim.pulls.rolling._passed_on))
+    run_briskly_until(world, lambda: victim.pulls.rolling)
+    pull = victim.pulls.rolling
+    run_briskly_until(world, lambda: pull._imported & pull._ours.keys())
+    victim.flip_bit(part := max(pull._imported & pull._ours.keys()))
     wrong = victim.state[part]
     run_briskly_until(world, lambda: any(each.state[part:][:1] == (wrong,) for each in others))
     refill.finish(others)
@@ -141,3 +144,17 @@ def test_what_a_peer_passes_on_is_checked_against_the_log(monkeypatch):
 @pytest.mark.parametrize("seed", range(6))
 def test_every_promise_holds_while_half_of_a_crowd_goes_wrong(seed):
     story.play(seed, swarm=True)
+
+
+def test_a_crowd_is_sent_nothing_for_the_orders_that_it_gave_before_it_met(monkeypatch):
+    refill, steer, allowed = Refill(monkeypatch, 9), Line.steer, {}
+
+    def noted(line, allowed_bytes, *rest):
+        if line.address == "w0":
+            allowed.setdefault(line.joiner, allowed_bytes)
+        steer(line, allowed_bytes, *rest)
+
+    monkeypatch.setattr(Line, "steer", noted)
+    monkeypatch.setattr(Target, "guess", lambda self, whole: self._cut.shape)
+    refill.finish()
+    assert len(allowed) == 9 and sum(map(bool, allowed.values())) <= 2

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import bisect
 import logging
 import math
 from collections.abc import Iterator, Mapping, Sequence
@@ -21,11 +20,13 @@ from swarmfill.net.frames import allocate
 
 log = logging.getLogger(__name__)
 
-_AHEAD_BYTES = 64 << 20
+_AHEAD_BYTES = 160 << 20
 """How much is put together at once, or two updates if that is more."""
 _MAPPED_BYTES = 1 << 20
 _SLICES, _LEAST_BYTES, _MOST_BYTES = 64, 1 << 10, 4 << 20
 """An update is cut into so many equal slices, within these sizes."""
+_PIECE_BYTES = 128 << 10
+"""Peers ask each other for pieces: runs of slices of at least this size, each in one message."""
 _RACE_GAIN = 2.0
 _RACE_S = 0.01
 """A slice is asked for twice only if the second copy should take half as long, less this."""
@@ -52,7 +53,7 @@ class _Download:
     most_at: float | None = None
     """When the peers were first asked for slices, and when half of all slices had come."""
     asked: dict[int, tuple[str, float]] = field(default_factory=dict)
-    """By slice: the peer that is to send it, and since when."""
+    """By the start of each piece: the peer that is to send it, and since when."""
     repeated_at: float = 0.0
     landed: set[int] = field(default_factory=set)
     relayed: dict[int, str] = field(default_factory=dict)
@@ -62,6 +63,14 @@ class _Download:
     @property
     def slice_bytes(self) -> int:
         return min(max(math.ceil(self.size / _SLICES), _LEAST_BYTES), _MOST_BYTES)
+
+    @property
+    def piece_bytes(self) -> int:
+        return math.ceil(_PIECE_BYTES / self.slice_bytes) * self.slice_bytes
+
+    def piece_at(self, start: int) -> range:
+        """The starts of the slices of the piece that begins there."""
+        return range(start, min(start + self.piece_bytes, self.size), self.slice_bytes)
 
     def restart(self) -> None:
         self.gaps, self.copies, self.senders = [*range(0, self.size, self.slice_bytes)], {}, set()
@@ -221,6 +230,8 @@ class Fetcher:
     def _race(self, download: _Download) -> None:
         """The oldest update holds up all the rest, so it does not wait for a supplier that lags."""
         now, holders = self._context.clock.now, self._holders(download)
+        # Behind a shared link, a slice is mostly late for the peers' slices, as a second would be.
+        least_s = _STRAGGLER_S if self.sharers.addresses else _RACE_S
         for owner in self._suppliers.values():
             for order, wait_s in owner.forecast(now):
                 if order.record != download.record.index or download.copies.get(order.start) != 1:
@@ -228,7 +239,7 @@ class Fetcher:
                 rivals = [each for each in holders if each is not owner and each.has_room]
                 rival = min(rivals, key=lambda each: _finish_s(each, order.size, now), default=None)
                 rival_s = _finish_s(rival, order.size, now) if rival else math.inf
-                if rival and _RACE_GAIN * rival_s + _RACE_S < wait_s:
+                if rival and _RACE_GAIN * rival_s + least_s < wait_s:
                     self._ask(rival, download, order.start)
 
     def _ask(self, supplier: Supplier, download: _Download, start: int) -> None:
@@ -265,18 +276,20 @@ class Fetcher:
         """Asks the peers for their slices, and the next in line for those of a late peer."""
         now = self._context.clock.now
         if download.shared_at is None:
-            download.shared_at, starts, download.gaps = now, download.gaps, []
+            download.shared_at, download.gaps = now, []
+            starts = [*range(0, download.size, download.piece_bytes)]
         else:
-            starts = self._late_slices(download, download.shared_at)
+            starts = self._late_pieces(download, download.shared_at)
         for start in starts:
             download.asked.pop(start, None)
-            if address := self.sharers.first(start // download.slice_bytes, download.lacking):
+            if address := self.sharers.first(start // download.piece_bytes, download.lacking):
                 self._allocate(download)
                 download.asked[start] = address, now
                 self._ask_peer(address, download, start)
             else:
-                bisect.insort(download.gaps, start)
-        if now > max(download.shared_at, download.repeated_at) + _REPEAT_S:
+                download.gaps = sorted([*download.gaps, *download.piece_at(start)])
+        asked_at = max(download.shared_at, download.repeated_at)
+        if now > asked_at + max(_REPEAT_S, (asked_at - download.shared_at) / 2):
             download.repeated_at = now
             for start, (address, _) in download.asked.items():
                 # A peer drops requests until it has a view, and then answers only later ones.
@@ -284,10 +297,10 @@ class Fetcher:
                     self._ask_peer(address, download, start)
 
     def _ask_peer(self, address: str, download: _Download, start: int) -> None:
-        fetch = Fetch(download.record.index, start, start + len(download.slice_at(start)))
+        fetch = Fetch(download.record.index, start, download.piece_at(start).stop)
         self._context.send(self._context.peers.at(address), fetch)
 
-    def _late_slices(self, download: _Download, shared_at: float) -> list[int]:
+    def _late_pieces(self, download: _Download, shared_at: float) -> list[int]:
         """If most slices are late, the shared link is full, and no one peer is to blame.
 
         But it is not full if the members owe this learner nothing. One dead peer may then owe most.
@@ -312,11 +325,13 @@ class Fetcher:
         download = self._downloads.get(answer.index)
         if not download or answer.start not in download.asked:
             return
-        if len(payload) == len(download.slice_at(answer.start)):
+        if len(payload) == (piece := download.piece_at(answer.start)).stop - piece.start:
             del download.asked[answer.start]
             self._answered[address] = answer.index
-            download.relayed[answer.start] = address
-            self._store(download, answer.start, payload, address)
+            for start in piece:
+                download.relayed[start] = address
+                data = memoryview(payload)[start - piece.start :][: piece.step]
+                self._store(download, start, data, address)
         else:
             download.lacking.add(address)
 
@@ -327,8 +342,10 @@ class Fetcher:
         if fetch.index <= context.view.index:
             entry = context.log.after(fetch.index - 1)
             payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
-        elif download and fetch.start in download.landed:
-            payload = download.slice_at(fetch.start)
+        elif download and download.payload and fetch.start in download.landed:
+            if not download.landed.issuperset(piece := download.piece_at(fetch.start)):
+                return False
+            payload = download.payload[piece.start : piece.stop]
         else:
             return False
         context.send(

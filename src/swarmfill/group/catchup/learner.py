@@ -28,7 +28,7 @@ _LATE_S = 0.5
 _LINK_TEST_S = 8.0
 _FETCHING_S = 30.0
 """It goes back to one source when no update has been large or late for this long."""
-_SUPPLIERS = 8
+_SUPPLIERS, _CROWDS_SUPPLIERS = 8, 2
 _SETTLING_S = 2.0
 """One that is still a learner so long after its pull is a standby, and in no hurry."""
 _STRUGGLING_S = 1.5
@@ -87,7 +87,15 @@ class Follower:
     @property
     def _large_bytes(self) -> int:
         """An update that is pushed crosses a shared link once for each learner behind it."""
+        source = self._context.peers.table.get(self.source or "")
+        if source and 0 < source.least_rtt_s < FAR_S:
+            return self._lone_large_bytes
         return self._lone_large_bytes // (1 + len(self.fetcher.sharers.addresses))
+
+    @property
+    def _waits_for_peers(self) -> bool:
+        """Its updates come through other learners, so their rate says nothing of its own links."""
+        return bool(self.fetcher.sharers.addresses)
 
     def rename(self, dialled: str, advertised: str) -> None:
         renamed = (advertised if each == dialled else each for each in self.sources)
@@ -283,6 +291,8 @@ class Follower:
         table, reachable = context.peers.table, context.peers.reachable
         self.suppliers, self.whole_bytes = [], 0
         spare = self._width
+        if spare == _SUPPLIERS and not self._is_settled:  # Its peers fetch most of each update.
+            spare = max(_CROWDS_SUPPLIERS, spare // (1 + len(self.fetcher.sharers.addresses)))
         for address in dict.fromkeys(filter(None, (self.source, *self.sources))):
             self.suppliers.append(address)  # One that is silent is still watched, for its return.
             spare -= address not in table or reachable(table[address])
@@ -303,7 +313,7 @@ class Follower:
     def _keep_pace(self, view: View, heard: list[Peer]) -> None:
         fed_bytes = self._pushed_bytes + self.fetcher.received_bytes
         shortfall = self.pace.measure(view, heard, self._update_bytes, fed_bytes)
-        if shortfall and not self._refusals:  # Or it is not the links that hold it back.
+        if shortfall and not (self._refusals or self._waits_for_peers):
             self._give_up(shortfall)
 
     def _give_up(self, shortfall: Shortfall) -> None:
@@ -311,7 +321,7 @@ class Follower:
             f"this worker cannot keep up: updates of {self._update_bytes:,} bytes need "
             f"{shortfall.needed * 8e-6:,.1f} Mbit/s, and all of its links together carried "
             f"{shortfall.carried * 8e-6:,.1f}. It is {shortfall.lag} steps behind",
-            hopeless=True,
+            hopeless=not self._waits_for_peers,
         )
 
     def _too_old(self, step: int) -> None:

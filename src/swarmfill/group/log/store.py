@@ -9,6 +9,9 @@ from swarmfill.group.log.records import Payload, Record, View
 
 CAP_BYTES = 96 << 20
 """Or a sixteenth of the state, if that is more."""
+_FETCHED_CAPS = 10
+"""So many times as much is kept for a learner that is fetching it. Its links take seconds to reach
+their rate, and `CAP_BYTES` holds one second of a 7B model's updates."""
 _CAP_ENTRIES = 16384
 _KEEP_S = 60.0
 
@@ -33,6 +36,7 @@ class Log:
         self._updates = 0
         """How many entries have a payload. DiLoCo takes many steps with none between two."""
         self.cap_bytes = max(cap_bytes, base.state_bytes // 16)
+        self._fetched_cap_bytes = max(_FETCHED_CAPS * cap_bytes, self.cap_bytes)
 
     def append(self, entry: Entry) -> None:
         self._entries.append(entry)
@@ -48,11 +52,13 @@ class Log:
         spare, entries = 3 if fetching else 1, self._entries
 
         def may_go(entry: Entry) -> bool:
+            cap_bytes = self.cap_bytes
             if entry.view.index > needed_index:
+                cap_bytes = self._fetched_cap_bytes if fetching else cap_bytes
                 passed = self._updates - bool(entry.payload) > spare
             else:
                 passed = entry.view.step < self.view.step
-            return passed and (self.held_bytes > self.cap_bytes or now - entry.at > _KEEP_S)
+            return passed and (self.held_bytes > cap_bytes or now - entry.at > _KEEP_S)
 
         while len(entries) > _CAP_ENTRIES or (entries and may_go(entries[0])):
             dropped = entries.popleft()

@@ -39,6 +39,7 @@ ROOM_S = 600.0
 _MAX_BAD_BLOCKS = 3
 _PEER_STREAMS = 24
 """To all other joiners together, though each gets one."""
+_TICK_S_PER_JOINER, _CROWDS_TICK_S = 0.0015, 0.035
 _HELD_S = 0.05
 _MORE_DONORS_S = 2.0
 _REPORT_S = 0.5
@@ -153,6 +154,8 @@ class Join:
         self._copied = False
         """Some donor has had shards to send."""
         self._crowded = False
+        self._crowd = 1
+        """The most joiners that any of its donors serves."""
         self._reserved, self._covered_at = 0, now
         self._held_since = math.inf
         self._reported: tuple[float, int, bool] = now, 0, False
@@ -165,6 +168,16 @@ class Join:
         planner = self._planner
         busy = planner and any(each.queue for each in planner.donors.values())
         return planner.finish_s if planner and busy else math.inf
+
+    @property
+    def least_tick_s(self) -> float:
+        """In a crowd each tick costs more and finds less done, since every donor is shared.
+
+        Once all has landed, only answers are awaited, and none of them is to wait for a tick.
+        """
+        if not self._sink or self._ledger.landed:
+            return 0.0
+        return min(_TICK_S_PER_JOINER * (self._crowd - 1), _CROWDS_TICK_S)
 
     @property
     def _held(self) -> bool:
@@ -280,7 +293,7 @@ class Join:
         total = ledger.shape.nbytes
         have = total if done else min(total - sum(ledger.left), total - 1)
         due = abs(have - before) > total / 100 or self.now - then > _REPORT_S
-        peers = tuple(each.line.address for each in self.roster.near_peers() if each.opened)
+        peers = tuple(each.line.address for each in self.roster.near_peers() if each.name)
         due |= peers != self._reported_peers
         if done != was_done or (due and not done):
             self._reported, self._held_since = (self.now, have, done), self.now
@@ -384,7 +397,7 @@ class Join:
             return
         sizes = (each.opened.state_bytes for each in donors if each.opened)
         size_bytes = self._ledger.shape.nbytes if planner else max(sizes, default=1 << 40)
-        crowd = max((each.opened.joiners for each in donors if each.opened), default=1)
+        crowd = self._crowd = max((m.opened.joiners for m in donors if m.opened), default=1)
         peers = sum(each.peer for each in donors)
         others = sum(not each.peer for each in roster.members.values())
         for member in donors:

@@ -97,6 +97,8 @@ class Drive(Generic[J]):
         self._dialer.on_news = None
 
     def _tick(self) -> float | None:
+        if (rest_s := self.join.now + self.join.least_tick_s - time.monotonic()) > _TICK_S[0]:
+            return rest_s
         with self._turn:
             if self._closed:
                 return None

@@ -68,6 +68,7 @@ class Supplier:
         """What the earliest-finish rule gives it of all that is missing."""
         self.ahead_bytes = self.rests_until = 0.0
         self._stalls, self._due_at, self._overdue_s = 0, math.inf, 0.0
+        self._ordered_blind = False
         self._lags = False
         """It stays at an earlier step, and so can give only the part groups untouched since."""
         self._stuck: dict[tuple[int, int], tuple[float, int, int]] = {}
@@ -298,13 +299,14 @@ class Supplier:
             self._sends = {}
         steering, self._takes = self.flow.steering(), {}
         freed = len(self._drops) > (self.offer.share // 8 if self.queue else 0)
-        if not (
-            takes or sends or self._recalls or freed or (self.queue and self.flow.is_news(steering))
-        ):
+        blind = self.offer.position is None
+        steers = self.queue and (self.flow.is_news(steering) or blind != self._ordered_blind)
+        if not (takes or sends or self._recalls or freed or steers):
             return None
         drops, recalls = tuple(sorted(self._drops)), tuple(self._recalls)
         self.flow.told, self._drops, self._recalls = steering, set(), []
-        return wire.Order(sink, self._ledger.shape.layout, steering, takes, drops, recalls, sends)
+        self._ordered_blind, layout = blind, self._ledger.shape.layout
+        return wire.Order(sink, layout, steering, takes, drops, recalls, sends, blind)
 
     def _take(
         self, draft: Draft, wanted: list[int], kept: bool, turns: Mapping[int, int]

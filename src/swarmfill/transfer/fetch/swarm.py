@@ -8,6 +8,7 @@ they share about once, and a faster joiner imports more. See journal/swarm.md.
 from __future__ import annotations
 
 import bisect
+import itertools
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -16,6 +17,7 @@ from swarmfill.bulk.flow import FAR_S
 from swarmfill.bulk.rendezvous import priority
 from swarmfill.transfer.fetch.ledger import Draft, Ledger
 from swarmfill.transfer.fetch.planner import Planner
+from swarmfill.transfer.fetch.roster import Terms
 from swarmfill.transfer.fetch.supplier import Offer, Supplier
 
 _JOINERS_PER_DONOR = 2
@@ -25,20 +27,25 @@ _PATIENCE, _PATIENCE_RTTS, _PATIENCE_S = 2, 6, 0.1
 _SLOWER, _SLOWER_S = 4, 0.25
 """A peer is passed over if it takes this many times as long as another source, and so much more."""
 _TRIES = 2
+_MEETING_S = 0.25
+"""For so long, a joiner that has yet to hear any of its peers imports little."""
+_CROSSING_S = 0.3
+"""Claims that are heard within this time of each other were made independently."""
 _LARGE_SHARE = 0.15
 """A part group is passed on only once it is whole, so none over this share is waited for."""
-_MEETING_S = 0.25
-"""For so long, a joiner that has yet to hear the claims of its peers imports little."""
 
 
 class SwarmPlanner(Planner):
     """With no peers, it is a `Planner`."""
 
-    def __init__(self, name: str, ledger: Ledger, sink: int, jump: float = math.inf) -> None:
-        super().__init__(ledger, sink, 1, jump)
-        self._name = name
-        self.size = 1
-        """Of the swarm: this joiner, its near peers, and those that it has yet to reach."""
+    def __init__(self, terms: Terms, ledger: Ledger, sink: int) -> None:
+        super().__init__(ledger, sink, 1, terms.jump_rate)
+        self._name, self._address = terms.own_name, terms.address or ""
+        self._swarm, self._silent = set[str](), set[str]()
+        self._priorities: dict[str, list[int]] = {}
+        """By address: each joiner's priority for each part group."""
+        self._owners = [self._address] * len(ledger.shape.shards)
+        """By part group: the address of the joiner with the highest priority for it."""
         self.imported: set[int] = set()
         """The part groups that it has begun to import, and has not given up."""
         self.importers: list[Supplier] = []
@@ -47,10 +54,13 @@ class SwarmPlanner(Planner):
         """Of any part group."""
         self.waited_at = -math.inf
         """When it was last idle for a peer's claim."""
-        self._ranks = [-priority(name, each) for each in range(len(ledger.shape.shards))]
+        self._ranks = [-each for each in self._priorities_of(self._address)]
         sizes = enumerate(ledger.shape.part_group_bytes)
         self._large = {n for n, size in sizes if size > _LARGE_SHARE * ledger.shape.nbytes}
         self._from_peers: dict[Draft, Supplier] = {}
+        self._began_at: dict[Draft, float] = {}
+        self._lone_drafts: set[Draft] = set()
+        """Those that it began before it had either a peer or a first byte."""
         self._overridden: dict[int, frozenset[str]] = {}
         """By part group: the peers that had claimed or held it when its import began."""
         self._awaited: dict[int, tuple[frozenset[str], float]] = {}
@@ -58,6 +68,29 @@ class SwarmPlanner(Planner):
         self._failures = Counter[tuple[str, int]]()
         """How often each peer has failed to give each part group."""
         self._import_bytes, self._import_s = 0, 0.0
+
+    @property
+    def size(self) -> int:
+        return 1 + len(self._swarm)
+
+    def meet(self, swarm: set[str], silent: set[str]) -> None:
+        """Takes the near peers' addresses. The `silent` ones have yet to tell of their claims."""
+        if swarm != self._swarm:
+            everybody = [self._address, *sorted(swarm)]
+            rows = zip(*map(self._priorities_of, everybody), strict=True)
+            self._owners = [everybody[row.index(max(row))] for row in rows]
+        self._swarm, self._silent = swarm, silent
+
+    def _priorities_of(self, address: str) -> list[int]:
+        if address not in self._priorities:
+            part_groups = range(len(self._shape.shards))
+            self._priorities[address] = [priority(address, each) for each in part_groups]
+        return self._priorities[address]
+
+    def _is_presumed_claimed(self, part_group: int) -> bool:
+        """A peer imports from the start, but can say so only once its sidecar is up."""
+        is_shared = self._silent and part_group not in self._large
+        return bool(is_shared) and self._owners[part_group] in self._silent
 
     def read(self, now: float, offers: Mapping[str, Offer], held: bool = False) -> list[int]:
         members = (d for d in self.donors.values() if d.name in offers and not d.offer.peer)
@@ -73,6 +106,7 @@ class SwarmPlanner(Planner):
         if self.size == 1 and not (self._from_peers or any(d.offer.peer for d in suppliers)):
             self.importers = [*suppliers]
             super()._assign()
+            self._lone_drafts = {*ledger.drafts.values()} if not self._import_bytes else set()
             return
         peers = [each for each in suppliers if each.offer.peer and each.is_able(self._now)]
         near = [each for each in suppliers if each.offer.near_peer and not each.stalled]
@@ -96,21 +130,20 @@ class SwarmPlanner(Planner):
 
     def _fetch_from(self, peers: Sequence[Supplier]) -> None:
         """Each gives whole part groups, in whatever version it has."""
-        for peer in sorted(peers, key=Supplier.finish_s):
-            hungry = peer.is_hungry and bool(peer.planned or peer.held & self._ledger.free)
-            while hungry and (peer.planned or self._open_at(peer, peers)):
+        free = self._ledger.free
+        useful = [each for each in peers if each.planned or not each.held.isdisjoint(free)]
+        holders = Counter(itertools.chain.from_iterable(each.held & free for each in useful))
+        for peer in sorted(useful, key=Supplier.finish_s):
+            hungry = peer.is_hungry
+            while hungry and (peer.planned or self._open_at(peer, useful, holders)):
                 peer.push(self._now, next(iter(peer.planned)))
                 hungry = peer.appetite_bytes > 0
 
-    def _open_at(self, peer: Supplier, peers: Sequence[Supplier]) -> bool:
-        """The part group that the fewest hold, so that it soon has more sources."""
-        if not (
-            options := [n for _, n in self._free if n in peer.held and self._can_give(peer, n)]
-        ):
+    def _open_at(self, peer: Supplier, peers: Sequence[Supplier], holders: Counter[int]) -> bool:
+        """Begins the part group with the fewest `holders`, so that it soon has more sources."""
+        options = sorted(peer.held & self._ledger.free, key=lambda n: (holders[n], -self._ranks[n]))
+        if (part_group := next((n for n in options if self._can_give(peer, n)), None)) is None:
             return False
-        part_group = min(
-            options, key=lambda n: (sum(n in each.held for each in peers), -self._ranks[n])
-        )
         size, shards = self._shape.part_group_bytes[part_group], self._shape.shards[part_group]
         full = peer.queue and len(shards) > peer.room
         if full or self._is_too_slow(peer, peer.finish_s(size), part_group, peers):
@@ -173,7 +206,7 @@ class SwarmPlanner(Planner):
         """The usual rules share out the next few part groups among the importers."""
         sizes, importers = self._shape.part_group_bytes, self.importers
         wanted = self._importable(peers, near) if any(d.is_hungry for d in importers) else []
-        if self.size > 1 and not near and self._import_s < _MEETING_S:
+        if self._silent and not near and self._import_s < _MEETING_S:
             del wanted[max(0, len(importers) - len(self._ledger.drafts)) :]
         ahead_bytes = sum(each.ahead_bytes for each in importers)
         others, self._free = self._free, []
@@ -195,21 +228,20 @@ class SwarmPlanner(Planner):
         covered = set[int]().union(
             *(each.held for each in near), *(each.claims - self._large for each in near)
         )
-        if uncovered := [each for each in free if each not in covered]:
-            far = [each for each in peers if not each.offer.near_peer]
-            return sorted(uncovered, key=lambda n: any(each.covers(n) for each in far))
+        if uncovered := [n for n in free if not (n in covered or self._is_presumed_claimed(n))]:
+            far = set[int]().union(*(d.held | d.claims for d in peers if not d.offer.near_peer))
+            return sorted(uncovered, key=far.__contains__)
         givers = [d for d in peers if d.offer.near_peer and not d.held.isdisjoint(free)]
         rate = sum(math.inf if d.flow.young else d.flow.hoped_rate for d in givers)
-        # With no crowd to relieve, a near member is as good a source as a near standby.
-        has_near_member = any(each.flow.reading.rtt_s < FAR_S for each in self.importers)
-        is_faster = self._import_rate > rate or (
-            has_near_member and not any(d.partial for d in near)
-        )
-        return [
-            n
-            for n in free
-            if (is_faster if any(self._can_give(d, n) for d in givers) else self._is_late(n, near))
-        ]
+        awaited = {n for n in free if not any(self._can_give(d, n) for d in givers)}
+        if any(each.flow.reading.rtt_s < FAR_S for each in self.importers):
+            # With no crowd to relieve, a near member is as good a source as a near standby.
+            is_faster = self._import_rate > rate or not any(d.partial for d in near)
+        else:  # A second crossing would hold up the part groups that have yet to cross once.
+            is_faster = self._import_rate > _PATIENCE * rate and not awaited
+        late = [n for n in free if n in awaited and self._is_late(n, near)]
+        idle = sum(not each.owed_bytes for each in self.importers)
+        return late[:idle] + [n for n in free if is_faster and n not in awaited]
 
     def _is_late(self, part_group: int, near: Sequence[Supplier]) -> bool:
         """A new claim starts the wait again, so only one joiner at a time takes over."""
@@ -227,6 +259,7 @@ class SwarmPlanner(Planner):
     def _drop_duplicate_imports(self, near: Sequence[Supplier]) -> None:
         """Two joiners may claim a part group before either has heard the other."""
         ledger, shape = self._ledger, self._shape
+        began, self._began_at = self._began_at, {}
         for part_group, draft in list(ledger.drafts.items()):
             left_bytes = sum(ledger.left[each] for each in draft.missing)
             if draft in self._from_peers or 2 * left_bytes < shape.part_group_bytes[part_group]:
@@ -234,6 +267,11 @@ class SwarmPlanner(Planner):
             if part_group in self._large:
                 continue
             own, known = priority(self._name, part_group), self._overridden.get(part_group, ())
-            rivals = (d for d in near if d.covers(part_group) and d.name not in known)
-            if any(part_group in d.held or priority(d.name, part_group) > own for d in rivals):
+            rivals = [d for d in near if d.covers(part_group) and d.name not in known]
+            yields = any(part_group in d.held or priority(d.name, part_group) > own for d in rivals)
+            # A claim that comes long after this one is a takeover, by a peer that is idle.
+            began_at = self._began_at[draft] = began.get(draft, self._now)
+            yields |= bool(rivals) and self._now - began_at > _CROSSING_S
+            # What it had ordered before it knew of the swarm, every other joiner has ordered too.
+            if yields or (draft in self._lone_drafts and self._swarm):
                 self._start_again(draft, "a peer imports it", failed=False)

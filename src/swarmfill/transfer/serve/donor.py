@@ -243,8 +243,11 @@ class Donor:
         # The channel never blocks, and would lose what it had no room for.
         while self._outbox and self._writable.poll(0):
             shared.send(self._channel, self._outbox.popleft())
-        if busy or self._outbox or self._closing:
+        if self._outbox or self._server.orders.busy:
             return _SETTLE_S
+        if busy or self._closing:  # Most of a swarm's sessions are idle at any time.
+            only_peers = all(s.session and s.session.request.waits for s in self._connections)
+            return _TICK_S if only_peers else _SETTLE_S
         return wire.PING_S if self._connections else None
 
     def _throttle(self, now: float) -> None:

@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import functools
 import itertools
 import math
 import statistics
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
@@ -25,8 +27,10 @@ from swarmfill.transfer.versions import UNVERSIONED
 SHARED_S = 20.0
 """Until this age a copy of the whole state is offered to other joiners. Then it drains."""
 _SHRINK_S = 0.5
-_NEWS_S, _PEER_NEWS_S = 0.02, 0.5
+_NEWS_S, _NEWS_S_PER_SESSION, _PEER_NEWS_S = 0.02, 0.005, 0.5
+"""How often it looks for news, such as of its pool's room. A step or a claim is told at once."""
 _PEERS = 64
+_FEW_JOINERS = 2
 _SHARERS = 8
 
 
@@ -48,6 +52,14 @@ class _Cadence:
                 self.lengths_s.append(now - self.began_at)
                 self.strides.append(max(step - self.step, 0))
             self.step, self.began_at = step, now
+
+
+class _SharedNews(NamedTuple):
+    """The parts of `Opened` that are the same for every session."""
+
+    members: tuple[str, ...]
+    peers: tuple[str, ...]
+    crowd: int
 
 
 class ShardServer:
@@ -149,6 +161,8 @@ class ShardServer:
         if order.steering:
             allowed_bytes, width, rate = order.steering
             rate = min(rate, self.most_rate) * session.tuned
+            if order.blind and self._crowd() > _FEW_JOINERS:
+                allowed_bytes = 0  # The others have most likely ordered the same shards.
             session.steer(Steering(allowed_bytes, width, rate))
         self.orders.order(account, order, now)
         for take in order.takes:
@@ -222,7 +236,7 @@ class ShardServer:
         self._tell_stay(now)
         if pool := self.orders.pool:
             self._resize(pool, now)
-        if now - self._told_at > _NEWS_S:
+        if now - self._told_at > max(_NEWS_S, _NEWS_S_PER_SESSION * len(self.sessions)):
             self._told_at = now
             for step in self._kept_since.keys() - {*self.snapshots}:
                 del self._kept_since[step]
@@ -277,7 +291,7 @@ class ShardServer:
         pool, published, cadence = self.orders.pool, self._published, self._cadence
         kept = self._kept(pool, now) if pool and sessions else ()
         age_s, period_s = now - cadence.began_at, statistics.median(cadence.lengths_s or [0.0])
-        stride = cadence.stride
+        stride, shared = cadence.stride, functools.cache(self._shared_news)
         for session in sessions:
             # A swarm has many sessions, and its peers need only the step and the parts at once.
             is_peer = session.request.waits
@@ -294,7 +308,7 @@ class ShardServer:
                 reached = wire.Reached(session.number, *position, *more, *steps)
                 self._tell_reached(session, _with_snapshot(reached, published, session.stay))
                 if in_full:
-                    self._tell_opened(session, self._opened(pool, session), now)
+                    self._tell_opened(session, self._opened(pool, session, shared(pool)), now)
 
     def _tell_opened(self, session: Session, opened: wire.Opened, now: float) -> None:
         if opened != session.opened:
@@ -315,26 +329,30 @@ class ShardServer:
             if now - since < SHARED_S and (copies := pool.copies.get((pool.made.layout, step)))
         )
 
-    def _opened(self, pool: Pool, session: Session) -> wire.Opened:
-        made, membership = pool.made, self._membership
-        served = [each for each in self.sessions if each.outlet]
-        own, holds = (
-            session.request.address,
-            session.account.holds.values() if session.account else (),
-        )
-        learners = () if made.obstacle else membership.learners()
-        named = dict.fromkeys((*(self._joiners if len(served) > 1 else ()), *learners))
-        peers = [each for each in named if each != own] if own else []
+    def _crowd(self) -> int:
+        """How many joiners it serves, or is about to."""
+        return sum(bool(each.outlet) for each in self.sessions) + self.arriving
+
+    def _shared_news(self, pool: Pool) -> _SharedNews:
+        learners = () if pool.made.obstacle else self._membership.learners()
+        joiners = self._joiners if (crowd := self._crowd()) - self.arriving > 1 else ()
+        peers = tuple(dict.fromkeys((*joiners, *learners)))
+        return _SharedNews(self._membership.others(), peers, max(1, crowd))
+
+    def _opened(self, pool: Pool, session: Session, shared: _SharedNews) -> wire.Opened:
+        made, membership, own = pool.made, self._membership, session.request.address
+        holds = session.account.holds.values() if session.account else ()
+        peers = [each for each in shared.peers if each != own] if own else []
         return wire.Opened(
             session.number,
             membership.run(following=True) or b"",
             membership.credit(session.name),
-            membership.others(),
+            shared.members,
             made.layout,
             made.state_bytes,
             made.usual,
             self._most(pool, session),
-            max(1, len(served) + self.arriving),
+            shared.crowd,
             made.obstacle,
             session.tuned,
             tuple(peers),

@@ -41,6 +41,7 @@ class Session:
     opened_at: float = 0.0
     steering: Steering | None = None
     throttle: Throttle = field(default_factory=Throttle)
+    _is_throttled: bool = False
 
     @property
     def number(self) -> int:
@@ -65,7 +66,8 @@ class Session:
         before = self.throttle.rate
         if path:
             self.throttle.observe(now, path)
-        else:
+        elif self._is_throttled:
             self.throttle = Throttle()
+        self._is_throttled = path is not None
         if self.steering and self.throttle.rate != before:
             self.steer(self.steering)
