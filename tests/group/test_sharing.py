@@ -114,5 +114,5 @@ def test_learners_are_not_refused_for_the_time_that_they_wait_for_each_other():
     crowd.uplink.bytes_per_s = 0.5 * crowd.needed
     crowd.play(8)
     crowd.uplink.bytes_per_s = 4 * crowd.needed
-    crowd.play(6)
+    assert crowd.play(4) < 2.4  # The backlog is as much again, and it too crosses only once.
     crowd.require_all_right()

@@ -30,9 +30,10 @@ _PIECE_BYTES = 128 << 10
 _RACE_GAIN = 2.0
 _RACE_S = 0.01
 """A slice is asked for twice only if the second copy should take half as long, less this."""
-_STRAGGLER_S, _PEER_WAIT_S = 0.3, 2.0
-"""How long a peer may take after most slices have come, and how long if they do not come."""
-_REPEAT_S = 0.2
+_SHARED_RACE_S = 0.3
+_PING_S, _SILENCE_S = 0.2, 0.5
+_PEER_WAIT_S = 2.0
+"""How long a peer may take for its first answer, or for a piece when most others have come."""
 _HOLD_S, _MAX_HELD = 4 * _PEER_WAIT_S, 1 << 14
 
 
@@ -49,12 +50,12 @@ class _Download:
     lacking: set[str] = field(default_factory=set)
     doubted: bool = False
     """It did not match its digest. From one supplier at a time, it shows whose copy is bad."""
-    shared_at: float | None = None
-    most_at: float | None = None
-    """When the peers were first asked for slices, and when half of all slices had come."""
+    is_shared: bool = False
+    """Its pieces have been divided among the peers."""
     asked: dict[int, tuple[str, float]] = field(default_factory=dict)
     """By the start of each piece: the peer that is to send it, and since when."""
-    repeated_at: float = 0.0
+    pinged_at: float = 0.0
+    oldest_since: float = math.inf
     landed: set[int] = field(default_factory=set)
     relayed: dict[int, str] = field(default_factory=dict)
     suspects: dict[int, tuple[str, bytes]] = field(default_factory=dict)
@@ -90,6 +91,8 @@ class Fetcher:
         self.sharers = Sharers(context)
         self._answered: dict[str, int] = {}
         """By peer: the record of which it last sent a slice."""
+        self._pinged_at: dict[str, float] = {}
+        """By peer: when the oldest ping that it has yet to answer was sent."""
         self._held: dict[tuple[str, Fetch], float] = {}
         """The peers' requests for slices that have yet to come here, and when each was made."""
 
@@ -178,6 +181,8 @@ class Fetcher:
         for order in lost:
             self._cancel(order)
         downloads = self._in_progress()
+        if downloads:
+            self._chase(downloads[0])
         for download in downloads:
             self._share(download)
         for place, download in enumerate(downloads):
@@ -231,7 +236,7 @@ class Fetcher:
         """The oldest update holds up all the rest, so it does not wait for a supplier that lags."""
         now, holders = self._context.clock.now, self._holders(download)
         # Behind a shared link, a slice is mostly late for the peers' slices, as a second would be.
-        least_s = _STRAGGLER_S if self.sharers.addresses else _RACE_S
+        least_s = _SHARED_RACE_S if self.sharers.addresses else _RACE_S
         for owner in self._suppliers.values():
             for order, wait_s in owner.forecast(now):
                 if order.record != download.record.index or download.copies.get(order.start) != 1:
@@ -273,57 +278,63 @@ class Fetcher:
     # Sharing with the learners nearby.
 
     def _share(self, download: _Download) -> None:
-        """Asks the peers for their slices, and the next in line for those of a late peer."""
-        now = self._context.clock.now
-        if download.shared_at is None:
-            download.shared_at, download.gaps = now, []
-            starts = [*range(0, download.size, download.piece_bytes)]
+        """Asks the peers for their pieces, and the next in line for those of a late peer."""
+        now, sharers = self._context.clock.now, self.sharers
+        if download.is_shared:
+            starts = [
+                start
+                for start, (address, _) in download.asked.items()
+                if address in download.lacking or not sharers.is_usable(address)
+            ]
         else:
-            starts = self._late_pieces(download, download.shared_at)
+            download.is_shared, download.gaps = True, []
+            starts = [*range(0, download.size, download.piece_bytes)]
         for start in starts:
             download.asked.pop(start, None)
-            if address := self.sharers.first(start // download.piece_bytes, download.lacking):
+            if address := sharers.first(start // download.piece_bytes, download.lacking):
                 self._allocate(download)
                 download.asked[start] = address, now
                 self._ask_peer(address, download, start)
             else:
                 download.gaps = sorted([*download.gaps, *download.piece_at(start)])
-        asked_at = max(download.shared_at, download.repeated_at)
-        if now > asked_at + max(_REPEAT_S, (asked_at - download.shared_at) / 2):
-            download.repeated_at = now
-            for start, (address, _) in download.asked.items():
-                # A peer drops requests until it has a view, and then answers only later ones.
-                if self._answered.get(address, math.inf) > download.record.index:
-                    self._ask_peer(address, download, start)
 
     def _ask_peer(self, address: str, download: _Download, start: int) -> None:
         fetch = Fetch(download.record.index, start, download.piece_at(start).stop)
         self._context.send(self._context.peers.at(address), fetch)
 
-    def _late_pieces(self, download: _Download, shared_at: float) -> list[int]:
-        """If most slices are late, the shared link is full, and no one peer is to blame.
+    def _chase(self, download: _Download) -> None:
+        """Pings the peers that owe pieces of the oldest update, and gives up on the late ones.
 
-        But it is not full if the members owe this learner nothing. One dead peer may then owe most.
+        One that answers its pings is most likely waiting for the shared link, as everybody is. To
+        fetch its pieces a second time would only fill that link further.
         """
-        now, sharers, late = self._context.clock.now, self.sharers, []
-        is_idle = not (download.gaps or download.copies)
-        if 2 * len(download.landed) * download.slice_bytes >= download.size:
-            download.most_at = download.most_at or now
-        for start, (address, asked_at) in download.asked.items():
-            due_at = asked_at + _PEER_WAIT_S
-            if most_at := download.most_at:
-                due_at = max(asked_at, most_at) + most_at - shared_at + _STRAGGLER_S
-            if now > due_at and (most_at or is_idle):
-                sharers.was_late(address)
-            if now > due_at or address in download.lacking or not sharers.is_usable(address):
-                download.lacking.add(address)
-                late.append(start)
-        return late
+        now, index = self._context.clock.now, download.record.index
+        download.oldest_since = min(download.oldest_since, now)
+        is_idle = not any(each.orders for each in self._suppliers.values())
+        has_most = 4 * len(download.landed) * download.slice_bytes >= 3 * download.size
+        patience_s = _PEER_WAIT_S if is_idle and has_most else _HOLD_S
+        overdue = {n: each for n, each in download.asked.items() if now - each[1] > _PING_S}
+        if overdue and now - download.pinged_at > _PING_S:
+            download.pinged_at = now
+            for start, (address, _) in overdue.items():
+                self._pinged_at.setdefault(address, now)
+                self._context.send(self._context.peers.at(address), Fetch(index, start, start))
+                # A peer drops requests until it has a view, and then answers only later ones.
+                if self._answered.get(address, math.inf) > index:
+                    self._ask_peer(address, download, start)
+        for address, asked_at in overdue.values():
+            silence_s = _SILENCE_S if address in self._answered else _PEER_WAIT_S
+            silence_s += self._context.clock.allowance_s
+            is_silent = now - self._pinged_at.get(address, now) > silence_s
+            if is_silent or now - max(asked_at, download.oldest_since) > patience_s:
+                self._pinged_at.pop(address, None)
+                self.sharers.was_late(address)
 
     def _take_from_peer(self, address: str, answer: Slice, payload: Payload) -> None:
         """A late answer is still welcome, unless the members have been asked meanwhile."""
         download = self._downloads.get(answer.index)
-        if not download or answer.start not in download.asked:
+        self._pinged_at.pop(address, None)
+        if not download or answer.start not in download.asked or answer.stop == answer.start:
             return
         if len(payload) == (piece := download.piece_at(answer.start)).stop - piece.start:
             del download.asked[answer.start]
@@ -339,7 +350,9 @@ class Fetcher:
         """False if the slice has yet to come here."""
         context, download = self._context, self._downloads.get(fetch.index)
         payload: Payload
-        if fetch.index <= context.view.index:
+        if fetch.start == fetch.stop:  # A ping.
+            payload = b""
+        elif fetch.index <= context.view.index:
             entry = context.log.after(fetch.index - 1)
             payload = memoryview(entry.payload)[fetch.start : fetch.stop] if entry else b""
         elif download and download.payload and fetch.start in download.landed:
