@@ -119,6 +119,8 @@ class Peers:
         self._watched: dict[str, None] = {}
         self.returned_at = -math.inf
         """When a silent peer was last heard again, as happens when a partition heals."""
+        self.outage_began_at = -math.inf
+        """When that peer had last been heard before."""
 
     def at(self, address: str) -> Peer:
         peer = self.table.get(address)
@@ -153,7 +155,7 @@ class Peers:
 
     def hear(self, peer: Peer) -> None:
         if peer.heard_at > -math.inf and self.silent(peer):
-            self.returned_at = self._clock.now
+            self.returned_at, self.outage_began_at = self._clock.now, peer.heard_at
         peer.heard_at = self._clock.now
 
     def hears(self, peer: Peer) -> bool:

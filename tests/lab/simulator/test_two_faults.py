@@ -58,8 +58,9 @@ def test_links_that_heal_one_after_another_cost_nobody_its_place():
     assert view(world).members == before.members
 
 
-def test_a_member_whose_link_flaps_does_not_keep_a_dead_one_in_the_group():
-    world = group("a" * 7)
+@pytest.mark.parametrize("seed", range(8))
+def test_a_member_whose_link_flaps_does_not_keep_a_dead_one_in_the_group(seed):
+    world = group("a" * 7, seed)
     take_steps(world, 4)
     world.kill("w6", silent=True)
     for _ in range(8):

@@ -120,12 +120,18 @@ class Inquiry:
             return list(self._opened)
         unanswered = self._unanswered(peers.answer_s() + _GRACE_S) if self._opened else []
         self._spared = {name: self._spared.get(name, now) for name in unanswered}
-        healing = now - peers.returned_at < _HEALING_S
+
+        def may_return(name: str) -> bool:
+            """An outage has just ended, and this member was not silent long before it began."""
+            outage_s = now - peers.outage_began_at
+            is_older = peers.silent(context.peer(name), outage_s + _HEALING_S)
+            healing = now - peers.returned_at < _HEALING_S
+            return healing and not (is_older or peers.gone(members[name]))
+
         return [
             name
             for name, since in self._spared.items()
-            if self._corroborated(name)
-            and (not healing or now - since > _MOST_HEALING_S or peers.gone(members[name]))
+            if self._corroborated(name) and (now - since > _MOST_HEALING_S or not may_return(name))
         ]
 
     def mediator(self) -> str | None:
