@@ -47,3 +47,20 @@ that finds that it was paused for half of that withdraws its manifest.
 
 **Limits.** A writer takes a checkpoint for whole if its objects have the right sizes. Only a reader checks their bytes. Writers that thin the history at the same moment
 may choose different ones to delete, and so leave fewer than were asked for. A restore holds the whole download beside the state, since it promises to load nothing from a damaged checkpoint.
+
+## Speed
+
+`python -m benchmarks.checkpoint.buckets --gb 0.6` ran on two cores of a busy AMD EPYC virtual machine, which the server, the donor and the client shared. These are rough figures:
+the one attempt on an idle machine, with 4 GB, ran past its time limit. Each is the median of three runs, or six for the restore, with the range.
+
+| | seconds | speed against rclone's defaults | against rclone with 16 requests and no checksums |
+| --- | --- | --- | --- |
+| `save` | 3.6 (3.5 to 3.7) | 1.5 | 1.15 |
+| `pull` | 4.4 (4.1 to 4.7) | 1.2 | 0.94 |
+| `restore` | 1.8 (1.1 to 2.0) | 1.3 | 0.61 |
+
+A restore also checks the bytes, copies them into the state and compares the result. Up to 1.4 s of its CPU time was the kernel's, probably for first touches of memory, which are slow on that machine.
+The child process at first held each object whole. Passing the bytes on as they arrive cut its kernel time from 0.9 s to 0.4 s. The copy and the comparison of a tree's arrays now use
+eight threads, whose gain was not measured by itself.
+
+A pull of 321 MB from a training group, into a bucket that stalled for 40 s, ended 3.5 s after the stall. The group took 1,396 steps meanwhile.

@@ -20,6 +20,9 @@ The tun device was not built into `tune`. It needs `/dev/net/tun`, which a conta
 follower is killed. It adds an interface for network managers to act on, and makes every route multipath. The device must
 be up while a route is added, and connections that hash to it are then lost. That is more risk than a stale copy.
 
+**Not tried.** A BPF program that sets the first window needs no copy, but [has its own costs](../tuning.md). An nftables rule could mark the port's packets so that they are routed
+again by the main table, which would leave the copy only the window. That costs a second lookup for each packet, and a mark that VPNs and container networks may use too.
+
 No way helps in the moment between a new gateway and the refresh. No process can close that, since the kernel tells of
 a change only after it has made it.
 
