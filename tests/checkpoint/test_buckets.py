@@ -333,3 +333,9 @@ def test_a_recorded_checkpoint_of_version_1_restores_whole(bucket):
     state, seeded = sample(0)
     assert swarmfill.restore(state, bucket.url, seeded) == 7
     assert contents(state, seeded) == contents(*sample(3))
+
+
+def test_an_object_as_large_as_an_exported_model_goes_in_parts(bucket):
+    data = noise(35)["w"].tobytes()
+    bucket.objects.put("model", data[:5], data[5:])
+    assert bucket.objects.get("model", len(data)) == data
