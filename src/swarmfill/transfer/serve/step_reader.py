@@ -25,7 +25,7 @@ from swarmfill.transfer.serve.snapshot import Snapshot
 from swarmfill.transfer.store import store_of
 from swarmfill.transfer.versions import UNVERSIONED, Versions
 
-_COPY_THREADS = 4
+_COPY_THREADS = max(4, blocks.cores() // 4)
 """A copy takes cores and memory bandwidth from training, so it has more only if that waits."""
 _ROOT_BYTES = 24
 _LOOK_AGAIN_S = 0.01
