@@ -7,7 +7,9 @@ import gc
 import os
 from collections.abc import Iterator
 
+_MANY_OBJECTS = 100_000
 _pauses: set[object] = set()
+_has_promoted = False
 
 
 @contextlib.contextmanager
@@ -21,8 +23,22 @@ def paused() -> Iterator[None]:
         gc.disable()
         yield
     finally:
+        _promote_survivors()
         gc.enable()
         _pauses.discard(pause)
+
+
+def _promote_survivors() -> None:
+    """The first large burst is a state's first walk, whose objects are there to stay. This moves
+    them to the oldest generation, where two collections would each have gone through them.
+
+    It does so only once. Any garbage moves with them, and would otherwise pile up there.
+    """
+    global _has_promoted
+    if not _has_promoted and gc.get_count()[0] > _MANY_OBJECTS and not gc.get_freeze_count():
+        _has_promoted = True
+        gc.freeze()
+        gc.unfreeze()
 
 
 def _after_fork() -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import operator
 from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
@@ -38,7 +39,7 @@ class Flat:
         if last and outline.has_arrays_of(last._outline):
             self.arrays, self.memory = last.arrays, last.memory
             return
-        self.arrays = {name: outline.arrays[name] for name in sorted(outline.arrays)}
+        self.arrays = dict(sorted(outline.arrays.items(), key=operator.itemgetter(0)))
         self.memory = Memory(self.arrays)
         if last and self.memory.tensors == last.memory.tensors:
             self.memory.tensors = last.memory.tensors

@@ -140,18 +140,22 @@ class Outline:
         first_gap, is_mapping = len(self._gaps), type(container) in MAPPINGS
         keys: Sequence[Any] = list(container) if is_mapping else range(len(container))
         tagged, depth = [], len(trail)
+        prefix, is_deep = codec.child_path(path, ""), depth + 2 > codec.MAX_DEPTH
         for key, item in zip(keys, _items_of(container), strict=True):
-            inner = codec.child_path(path, key)
+            inner = prefix + key if type(key) is str else codec.child_path(path, key)
+            steps = trail + (key,)  # noqa: RUF005 (it takes half as long)
             found: Any = _GAP
             if type(item) in _ARRAYS:
-                codec.require_depth(inner, depth + 2)
-                found = (codec.EXTENSION, ("str", self._name(item, inner)))
-                self.array_ids[*trail, key] = id(item)
+                if is_deep:
+                    codec.require_depth(inner, depth + 2)
+                self.array_ids[steps] = identity = id(item)
+                name = self._name(item, identity, inner)
+                found = (codec.EXTENSION, ("str", name))
             elif type(item) in CONTAINERS:
                 codec.require_depth(inner, depth + 1)
-                found = self._walk(item, inner, (*trail, key))
+                found = self._walk(item, inner, steps)
             if found is _GAP:
-                self._gaps.append(_Gap(container, key, inner, (*trail, key)))
+                self._gaps.append(_Gap(container, key, inner, steps))
             tagged.append(found)
         kept = [each is not _GAP for each in tagged]
         if depth and not any(kept):
@@ -171,16 +175,16 @@ class Outline:
         ]
         return type(container).__name__, list(zip(tagged_keys, tagged, strict=True))
 
-    def _name(self, array: Array, path: str) -> str:
-        if id(array) in self.names:
-            return self.names[id(array)]
+    def _name(self, array: Array, identity: int, path: str) -> str:
+        if identity in self.names:
+            return self.names[identity]
         if not codec.is_utf8(path):
             raise UnsupportedValue(path, "an array's path must be text that UTF-8 can encode")
         if array.dtype.hasobject:
             raise UnsupportedValue(path, "an array of Python objects has no bytes to send")
         if path in self.arrays:
             raise UnsupportedValue(path, "two arrays have this path; rename a key")
-        self.names[id(array)], self.arrays[path] = path, array
+        self.names[identity], self.arrays[path] = path, array
         return path
 
     def _live_keys(self) -> Iterator[Any]:

@@ -57,6 +57,10 @@ class Tree:
         self._replicated = _Root("state", replicated)
         self._seeded = None if seeded is None else _Root("seeded", seeded)
 
+    @property
+    def has_seeded(self) -> bool:
+        return self._seeded is not None
+
     def capture(self) -> _Capture:
         if self._replicated.failure:
             raise self._replicated.failure
@@ -346,8 +350,9 @@ class _Filling:
         self.buffers = list(self._memory.buffers())
         self.take(self._flat.values)
 
-    def require_taken(self, values: bytes) -> None:
-        flat = self._root.flatten()
+    def require_taken(self, values: bytes, walks: bool) -> None:
+        """`take` ends with a walk, which need be repeated only if something was loaded since."""
+        flat = self._root.flatten() if walks else self._root.begin()
         if flat.values != values:
             raise Misloaded("its plain values, or the paths of its arrays, are others")
         places = self._root.placement(flat).places
@@ -388,7 +393,7 @@ class _Load:
     def finish(self, description: Description) -> None:
         self._filling.settle()
         self.begin(description)
-        self._filling.require_taken(description.values)
+        self._filling.require_taken(description.values, walks=self._tree.has_seeded)
 
     def settle(self, tensors: Sequence[int]) -> None:
         self._filling.settle(tensors)
