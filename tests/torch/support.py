@@ -1,6 +1,7 @@
 """Small models, and a group without a network: the adapter's own calls, in the core's order."""
 
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from concurrent.futures import FIRST_EXCEPTION, Future, wait
 
 import numpy as np
 import torch
@@ -92,8 +93,25 @@ def together(configs, trainings, loop):
         with worker:
             return loop(index, worker)
 
-    with ThreadPoolExecutor(len(trainings)) as pool:
-        return list(pool.map(run, range(len(trainings))))
+    futures = [in_background(run, index) for index in range(len(trainings))]
+    # The others may wait for ever for one that has failed, and its error would then never be seen.
+    _, running = wait(futures, return_when=FIRST_EXCEPTION)
+    wait(running, timeout=120)
+    return [each.result() for each in futures if each.done()]
+
+
+def in_background(work, *arguments):
+    """Unlike an executor's, its thread does not keep the process alive if it hangs."""
+    future = Future()
+
+    def run():
+        try:
+            future.set_result(work(*arguments))
+        except BaseException as error:  # pytest's failures are no `Exception`.
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
 
 
 def send(source, target):

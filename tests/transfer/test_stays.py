@@ -185,7 +185,9 @@ def test_a_long_stay_is_reported_to_the_group_again_and_again(rig, monkeypatch, 
     members = rig.start(STATE, budget_bytes=SIZE // 20)
     with training(members), contextlib.closing(Proxy(members[0].address, rate=8e6)) as slow:
         assert save(rig, [slow.address], blank(STATE)).retries == 0
-    assert told[:3] == [True] * 3 and told[-1] is False and "Training waits" in caplog.text
+    # A slow read may hold up a step before the stay does.
+    assert bytes([True] * 3) in bytes(told) and told[-1] is False
+    assert "Training waits" in caplog.text
 
 
 @contextlib.contextmanager

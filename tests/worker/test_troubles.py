@@ -153,6 +153,7 @@ def test_a_starved_joiners_refusal_does_not_blame_the_mtu(group, behind, monkeyp
 
 def test_a_path_that_drops_blocks_ends_a_join_and_doctor(group, behind, monkeypatch):  # noqa: F811
     monkeypatch.setattr("swarmfill.transfer.fetch.join.PATIENCE_S", 2.0)
+    monkeypatch.setattr("swarmfill.transfer.fetch.join._LONGEST_TICK_S", 1e9)  # Blames no pause.
     wall = behind("a")
     wall.black_hole = True
     with pytest.raises(JoinRefused, match=r"for 2 s.*MTU"):

@@ -12,8 +12,19 @@ import swarmfill
 from swarmfill.torch import StreamingDiLoCo
 from tests.torch import nodes
 from tests.torch.schemes.dilocos import MAKERS, each_scheme
-from tests.torch.schemes.lockstep import keep_in_lockstep
+from tests.torch.schemes.lockstep import keep_in_lockstep, wait_for_slow_trainers
 from tests.torch.support import replicated, together
+
+
+@pytest.fixture(autouse=True)
+def patient(monkeypatch):
+    """The bounds below assume that every offer is compared with the others', at equal weights."""
+    wait_for_slow_trainers(monkeypatch)
+
+
+@pytest.fixture
+def lockstep(monkeypatch):
+    keep_in_lockstep(monkeypatch, 0)
 
 
 def sgd(rate):
@@ -96,7 +107,7 @@ def test_one_workers_wild_offers_are_held_back(configs, caplog, scheme, rates, f
 
 
 @each_scheme
-def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, scheme):
+def test_a_wrong_rate_in_one_group_of_parameters_is_held_back(configs, caplog, lockstep, scheme):
     """A round of clipped offers may be a rare sample's, and counts for more. So with several parts,
     where timing decides which get those, the weights' move is measured from its end too."""
     models, replicas = with_a_wrong_rate_beside_a_fast_bias(scheme)
@@ -182,7 +193,7 @@ def one_pass(configs, scheme, rates, each, length=240, apart=False):
 @each_scheme
 @pytest.mark.parametrize("rates", [[1, 1, 100], [100, 1, 1], [100, 1], [1, 1, 1]], ids=str)
 def test_every_sample_counts_beside_a_wild_worker_or_a_flipped_weight(
-    configs, caplog, scheme, rates
+    configs, caplog, lockstep, scheme, rates
 ):
     def flip(model, index, count, _):
         if max(rates) == 1 and (index, count) == (2, 10):
@@ -243,11 +254,6 @@ def without_a_sampler(configs, scheme, gradient, optimizer=None, steps=32):
 
     together(configs, replicas, loop)
     return -groups_weight(replicas[0]) * (2 if scheme == "diloco" else 1)  # By the outer rate.
-
-
-@pytest.fixture
-def lockstep(monkeypatch, unhurried):
-    keep_in_lockstep(monkeypatch, 0)
 
 
 @each_scheme
@@ -325,6 +331,7 @@ def test_a_held_worker_stays_held_when_it_is_left_alone(configs, lockstep, schem
 
 
 def ranks_train(config, scheme, dealt, wild):
+    wait_for_slow_trainers(pytest.MonkeyPatch())
     job = nodes.Job(scheme, "fsdp", length=400 * dealt or None, optimizer=torch.optim.Adam)
     job.optimizer.param_groups[0]["lr"] = job.scheduler.base_lrs[0] = 1.0 if wild else 1e-3
     with job.replica.join(config) if wild else job.replica.found(config, size=2) as worker:
@@ -364,7 +371,7 @@ def test_a_checkpoint_keeps_the_usual_sizes(configs, tmp_path, scheme):
 
 
 @each_scheme
-def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, scheme):
+def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, lockstep, scheme):
     def rate(step):
         return 1e-5 if step % 6 < 4 else 1e-3
 
@@ -372,7 +379,7 @@ def test_a_fresh_worker_trains_on_when_a_resumed_schedule_restarts(configs, sche
 
 
 @each_scheme
-def test_optimizers_of_one_name_may_need_very_different_rates(configs, scheme):
+def test_optimizers_of_one_name_may_need_very_different_rates(configs, lockstep, scheme):
     adam, plain = (type("Own", (kind,), {}) for kind in (torch.optim.Adam, torch.optim.SGD))
     makers = [lambda params: adam(params, 1e-3), lambda params: plain(params, 0.1)]
     assert 1e-4 < moves_of_the_first(configs, scheme, makers, factor=0.01) < 2e-3

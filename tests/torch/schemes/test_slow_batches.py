@@ -26,7 +26,7 @@ def build(scheme, sampler):
 
 
 @pytest.mark.parametrize(("scheme", "epochs"), [(DiLoCo, None), (StreamingDiLoCo, 1)])
-def test_a_batch_that_has_overrun_on_two_workers_is_waited_for(configs, scheme, epochs):
+def test_a_batch_that_has_overrun_on_two_workers_is_waited_for(configs, unhurried, scheme, epochs):
     """Under streaming it is only taken from its worker once another has no batch."""
     samplers = [Sampler(LENGTH, epochs=epochs, shuffle=False, inner_steps=4) for _ in range(3)]
     members, tries = [build(scheme, each) for each in samplers], []

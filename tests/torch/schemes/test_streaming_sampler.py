@@ -41,9 +41,11 @@ class Trainer:
         apply = synced.apply
 
         def adding_up(*arguments):
-            before = self.weights()
+            # `synced()` would note the trainer's weights at a moment that it did not choose.
+            before = self.replica._copy_synced(True)["0"]
             outcome = apply(*arguments)
-            self.total += ((self.weights() - before) * len(outcome.contributors)).round()
+            after = self.replica._copy_synced(True)["0"]
+            self.total += ((after - before) * len(outcome.contributors)).round()
             return outcome
 
         synced.apply = adding_up
