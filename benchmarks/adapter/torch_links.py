@@ -5,7 +5,8 @@
 
 Each worker is a process on the lab's network, with the real adapter on its default settings. The
 model is tiny and a step is a sleep, but every offer is padded to a 7B model's. So the sums have
-their real size, and making and applying an offer is free unless `--compute-ms` stands in for that.
+their real size, and making and applying an offer are sleeps as long as those take on one core.
+The real size needs about 16 idle cores. With fewer, shrink the syncs and the links by `--scale`.
 
 Time lost is what a trainer spends in `commit`. The lag is how many steps a trainer has gone past a
 sync when that is applied. Time is lost once the lag passes `overlap`, so it must not keep growing.
@@ -28,6 +29,7 @@ from swarmfill.net.authority import throwaway_run
 from swarmfill.outer.passes import blocks_in
 
 STEP_S, INNER_STEPS, PARAMETERS = 0.4, 100, 6_740_000_000
+SHOWN_LAGS = 12
 
 
 def train(options, config, path):
@@ -41,23 +43,29 @@ def train(options, config, path):
 
     def apply_and_record(*arguments):
         outcome = apply(*arguments)
-        time.sleep(len(outcome.syncs) * options.compute_ms / 1e3)
+        time.sleep(len(outcome.syncs) * options.apply_ms / 1e3)
         if outcome.syncs:
             due_at = replica._schedule.step_after(outcome.syncs[0].number + 1)
             record(counted=[[*each.counted] for each in outcome.syncs], lag=replica._step - due_at)
         return outcome
+
+    def offer_slowly(*arguments):
+        time.sleep(options.offer_ms / 1e3)
+        return offer(*arguments)
 
     torch.set_num_threads(1)
     model = torch.nn.Linear(128, 128)
     optimizer = torch.optim.SGD(model.parameters(), lr=1e-5)
     replica = StreamingDiLoCo(model, optimizer, inner_steps=INNER_STEPS, parts=options.parts)
     synced = replica._synced
-    synced._part_rows = blocks_in(PARAMETERS // len(synced.names))
+    synced._part_rows = blocks_in(int(PARAMETERS * options.scale) // len(synced.names))
     apply, synced.apply = synced.apply, apply_and_record
+    offer, synced.offer = synced.offer, offer_slowly
+    slower = options.slower[int(Path(path).name[1:]) % len(options.slower)]
     founds = not config.neighbors
     with replica.found(config, size=options.workers) if founds else replica.join(config) as worker:
         while True:
-            time.sleep(STEP_S)
+            time.sleep(STEP_S * slower)
             model(torch.ones(128)).sum().backward()
             began = time.monotonic()
             worker.commit()
@@ -94,7 +102,7 @@ class Group:
         if fault == "cut":
             self.network.set_link("w2", f"w{2 + self.options.regions}", gbps=0)
         elif fault == "slow":
-            self.network.set_nic("w3", self.options.slow_gbps)
+            self.network.set_nic("w3", self.options.slow_gbps * self.options.scale)
             self.slowed.add("w3")
         else:
             victim = "w0" if fault == "leader" else list(self.processes)[-1]
@@ -114,12 +122,12 @@ class Group:
             return
         counted = [set(names) for step in steps for names in step["counted"]]
         share = statistics.fmean(len(names & {*healthy}) / len(healthy) for names in counted)
-        median_s = statistics.median(lost_s)
+        median_s, lags = statistics.median(lost_s), [step["lag"] for step in steps]
         print(
             f"{title}: lost {median_s:.2f} of {seconds:g} s ({median_s / seconds:.1%}), at worst "
             f"{max(lost_s):.2f} s; {len(counted)} syncs in {len(steps)} steps of the group, with "
-            f"{share:.1%} of the healthy members' offers\n  syncs/lag:",
-            *(f"{len(step['counted'])}/{step['lag']}" for step in steps),
+            f"{share:.1%} of the healthy members' offers; lag at most {max(lags)}, in turn:",
+            *lags[:: len(lags) // SHOWN_LAGS + 1],
             flush=True,
         )
 
@@ -130,7 +138,7 @@ def network_of(options):
         {
             "name": f"w{at}",
             "region": regions[at % len(regions)],
-            "nic_gbps": options.gbps[at % len(options.gbps)],
+            "nic_gbps": options.gbps[at % len(options.gbps)] * options.scale,
             "member": True,
         }
         for at in range(options.workers)
@@ -154,9 +162,12 @@ def main():
     parser.add_argument("--gbps", type=float, nargs="+", default=[10], help="the cards, in turn")
     parser.add_argument("--rtt-ms", type=float, default=80, help="between regions")
     parser.add_argument("--parts", type=int)
-    parser.add_argument("--compute-ms", type=float, default=0, help="added to each sync")
+    parser.add_argument("--offer-ms", type=float, default=18, help="to make one offer")
+    parser.add_argument("--apply-ms", type=float, default=40, help="to apply one sync")
+    parser.add_argument("--slower", type=float, nargs="+", default=[1], help="trainers, in turn")
+    parser.add_argument("--scale", type=float, default=1, help="of the syncs and of all links")
     parser.add_argument("--warm-s", type=float, default=12)
-    parser.add_argument("--seconds", type=float, default=40, help="of steady training")
+    parser.add_argument("--seconds", type=float, default=60, help="of steady training")
     parser.add_argument("--faults", nargs="+", choices=["cut", "kill", "leader", "slow"])
     parser.add_argument("--fault-s", type=float, default=10, help="from one fault to the next")
     parser.add_argument("--slow-gbps", type=float, default=0.5)

@@ -17,6 +17,11 @@ static bool overtakes(const Shipment *made, const Shipment *other) {
     return made->header.sink == other->header.sink && le64toh(made->header.step) < le64toh(other->header.step);
 }
 
+/* The next step's stripes may be queued already, and must not hold up those of the present one. */
+static bool is_of_earlier_sum(const Shipment *made, const Shipment *other) {
+    return made->header.sink != FILLER_SINK && le32toh(made->header.sink) < le32toh(other->header.sink);
+}
+
 static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     ThreadSet *threads = &self->end.threads;
     unsigned sink, shard, version;
@@ -37,7 +42,8 @@ static PyObject *outlet_ship(Outlet *self, PyObject *args) {
     for (size_t block = 0; block < made->blocks; block++) remainder |= has_landed(made, block);
     pthread_mutex_lock(&threads->lock);
     Shipment **place = &self->shipments;
-    while (*place && !remainder && !overtakes(made, *place)) place = &(*place)->later;
+    while (*place && !remainder && !overtakes(made, *place) && !(self->end.urgent && is_of_earlier_sum(made, *place)))
+        place = &(*place)->later;
     made->later = *place, *place = made;
     self->queued += made->blocks;
     bool allowed = self->taken_bytes < self->allowed_bytes; /* Or a hundred threads would wake for nothing. */

@@ -8,6 +8,8 @@ enum { RETUNE_TURNS = 8 };
 static const double FAR_S = 0.015, SLOW_RATE = 25e6;
 static const double RECOVERY_S = 0.005;
 static const double PAUSE_S = 0.2; /* What follows so long a wait is a new burst. */
+/* A far stream that starts afresh for each sum never leaves BBR's startup, and loses up to 40%. */
+static const double FAR_PAUSE_S = 5;
 static const double PAD_S = 0.025; /* Beyond a round trip. The least timeout is 40 ms beyond. */
 /* For so long a stream that was accepted sends without waiting for the handshake's last flight. */
 static const double UNCONFIRMED_RTTS = 2, LONGEST_UNCONFIRMED_S = 1;
@@ -143,7 +145,7 @@ void outlet_serve(End *end, Stream *stream) {
         } else if (end->urgent && end->threads.count > 1 && is_recovering(events.fd)) {
             sleep_s(RECOVERY_S); /* Every member would wait for the blocks that it took. */
         } else if (next_turn(self, events.fd, most, early || pads ? &until : NULL, &active, &turn)) {
-            if (end->urgent && now_s() - asked_at > PAUSE_S) restart_bbr(events.fd);
+            if (end->urgent && now_s() - asked_at > (rtt_s < FAR_S ? PAUSE_S : FAR_PAUSE_S)) restart_bbr(events.fd);
             double rate = follow_pace(self, events.fd, rtt_s < FAR_S, &paced);
             /* No other stream can take these blocks any more, so the kernel gets them at one go. */
             if (turn.count > 1) limit_unsent(events.fd, tuning.unsent_bytes + turn.count * BLOCK_BYTES);

@@ -103,6 +103,16 @@ def test_a_new_leader_keeps_the_cells_until_it_has_measured_the_rates():
     assert len(stripes.owners(*planned(successor, dict.fromkeys(rates, 1.0)))) == len(rates)
 
 
+def test_with_slack_only_a_large_gain_is_worth_a_new_deal():
+    planner, rates = CellPlanner(), rates_of(12, random.Random(0))
+    planner.has_slack = True
+    before = planned(planner, rates)
+    fastest = max(rates, key=rates.get)
+    assert planned(planner, rates | {fastest: 1.3 * rates[fastest]}) == before
+    assert planned(CellPlanner(), rates | {fastest: 1.3 * rates[fastest]}) != before
+    assert fastest not in stripes.owners(*planned(planner, rates | {fastest: 0.1}))
+
+
 def test_a_cell_that_has_lost_many_owners_is_dealt_anew():
     planner, rates = CellPlanner(), dict.fromkeys(rates_of(96, random.Random(0)), 1.0)
     for name in stripes.layout(*planned(planner, rates)).cells[0].seats[:8]:

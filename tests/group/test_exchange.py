@@ -184,7 +184,7 @@ def test_an_owner_dies_with_half_of_its_stripes_sent(tmp_path, monkeypatch):
 
 def test_a_plan_that_fails_has_let_go_of_its_memory_when_the_next_takes_some(tmp_path, monkeypatch):
     monkeypatch.setattr(exchanger, "_RELEASE_S", 0.5)
-    init, jobs, held = exchanger._Job.__init__, [], []
+    init, jobs, held = exchanger.Job.__init__, [], []
 
     async def story(group, workers):
         own = workers[0].service._exchanger
@@ -195,7 +195,7 @@ def test_a_plan_that_fails_has_let_go_of_its_memory_when_the_next_takes_some(tmp
                 jobs.append((exchange.plan.round, weakref.ref(update.obj)))
             init(job, exchange, update, staging)
 
-        monkeypatch.setattr(exchanger._Job, "__init__", note)
+        monkeypatch.setattr(exchanger.Job, "__init__", note)
         workers[3].service.submit = lambda _: None
         await group.train([each for each in workers if each is not workers[3]])
         assert None in held
@@ -337,3 +337,40 @@ def test_a_leader_whose_total_differs_gets_the_members(tmp_path, monkeypatch):
 
 def test_a_leader_whose_total_fits_no_hash_does_not_stop_the_run(tmp_path, monkeypatch):
     spoil_the_leaders_total(tmp_path, monkeypatch, lambda _: bytes(16))
+
+
+def give_early(worker, value_for):
+    """With each gradient it gives the next, whose values are `value_for` that step, unless None."""
+    submit = worker.service.submit
+
+    def with_the_next(command):
+        if not isinstance(command, events.Contribute):
+            return submit(command)
+        if (value := value_for(step := command.step + 1)) is not None:
+            values = np.full(VALUES, value, np.float32).tobytes()
+            submit(events.Contribute(step, worker.number, values, is_early=True, ticket=value))
+        return submit(msgspec.structs.replace(command, ticket=worker.number))
+
+    worker.service.submit = with_the_next
+
+
+def test_early_sums_are_exact_though_members_revise_abstain_and_die(tmp_path, monkeypatch):
+    make_present, adopted = exchanger.Exchanger._make_present, set()
+
+    def note(self, job):
+        adopted.update([job.exchange.plan.round] if job.inbound else [])
+        make_present(self, job)
+
+    async def story(group, workers):
+        give_early(workers[0], lambda step: 1)
+        give_early(workers[1], lambda step: 2 if step % 4 else 99)
+        give_early(workers[2], lambda step: 3 if step % 3 else None)
+        give_early(workers[3], lambda step: 4)
+        give_early(workers[4], lambda step: 5)
+        await group.until(lambda: len(adopted) > 8)
+        workers[3].kill()
+        for _ in range(3):
+            await group.train([*workers[:3], workers[4]])
+
+    monkeypatch.setattr(exchanger.Exchanger, "_make_present", note)
+    play(tmp_path, story)

@@ -21,16 +21,16 @@ def flip_in_a_tree(monkeypatch, flip):
 
 
 def flip_in_an_owner(monkeypatch, flip):
-    ship = exchanger._Job.ship
+    ship = exchanger.Job.ship
 
-    def shipped(job):
+    def shipped(job, *limits, **named):
         for stripe, _, own in job.circuit._ships:
             start, stop, parent, *_ = job.exchange.duties[stripe]
             if job.exchange.me.name == "w2" and not (own or parent):
                 flip(job.update[start:stop])
-        return ship(job)
+        return ship(job, *limits, **named)
 
-    monkeypatch.setattr(exchanger._Job, "ship", shipped)
+    monkeypatch.setattr(exchanger.Job, "ship", shipped)
 
 
 @pytest.mark.parametrize("value", [np.nan, 3e36])

@@ -73,6 +73,15 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """With none, every member deals them alike from the shares."""
     unfit: bytes = b""
     """The ranks that own nothing because their links have held up a sum."""
+    continues: Attempt | None = None
+    """That of the last step. Sums that were started early beside it go on under this plan."""
+
+    @property
+    def route(self) -> StripePlan:
+        """What the streams know its sum by. An early start has it before the plan is made."""
+        if self.continues is None:
+            return self
+        return msgspec.structs.replace(self, round=0, attempt=self.continues, unfit=b"")
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -235,6 +244,8 @@ class Timing(msgspec.Struct, frozen=True, array_like=True):
     period_s: Seconds = 0.0
     must_count: bool = False
     """Its trainer has asked for `Patience`, so a slow link is no reason to leave it out."""
+    is_revised: bool = False
+    """Its gradient is not the one that it gave early, so a sum that began before now is void."""
 
 
 class Part(Message, frozen=True):
@@ -424,7 +435,7 @@ class Warm(Message, frozen=True):
 
 
 class Shipping(Message, frozen=True):
-    """Between drivers: the sender's stripes of this plan come on the streams of this key."""
+    """Between drivers: the sender's stripes of this `route` come on the streams of this key."""
 
     plan: StripePlan
     key: Annotated[bytes, msgspec.Meta(max_length=64)]

@@ -48,6 +48,8 @@ class Header(NamedTuple):
     """See `Hand`."""
     stopped_at: int | None = None
     """The inner step after which its trainer has taken no batch, because of a handover."""
+    wish: int = 0
+    """How many syncs it wants in the step after the next, if offers are given early."""
 
     def entry(self, at: int) -> Entry:
         """A worker with no entry for one of the step's syncs has sent no offer for it."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
@@ -24,6 +25,7 @@ _LARGEST = float(np.finfo(np.float32).max) / MAX_MEMBERS
 """Weighted values below this cannot overflow, however many members add them up."""
 _COPIES = 5
 """The gradient's, two updates, one for a plan that fails, and one that a learner needs."""
+_tickets = itertools.count(1)
 Take = Callable[[int], memoryview]
 """Gives memory that the sidecar can read."""
 
@@ -78,8 +80,19 @@ def contribution(
         raise ValueError(f"A note has at most {events.MAX_NOTE_BYTES:,} bytes, not {len(note):,}.")
     if not 0 <= peak < np.inf:
         raise ValueError(f"A gradient's peak must be finite and not negative, not {peak}.")
+    if isinstance(gradient, events.Contribute):
+        return msgspec.structs.replace(gradient, step=step, note=note, is_early=False)
     bare = _without_note(gradient, weight, step, reduction, float(peak), take)
     return msgspec.structs.replace(bare, note=note)
+
+
+def early(
+    gradient: Any, weight: float, step: int, reduction: events.Reduction, take: Take
+) -> events.Contribute:
+    """One that is given ahead of its commit. It has a copy of the values, however few they are."""
+    bare = _without_note(gradient, weight, step, reduction, 0.0, take)
+    payload = bare.payload if len(bare.payload) >= events.STRIPED_BYTES else bytes(bare.payload)
+    return msgspec.structs.replace(bare, payload=payload, is_early=True, ticket=next(_tickets))
 
 
 def _without_note(

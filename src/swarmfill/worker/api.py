@@ -190,6 +190,22 @@ class Worker(_Peer):
         self._review_rescue()
         return result
 
+    def _give_early(
+        self, step: int, gradient: Any, weight: float, period_s: float
+    ) -> events.Contribute | None:
+        """For adapters, from any thread: what the commit on `step` is expected to give.
+
+        Its sum starts at once. If that commit gives anything but the result as its gradient, the
+        group sums the step again.
+        """
+        standing, sidecar = self._engine.life.standing, self._engine.sidecar
+        if not standing or self._engine.closed:
+            return None
+        given = gradients.early(gradient, weight, step, standing.reduction, sidecar.take)
+        if given.payload:
+            sidecar.tell(gradients.timed(given, standing.reduction, None, period_s))
+        return given
+
     def poll(self) -> Commit | None:
         """Applies the updates that have already arrived, without waiting for another.
 

@@ -194,11 +194,12 @@ def last_stripes_are_late(delay_s, dies=False, gbps=None):
     exchanger, late = world.workers["w3"].sidecar.exchanger, world.workers["w4"].sidecar
     ship, step = exchanger._ship, view(world).step + 1
 
-    def hold_back(exchange, name, stripe, values):
-        if name == "w4" and name in exchange.duties[stripe].followers and view(world).step < step:
-            world.workers["w3"].sidecar.lane.later(delay_s, ship, exchange, name, stripe, values)
+    def hold_back(job, name, stripe, values):
+        is_total = name in job.exchange.duties[stripe].followers
+        if name == "w4" and is_total and view(world).step < step:
+            world.workers["w3"].sidecar.lane.later(delay_s, ship, job, name, stripe, values)
         else:
-            ship(exchange, name, stripe, values)
+            ship(job, name, stripe, values)
 
     exchanger._ship = hold_back
     world.fault("w3", "holds stripes back")

@@ -8,6 +8,7 @@ import torch
 
 import swarmfill
 from swarmfill.torch import StreamingDiLoCo
+from swarmfill.torch.schemes.streaming import early
 from swarmfill.torch.schemes.streaming.offers import Offers
 from swarmfill.torch.schemes.streaming.pace import Pace
 from tests.torch.schemes.lockstep import keep_in_lockstep
@@ -66,6 +67,47 @@ def long_steps(monkeypatch):
     monkeypatch.setattr(Pace, "sending", lambda *_: 5)
 
 
+@pytest.fixture(params=["in turn", "two in flight"])
+def flight(request, monkeypatch):
+    if request.param == "two in flight":
+        monkeypatch.setattr(early, "LEAST_BYTES", 0)
+
+
+def test_offers_are_given_while_the_step_before_is_applied(configs, monkeypatch):
+    monkeypatch.setattr(early, "LEAST_BYTES", 0)
+    monkeypatch.setattr(Pace, "sending", lambda *_: 1)
+    keep_in_lockstep(monkeypatch, 0)
+    monkeypatch.setattr(Pace, "passed_at", lambda *_: math.inf)
+    take, taken = early.EarlyOffers.take, []
+    monkeypatch.setattr(early.EarlyOffers, "take", lambda *a: noted(take(*a)))
+    trainers = [Trainer(dealt=False) for _ in range(2)]
+
+    def noted(given):
+        taken.extend([given.step] if given else [])
+        return given
+
+    def loop(index, worker):
+        trainer = trainers[index]
+        synced, offers = trainer.replica._synced, trainer.replica._sync_thread._early
+        apply = synced.apply
+
+        def once_the_next_is_given(*given):
+            wait_for(lambda: offers._given or not (3 <= synced.syncs < 6 and offers_counted()))
+            return apply(*given)
+
+        def offers_counted():
+            return offers._next.syncs or offers.working.locked()
+
+        synced.apply = once_the_next_is_given
+        for _ in range(10):
+            trainer.step(worker, index)
+
+    together(configs, [each.replica for each in trainers], loop)
+    assert taken
+    for index in 0, 1:
+        assert trainers[0].counts[:10, index].tolist() == pytest.approx(range(1, 11), rel=0.02)
+
+
 def test_syncs_that_come_due_during_a_step_go_out_together(configs):
     trainer, released = Trainer(dealt=False), threading.Event()
     apply = trainer.replica._synced.apply
@@ -81,7 +123,7 @@ def test_syncs_that_come_due_during_a_step_go_out_together(configs):
 
 
 @pytest.mark.parametrize("event", ["none", "leaves", "flip", "infinity", "no overlap"])
-def test_each_sample_reaches_each_part_once(configs, long_steps, event):
+def test_each_sample_reaches_each_part_once(configs, long_steps, flight, event):
     trainers = [Trainer(), Trainer(), Trainer(overlap=0) if event == "no overlap" else Trainer()]
 
     def last(count):
@@ -98,7 +140,7 @@ def test_each_sample_reaches_each_part_once(configs, long_steps, event):
 
 
 def test_workers_that_stop_in_the_middle_of_a_step_agree_and_can_go_on(
-    configs, long_steps, tmp_path
+    configs, long_steps, flight, tmp_path
 ):
     trainers, resumed = [Trainer(dealt=False) for _ in range(3)], Trainer(dealt=False)
 

@@ -3,6 +3,9 @@
 Only the description of a large gradient climbs the trees. The leader's plan spreads with the beats,
 usually before any gradient is ready, and the driver moves the values. Everybody keeps its gradient
 until the step is decided, so a plan that fails, or that the ruling does not bear out, is replaced.
+
+A trainer may give its next gradient early. That sum then starts on the present plan's routes, and
+keeps the links busy while the step is decided and applied. See journal/two-sums-in-flight.md.
 """
 
 from __future__ import annotations
@@ -11,32 +14,19 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import stripes
 from swarmfill.group.context import Context, Summed
-from swarmfill.group.events import Contribute, Reduction
+from swarmfill.group.events import Contribute
+from swarmfill.group.exchange import Exchange
 from swarmfill.group.failure_detector import Peer
-from swarmfill.group.log.records import Member
 from swarmfill.group.messages import MAX_CLOGGED, MAX_DIGESTS, StripePlan, Tally
 
 _STILL_S, _TAIL_S = 0.5, 1.0
 """After a proposal, how long stripes may stand still, and how long they may take in all."""
-
-
-class Exchange(NamedTuple):
-    """What the driver is to carry out, for as long as the node names it."""
-
-    run: bytes
-    plan: StripePlan
-    reduction: Reduction
-    duties: tuple[stripes.Duty, ...]
-    contribution: Contribute | None
-    members: dict[str, Member]
-    peers: dict[str, Member]
-    """Those that it sends to or hears from."""
-    me: Member
-    owners: frozenset[str]
 
 
 class Headway(NamedTuple):
@@ -102,6 +92,7 @@ class Attempts:
 
     def poll(self, contribution: Contribute | None) -> None:
         """`contribution` is the one that this worker has entered."""
+        self._drop_outdated()
         for peer in self._context.peers.table.values():
             plan = peer.stance.plan
             if plan and self._is_newer(plan) and self._context.is_member(peer):
@@ -110,8 +101,9 @@ class Attempts:
                 except ProtocolError:
                     continue
                 self.follow(plan, contribution)
-        if self.plan and self._awaits_gradient and contribution:
+        if self.plan and self._awaits_gradient and (contribution or self._early_gradient()):
             self.follow(self.plan, contribution)
+        self._start_next_early()
         if self.plan:
             for tally in self.tallies(self._context.peers.table.values()):
                 self.holders |= int.from_bytes(tally.holders, "little") & self._receivers
@@ -119,7 +111,8 @@ class Attempts:
     def follow(self, plan: StripePlan, contribution: Contribute | None) -> None:
         context, view, me = self._context, self._context.view, self._context.me.name
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
-        self._moved_at = context.clock.now
+        self._moved_at, context.early_exchange = context.clock.now, None
+        contribution = contribution or self._early_gradient()
         context.last_unfit = stripes.names_in(view, plan.unfit)
         if plan.cells and any(plan.shares):
             context.last_cells = plan.cells, view.slots
@@ -134,20 +127,37 @@ class Attempts:
             return
         # One that came back under its name, with no rank, must not stand in for its past self.
         if mask & self._receivers or (me in plan.guests and not mask):
-            duties = stripes.duties(view, plan, me)
-            names = {name for duty in duties for name in (duty.parent, *duty.followers)}
-            peers = {name: member for name, member in view.members.items() if name in names}
-            self.exchange = Exchange(
-                view.run,
-                plan,
-                view.reduction,
-                duties,
-                contribution,
-                view.members,
-                peers,
-                context.me,
-                frozenset(stripes.owners(view, plan)),
-            )
+            self.exchange = self._exchange_for(plan, contribution)
+
+    def _exchange_for(self, plan: StripePlan, contribution: Contribute | None) -> Exchange:
+        view, me = self._context.view, self._context.me
+        duties = stripes.duties(view, plan, me.name)
+        names = {name for duty in duties for name in (duty.parent, *duty.followers)}
+        peers = {name: member for name, member in view.members.items() if name in names}
+        owners = frozenset(stripes.owners(view, plan))
+        return Exchange(
+            view.run, plan, view.reduction, duties, contribution, view.members, peers, me, owners
+        )
+
+    def _early_gradient(self, steps_ahead: int = 0) -> Contribute | None:
+        view = self._context.view
+        return None if view.lift else self._context.early_gradients.get(view.step + steps_ahead)
+
+    def _start_next_early(self) -> None:
+        context, present = self._context, self.exchange
+        if context.early_exchange or not (present and present.contribution):
+            return
+        if (early := self._early_gradient(1)) and context.view.is_striped(len(early.payload)):
+            last, length = present.plan, len(early.payload)
+            plan = replace(last, length=length, continues=last.attempt, fresh=False)
+            context.early_exchange = self._exchange_for(plan, early)
+
+    def _drop_outdated(self) -> None:
+        context, step = self._context, self._context.view.step
+        for each in [each for each in context.early_gradients if each not in (step, step + 1)]:
+            dropped = context.early_gradients.pop(each)
+            if context.early_exchange and context.early_exchange.contribution is dropped:
+                context.early_exchange = None
 
     def advanced(self, exchange: Exchange, headway: Headway) -> None:
         if exchange is self.exchange:

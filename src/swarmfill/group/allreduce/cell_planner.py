@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import Counter
 from collections.abc import Collection, Mapping
 
 from swarmfill.group.allreduce import cells, stripes
@@ -10,6 +11,9 @@ from swarmfill.group.messages import CellPlan
 
 _MOST_VACANT = 0.25
 """Of a cell's shares. Its other owners then have a third more to do."""
+_WORTHWHILE = 0.8
+"""A new deal opens cold connections and voids an early sum. So with slack, it is made only if it
+brings the busiest owner's time down to this share."""
 
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
@@ -22,6 +26,8 @@ class CellPlanner:
         self._considered = {name for cell in self._cells for name in cell.members}
         """Those who could have had a seat when the cells were dealt, or deserved none since."""
         self._rates: Mapping[str, float] = {}
+        self.has_slack = False
+        """Trainers do not wait for the sums."""
         self._last: tuple[object, _Planned] | None = None
         """What the last plan was made from, and that plan."""
 
@@ -37,22 +43,27 @@ class CellPlanner:
     ) -> _Planned:
         regions = {name: region for region, names in view.trees.items() for name in names}
         able = regions.keys() & candidates
-        if self._is_outdated(view, able, rates):
+        is_broken = not self._cells or any(_vacant(c, able) > _MOST_VACANT for c in self._cells)
+        if is_broken or self._is_outdated(view, able, rates):
             dealt = stripes.shares(view, able, rates)
             shares = {name: share for name, share in zip(view.slots, dealt, strict=True) if share}
             if not shares:
                 return b"", ()
-            self._cells = cells.deal(shares, view.slots, regions, self._cells)
+            seated = {name: share for name, share in self._seated().items() if name in regions}
+            new_s, old_s = (_busiest_s(each, regions, rates) for each in (shares, seated))
+            if is_broken or not self.has_slack or new_s <= _WORTHWHILE * old_s:
+                self._cells = cells.deal(shares, view.slots, regions, self._cells)
             self._considered, self._rates = set(), dict(rates)
         self._considered = (self._considered | able).intersection(view.slots)
         self._follow_members(view, regions)
-        seated = {n: share for c in self._cells for n, share in zip(c.seats, c.shares, strict=True)}
+        seated = self._seated()
         by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
         return by_rank, cells.encode(self._cells, view.slots)
 
+    def _seated(self) -> dict[str, int]:
+        return {n: share for c in self._cells for n, share in zip(c.seats, c.shares, strict=True)}
+
     def _is_outdated(self, view: View, able: set[str], rates: Mapping[str, float]) -> bool:
-        if not self._cells or any(_vacant(cell, able) > _MOST_VACANT for cell in self._cells):
-            return True
         if any(rates.get(name) != self._rates.get(name) for name in able):
             return True
         if newcomers := able - self._considered:
@@ -73,6 +84,18 @@ class CellPlanner:
         placed = {name for cell in staying for name in cell.members}
         new = {name: regions.get(name, "") for name in view.slots if name not in placed}
         self._cells = cells.add(staying, new)
+
+
+def _busiest_s(
+    shares: Mapping[str, int], regions: Mapping[str, str], rates: Mapping[str, float]
+) -> float:
+    """How long the busiest of these owners needs for each byte of an update. 0 if nobody knows."""
+    members, dealt = Counter(regions.values()), Counter[str]()
+    for name, share in shares.items():
+        dealt[regions[name]] += share
+    weights = {region: members[region] / total for region, total in dealt.items()}
+    known = shares.keys() & rates.keys()
+    return max(((1 + shares[n] * weights[regions[n]]) / rates[n] for n in known), default=0.0)
 
 
 def _vacant(cell: cells.Cell, able: Collection[str]) -> float:

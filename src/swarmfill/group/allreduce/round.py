@@ -56,6 +56,11 @@ class Collection:
     def peak(self) -> float:
         return max((each.peak for each in self.remarks.values()), default=0.0)
 
+    @property
+    def is_revised(self) -> bool:
+        """Some member has taken back the gradient that it gave early."""
+        return any(timing.is_revised for each in self._sums for timing in each.timings.values())
+
     def weight(self, kind: Kind) -> float:
         if kind not in self._weights:
             self._weights[kind] = self.total().total(kind).weight
@@ -211,8 +216,11 @@ class Round:
             contribution = msgspec.structs.replace(contribution, weight=weight)
         self.entered, rank = True, context.topology.rank[context.me.name]
         own = Sum.of(context.view.reduction, rank, contribution, context.view.least_striped_bytes)
-        if self._trainer.patience_s:
-            own.timings[rank] = Timing(contribution.next_length, contribution.period_s, True)
+        early = context.early_gradients.get(contribution.step, contribution)
+        is_revised = (early.ticket, early.weight) != (contribution.ticket, contribution.weight)
+        if (must_count := bool(self._trainer.patience_s)) or is_revised:
+            wishes = contribution.next_length, contribution.period_s
+            own.timings[rank] = Timing(*wishes, must_count, is_revised)
         if context.view.is_striped(len(contribution.payload)):
             self.contribution = contribution
         remarks = {rank: Remark(contribution.peak, contribution.lineage, contribution.parts)}

@@ -18,6 +18,7 @@ from swarmfill.errors import ProtocolError
 from swarmfill.group import bits
 from swarmfill.group.allreduce import cells
 from swarmfill.group.allreduce.cells import Cell
+from swarmfill.group.exchange import Duty
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import CellPlan, StripePlan
 
@@ -34,18 +35,6 @@ _ALIKE = 0.7, 2.0
 """Of a region's usual rate. A member with more to move shows a higher one, and would get more."""
 _SCATTER = 0.7548776662466927, 0.5698402909980532, 0.41421356237309515
 """Their multiples cover the unit cube evenly from the start, so every link is busy at once."""
-
-
-class Duty(NamedTuple):
-    """One member's part in one stripe."""
-
-    start: int
-    stop: int
-    parent: str | None
-    feeders: tuple[str, ...]
-    """Whose values it adds to its own."""
-    followers: tuple[str, ...]
-    """Who gets the total from it."""
 
 
 class Layout(NamedTuple):

@@ -16,9 +16,10 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 
 from swarmfill import _native, shortage
-from swarmfill.group.allreduce.attempts import Exchange, Headway
+from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.context import Output
 from swarmfill.group.events import Command, Contribute, Notice, Stepped
+from swarmfill.group.exchange import Exchange
 from swarmfill.group.io.dialing import Dials, knock
 from swarmfill.group.io.links import Hello, Links
 from swarmfill.group.io.spacing import Spacer
@@ -142,7 +143,8 @@ class GroupService:
                 end.close()
 
     def submit(self, command: Command) -> None:
-        self._step_bytes += len(command.payload) if isinstance(command, Contribute) else 0
+        if isinstance(command, Contribute) and not command.is_early:
+            self._step_bytes += len(command.payload)
         self._tell(functools.partial(self._node.command, command))
 
     def take_over(self, dials: Dials) -> None:
@@ -344,7 +346,7 @@ class GroupService:
                 self.has_news.set()
                 self._on_notice(output)
         if (exchange := self._node.exchange) or self._exchanger:
-            self._stripes().pursue(exchange)
+            self._stripes().pursue(exchange, self._node.early_exchange)
 
     def _attest(self, asked: Examine, held: tuple[int, bytes] | None) -> None:
         self._tell(lambda _: seconds.answer(self._node.context, asked, held))

@@ -14,6 +14,7 @@ import os
 import struct
 import time
 from collections import deque
+from collections.abc import Collection
 
 from swarmfill import _native
 from swarmfill.bulk.streams import MAX_STREAMS, Counters
@@ -24,6 +25,8 @@ from swarmfill.net.link import report_failure
 
 _AIMED_BYTES_PER_S = 1.5e9
 """For one update's worth. A member has the streams to move it at this rate, and no more."""
+_HEADROOM = 4
+"""Over the rate that training needs. More streams would only make each sum a larger burst."""
 _STREAM_BYTES_PER_S = 200e6
 """What one near stream is given. With fewer, the far ones crowd them out."""
 _WINDOW_BYTES, _STREAM_BYTES = 2 << 20, 1 << 20
@@ -48,10 +51,13 @@ class Outbound:
         if accepts:
             self._accept()
         self.sink = 0
+        """The number under which the receiver expects the present sum or payload."""
+        self._sinks = itertools.count(1)
         self.used_at = self._dialed_at = time.monotonic()
-        self._serials, self._unsent = itertools.count(), dict[int, int]()
-        """The sink of each shipment."""
-        self._due_bytes = self._expected = 0
+        self._serials, self._unsent = itertools.count(), dict[int, tuple[int, int]]()
+        """The sink and the size of each shipment."""
+        self._waiting_bytes = self._expected = 0
+        self._is_awaited = False
         self._samples: deque[tuple[float, int]] = deque()
         """When it was looked at while it had something to send, and what had arrived by then."""
         self.look()
@@ -65,12 +71,18 @@ class Outbound:
         limit_bytes = (
             (arrived_bytes - before) / (now - then) * max(_CLOGGED_S, (now - self.used_at) / 2)
         )
-        return now - then >= _RATE_S and self._due_bytes - arrived_bytes > limit_bytes
+        return now - then >= _RATE_S and self._waiting_bytes > limit_bytes
 
     @property
     def delivered_bytes(self) -> int:
         """By the kernel's count, which does not jump as bytes move into its buffers."""
         return self._outlet.path()[0]
+
+    @property
+    def is_backlogged(self) -> bool:
+        """Its streams have yet to take all that they were given."""
+        self._forget_sent()
+        return bool(self._unsent)
 
     @property
     def is_open(self) -> bool:
@@ -85,7 +97,11 @@ class Outbound:
         self._expected, self.used_at = count, time.monotonic()
         self.look()
 
-    def begin(self, dials: int = 0) -> None:
+    def reserve(self) -> int:
+        """A sink for a sum that has yet to `begin`. Its stripes yield to those of earlier sinks."""
+        return next(self._sinks)
+
+    def begin(self, dials: int = 0, reserved: int = 0) -> None:
         """It `dials` so many streams if it has none, and otherwise waits for the receiver's."""
         if not dials:
             self._accept()
@@ -93,15 +109,15 @@ class Outbound:
             self._dialed_at = time.monotonic()
             _dial(self._outlet, self._address, dials)
             self._outlet.steer(1 << 62, dials, 0.0)
-        self.sink += 1
-        self._due_bytes, self.used_at = self._outlet.counters()[1], time.monotonic()
+        self.sink = reserved or self.reserve()
+        self._is_awaited, self.used_at = True, time.monotonic()
         self._samples.clear()
 
-    def ship(self, stripe: int, data: memoryview, weight: float) -> None:
+    def ship(self, stripe: int, data: memoryview, weight: float, sink: int = 0) -> None:
         (label,) = _LABEL.unpack(_WEIGHT.pack(weight))
-        self._unsent[serial := next(self._serials)] = self.sink
-        self._due_bytes += len(data)
-        self._outlet.ship(serial, (self.sink, stripe, 1, label), data, b"", b"")
+        sink, self._is_awaited = sink or self.sink, True
+        self._unsent[serial := next(self._serials)] = sink, len(data)
+        self._outlet.ship(serial, (sink, stripe, 1, label), data, b"", b"")
 
     def warm(self, size_bytes: int) -> None:
         self._outlet.ship(next(self._serials), (_FILLER_SINK, 0, 1, 0), bytes(size_bytes), b"", b"")
@@ -110,11 +126,14 @@ class Outbound:
         """Lets go of the memory that has been sent. Call it several times a second."""
         now, (count, sent_bytes) = time.monotonic(), self._outlet.counters()
         self._outlet.steer(1 << 62, max(count, self._expected, 1), 0.0)
-        for serial in self._outlet.shipped():
-            self._unsent.pop(serial, None)
-        arrived_bytes = sent_bytes - (self._outlet.unacknowledged() if self._due_bytes else 0)
+        self._forget_sent()
+        arrived_bytes, self._waiting_bytes = sent_bytes, 0
+        if self._is_awaited:
+            arrived_bytes -= (flying_bytes := self._outlet.unacknowledged())
+            queued = (size for sink, size in self._unsent.values() if sink <= self.sink)
+            self._waiting_bytes = flying_bytes + sum(queued)
         needed = self._expected and now - self.used_at < 2 * _UNANSWERED_S
-        if arrived_bytes >= self._due_bytes:
+        if not self._waiting_bytes:
             self._samples.clear()
         else:
             needed = True
@@ -126,16 +145,21 @@ class Outbound:
             self._accept()
             _dial(self._outlet, self._address, _REVERSE_STREAMS)
 
-    def recall(self, but_latest: bool = False) -> None:
-        for serial, sink in self._unsent.items():
-            if not (but_latest and sink == self.sink):
+    def recall(self, but: Collection[int] = ()) -> None:
+        """Takes back what has yet to be sent, but for that of these sinks."""
+        for serial, (sink, _) in self._unsent.items():
+            if sink not in but:
                 self._outlet.recall(serial)
-        self._due_bytes, self.used_at = 0, time.monotonic()
+        self._is_awaited, self.used_at = False, time.monotonic()
         self.look()
 
     def pad(self) -> None:
         """For a while, streams without BBR keep their windows open."""
         self._outlet.pad(KEPT_S)
+
+    def _forget_sent(self) -> None:
+        for serial in self._outlet.shipped():
+            self._unsent.pop(serial, None)
 
     def _accept(self) -> None:
         if not self._accepts:
@@ -150,8 +174,6 @@ class Inbound:
         self._inlet.hasten()
         self.number = -1
         """Of the last sink."""
-        self._sink: _native.Sink | None = None
-        self._earlier_bytes = 0
         self._wanted, self._resting = 0, True
         self.used_at = time.monotonic()
         self._dialed_at = -math.inf
@@ -161,14 +183,8 @@ class Inbound:
         """Without the padding, which goes on while a block is lost."""
         return Counters(*self._inlet.counters()).received_bytes
 
-    @property
-    def sink_bytes(self) -> int:
-        """Those that have come since the last sink was set."""
-        return self.received_bytes - self._earlier_bytes
-
     def expect(self, number: int, sink: _native.Sink) -> None:
-        self._earlier_bytes = self.received_bytes
-        self.number, self._sink = number, sink
+        self.number = number
         self._inlet.expect(sink, 1)
 
     def widen(self, count: int) -> None:
@@ -185,11 +201,6 @@ class Inbound:
         self._wanted, self._resting = 1, False
         self._dialed_at = time.monotonic() + _UNANSWERED_S - _REDIAL_S
 
-    def landed(self) -> list[tuple[int, float]]:
-        """The stripes that have become whole, each with its weight."""
-        news = self._sink.landed() if self._sink else ()
-        return [(stripe, _WEIGHT.unpack(_LABEL.pack(label))[0]) for stripe, label, _ in news]
-
     def look(self) -> None:
         now, counters = time.monotonic(), Counters(*self._inlet.counters())
         if self._resting or now - self._dialed_at < _REDIAL_S:
@@ -200,20 +211,24 @@ class Inbound:
             self._dialed_at = now
             _dial(self._inlet, self._address, self._wanted - counters.threads)
 
-    def seal(self) -> None:
-        if self._sink:
-            self._sink.seal()
-        self.rest()
-
-    def rest(self) -> None:
-        """No earlier sink awaits anything."""
-        self._sink, self._resting, self.used_at = None, True, time.monotonic()
+    def rest(self, but_latest: bool = False) -> None:
+        """No sink awaits anything."""
+        self._resting, self.used_at = not but_latest, time.monotonic()
         self._inlet.forget()
 
 
-def stream_count(size_bytes: int, update_bytes: int, rtt_s: float) -> int:
-    """For a sender of so much of an update: enough for its windows, and for the cipher."""
-    rate = _AIMED_BYTES_PER_S * size_bytes / update_bytes
+def landed_in(sink: _native.Sink) -> list[tuple[int, float]]:
+    """The stripes that have become whole since the last call, each with its weight."""
+    return [(stripe, _WEIGHT.unpack(_LABEL.pack(label))[0]) for stripe, label, _ in sink.landed()]
+
+
+def stream_count(size_bytes: int, update_bytes: int, rtt_s: float, needed_rate: float = 0.0) -> int:
+    """For a sender of so much of an update: enough for its windows, and for the cipher.
+
+    If training goes on during the sums, it makes updates at the `needed_rate`.
+    """
+    aimed_rate = min(_AIMED_BYTES_PER_S, _HEADROOM * needed_rate or math.inf)
+    rate = aimed_rate * size_bytes / update_bytes
     count = math.ceil(max(rate * rtt_s / _WINDOW_BYTES, rate / _STREAM_BYTES_PER_S))
     return max(1, min(count, size_bytes // _STREAM_BYTES, MAX_STREAMS))
 

@@ -20,7 +20,7 @@ from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.failure_detector import SILENCE_S
 from swarmfill.group.leader.slow_links import SlowLinks, allowed_period_s
-from swarmfill.group.messages import Ballot, StripePlan, Tally
+from swarmfill.group.messages import Attempt, Ballot, StripePlan, Tally
 from swarmfill.group.tree import FAN_OUT
 
 log = logging.getLogger(__name__)
@@ -51,6 +51,7 @@ class Steward:
         self._late: dict[str, int] = {}
         """The round whose deadline each has missed."""
         self._plan: StripePlan | None = None
+        self._planned_in = context.view
         self._cells = CellPlanner(context.last_cells)
         self._foreseen = False
         """The plan has yet to be compared with the ruling."""
@@ -101,13 +102,16 @@ class Steward:
         self._count, self._counted = self._count + (self._counted != round.number), round.number
         if plan and plan.round != round.number:
             self._stalls = self._cut = self._missed = 0
+        if round.contribution:
+            self._cells.has_slack = bool(round.contribution.period_s)
         present, fresh = self._present(given_up), False
         covered = round.collection.covered | self._mask([context.me.name])
         if plan and self._foreseen:
             self._foreseen = False
             self._began = self._moved_at = context.clock.now
             ruled = bits.pack(wanted & present), bits.pack(covered & present)
-            plan = plan if (plan.contributors, plan.receivers) == ruled else None
+            if (plan.contributors, plan.receivers) != ruled or round.collection.is_revised:
+                plan = None
         if plan and plan is attempts.plan and plan.length == length:
             contributors = int.from_bytes(plan.contributors, "little")
             receivers = int.from_bytes(plan.receivers, "little")
@@ -191,9 +195,19 @@ class Steward:
             fresh=fresh,
             cells=cells,
             unfit=bits.pack(self._mask(self._unfit)),
+            continues=None if earlier else self._continued(round),
         )
+        self._planned_in = context.view
         self._began, self._moved_at, self._took_s = now, now, math.inf
         round.attempts.follow(self._plan, round.contribution)
+
+    def _continued(self, round: Round) -> Attempt | None:
+        """The last step's attempt, if sums that were started early beside it may go on."""
+        before, view = self._planned_in, self._context.view
+        is_next = view.step == before.step + 1 and not round.collection.is_revised
+        if self._plan and is_next and (before.slots, before.members) == (view.slots, view.members):
+            return self._plan.attempt
+        return None
 
     def _guests(self, since_round: int) -> dict[str, str]:
         """A newcomer that had to fetch the update afterwards would hold up its first step."""
@@ -210,7 +224,8 @@ class Steward:
         context = self._context
         if plan.guests or self._stalls or not self._rates or _deals(self._sums + 1):
             return False
-        if not round.attempts.is_seconded():
+        # A full link has no room for the whole copy that its member would ask for if it is last.
+        if not round.attempts.is_seconded() or self._slow_links.full_links():
             return False
         others = (context.peer(name) for name in context.core if name != context.me.name)
         copies_s = FAN_OUT * plan.length / statistics.median(self._rates.values())
@@ -317,7 +332,8 @@ class Steward:
         """
         context, edges = self._context, self._clogged(round)
         opening_s = SILENCE_S + context.peers.answer_s()  # Its streams may be new.
-        limit_s = max(self._overdue_s(plan), opening_s)
+        period_s = allowed_period_s(round.collection.total().timings)
+        limit_s = max(self._overdue_s(plan), opening_s, _OVERDUE * period_s)
         if len(edges) != 1 or context.clock.now - self._began < limit_s:
             return False
         ends, owners = edges.pop(), stripes.owners(context.view, plan).keys()

@@ -13,12 +13,13 @@ import msgspec
 
 from swarmfill.errors import ProtocolError, SwarmfillError
 from swarmfill.group import events, messages
-from swarmfill.group.allreduce.attempts import Exchange, Headway
+from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.catchup.delivery import Delivery
 from swarmfill.group.catchup.learner import LARGE_BYTES, Failure, Follower
 from swarmfill.group.catchup.pace import CLOSE_STEPS
 from swarmfill.group.catchup.sender import feed_all, welcome
 from swarmfill.group.context import Context, Output
+from swarmfill.group.exchange import Exchange
 from swarmfill.group.failure_detector import Peer
 from swarmfill.group.link_times import DOWN, UP
 from swarmfill.group.log import records
@@ -112,6 +113,11 @@ class Node:
         """The sum in stripes that the driver is to work on. It looks after each poll."""
         return self.replica.round.attempts.exchange if self.replica and self.member else None
 
+    @property
+    def early_exchange(self) -> Exchange | None:
+        """The next step's sum, which the driver works on beside `exchange`."""
+        return self.context.early_exchange if self.replica and self.member else None
+
     def addresses(self, own: bool = True) -> list[str]:
         """The other members that can be dialled: jurors first, and among them those of this region.
 
@@ -156,6 +162,8 @@ class Node:
                 self._follower.finish_pull()
             case events.Hold():
                 context.me, self._trains = msgspec.structs.replace(context.me, standby=True), False
+            case events.Contribute(is_early=True):
+                context.early_gradients.setdefault(command.step, command)
             case events.Contribute():
                 context.proven, context.lineage = command.proven, command.lineage
                 self._contribute(self._with_new_roots(command))

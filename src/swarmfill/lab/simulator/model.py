@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import struct
+import zlib
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Literal
 
+import msgspec
 import xxhash
 
 from swarmfill.group.events import EVERYTHING, TURN, Contribute, Flaw, Reduction, Spot
@@ -84,6 +86,8 @@ class Job:
     """A gradient of the usual length is summed in stripes, one for each of its values."""
     period_s: float = 0.0
     """What trainers say of each gradient, as if they trained on during its sum."""
+    gives_early: bool = False
+    """Trainers give most gradients a step ahead, and now and then another than they commit."""
 
     @property
     def first_state(self) -> Blocks:
@@ -153,6 +157,12 @@ def state_of(root: bytes) -> Blocks:
     return struct.unpack(f"={len(root) // 8}Q", root)
 
 
+def early_contribution(serial: int, step: int) -> Contribute | None:
+    if (lot := (serial * 7 + step) % 23) < 3:
+        return None
+    return msgspec.structs.replace(contribution(serial + 3 * (lot == 3), step, ""), is_early=True)
+
+
 def contribution(serial: int, step: int, defect: str, peak: float = 1.0) -> Contribute:
     """Differs between processes and between steps. Its `peak` is a multiple of the usual one."""
     weight = 1.0 + serial % 3
@@ -160,4 +170,4 @@ def contribution(serial: int, step: int, defect: str, peak: float = 1.0) -> Cont
         return Contribute(step, weight, b"", Flaw.NONFINITE, GRADIENT.size)
     values = GRADIENT.pack(1, serial % _LARGEST, step % _LARGEST, (serial * 31 + step * 17) % 101)
     payload = values[4:] if defect == "length" else values
-    return Contribute(step, weight, payload, peak=peak * _LARGEST)
+    return Contribute(step, weight, payload, peak=peak * _LARGEST, ticket=zlib.crc32(payload))

@@ -7,8 +7,9 @@ import time
 from collections.abc import Callable
 
 from swarmfill.group import events
-from swarmfill.group.allreduce.attempts import Exchange, Headway
+from swarmfill.group.allreduce.attempts import Headway
 from swarmfill.group.catchup.learner import LARGE_BYTES
+from swarmfill.group.exchange import Exchange
 from swarmfill.group.log.records import Member
 from swarmfill.group.messages import Disconnect, Examine, Knock, Send
 from swarmfill.group.node import status
@@ -138,7 +139,7 @@ class Sidecar:
                 self.donor.attest(output)
             elif isinstance(output, events.Notice):
                 self._notify(output)
-        self.exchanger.pursue(self.node.exchange)
+        self.exchanger.pursue(self.node.exchange, self.node.early_exchange)
 
     def _notify(self, notice: events.Notice) -> None:
         if not isinstance(notice, events.Stepped | events.Standing | events.Verdict | events.Roots):

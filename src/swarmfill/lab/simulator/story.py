@@ -52,6 +52,7 @@ def play(seed: int, tracer: Callable[[str], None] | None = None, swarm: bool = F
         discovery=chance.random() < 0.8,
         sliced=True,
         striped=seed % 3 == 0,
+        gives_early=seed % 6 == 0,
     )
     if kind == "storm" and random.Random(f"log {seed}").random() < 0.1:
         job = dataclasses.replace(job, log_steps=1)

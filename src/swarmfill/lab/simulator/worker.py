@@ -231,6 +231,8 @@ class Worker:
             self.seals.verify([part])
             peak, self.spike = model.WILD_PEAK if wild else self.spike, 1.0
             given = model.contribution(self.serial, life.step, self.defect, peak)
+            if job.gives_early and (early := model.early_contribution(self.serial, life.step + 1)):
+                self.sidecar.submit(early)
             yield from life.commit(replace(given, period_s=job.period_s))
 
     def _is_wrong(self, part: int) -> bool:

@@ -7,14 +7,13 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
-import torch
 
 from swarmfill.outer import buffers
 from swarmfill.outer.header import Entry
 from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.outer.verdict import Claim, History, Offered
-from swarmfill.torch.schemes.streaming.synced import Offer, Synced
+from swarmfill.torch.schemes.streaming.synced import Copy, Offer, Synced
 
 
 class Work(NamedTuple):
@@ -36,19 +35,21 @@ class Work(NamedTuple):
 class Staged:
     """A copy of one part's live weights, which waits for its sync."""
 
-    copy: torch.Tensor
-    spare: torch.Tensor
-    """The copy's memory, which goes back to the trainer as the part's shift."""
+    copy: Copy | None
+    """None once its offer has been made."""
     work: Work
     reached: int
     """How many batches of the lease the trainer had been through."""
     moves: buffers.Values
     """Of the sync's window of the buffers."""
     offer: Offer | None = None
-    encoded: bool = False
     clipped_to: float = 0.0
     kept: bool = False
     """If it misses its sync, its work goes out with the part's next one."""
+
+    @property
+    def encoded(self) -> bool:
+        return self.copy is None
 
     @property
     def spoiled(self) -> bool:
@@ -57,36 +58,47 @@ class Staged:
 
 
 class Offers:
-    """One worker's. Only its sync thread uses it. The batches are `dealt` if there is a sampler."""
+    """One worker's, for one thread at a time. The batches are `dealt` if there is a sampler."""
 
     def __init__(
         self, name: str, synced: Synced, schedule: Schedule, history: History, dealt: bool
     ) -> None:
         self._name, self._synced, self._schedule = name, synced, schedule
         self._history, self._dealt = history, dealt
+        self.are_plain = True
+        """Nothing was clipped, muted or held back in those that were made since this was set."""
+
+    def forecast(self, sync: int, staged: Staged) -> tuple[Rows | None, float]:
+        """The rows and weight that `make` will give if the offers stay plain."""
+        offer, synced = self.encode(sync, staged), self._synced
+        if not (offer and self.are_plain) or staged.spoiled:
+            return None, 0.0
+        buffers.write_rows(synced.buffer_rows(offer.rows, sync), staged.moves, synced.bits)
+        return offer.rows, self._weight(staged.work)
 
     def make(self, sync: int, staged: Staged | None) -> tuple[Entry, Rows | None]:
         """What to say about that sync, and the rows to send for it, if any."""
         part, memory = self._schedule.part(sync), self._synced.memory
-        offer = self._encode(sync, staged) if staged else None
+        offer = self.encode(sync, staged) if staged else None
         if not (staged and offer) or staged.spoiled:
             return Entry(claim=self._history.claim(part, None)), None
         work = staged.work
         claim = self._history.claim(part, Offered(offer.size, work.moves), work.mark)
         held = memory.holds(self._name, claim.life)
+        self.are_plain &= not held
         if offer.size and held and self._dealt:
             return Entry(claim=claim), None  # With the rows, each sum would have to be made twice.
         claim = self._finish_rows(staged, offer, claim._replace(sent=True), held)
         weight = self._weight(work) * memory.discount(self._name, claim.life)
         return Entry(weight, staged.reached, offer.still, claim), offer.rows
 
-    def _encode(self, sync: int, staged: Staged) -> Offer | None:
+    def encode(self, sync: int, staged: Staged) -> Offer | None:
         """An offer is made once, and sent until its sync has happened.
 
         None while any part is damaged, since the model may have been trained with that.
         """
-        if not staged.encoded:
-            staged.offer, staged.encoded = self._synced.offer(sync, staged.copy, staged.spare), True
+        if staged.copy:
+            staged.offer, staged.copy = self._synced.offer(sync, staged.copy), None
         return None if self._synced.seals.damaged else staged.offer
 
     def _finish_rows(self, staged: Staged, offer: Offer, claim: Claim, held: bool) -> Claim:
@@ -97,6 +109,7 @@ class Offers:
             synced.clip(offer.rows, limit)
             staged.clipped_to = limit
         muted = held or name in buffers.strays(synced.buffers, synced.windows.at(offer.sync))
+        self.are_plain &= not muted
         moves = np.zeros_like(staged.moves) if muted else staged.moves
         buffers.write_rows(synced.buffer_rows(offer.rows, offer.sync), moves, synced.bits)
         largest = float(np.abs(staged.moves).max(initial=0))

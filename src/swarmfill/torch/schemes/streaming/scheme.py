@@ -54,7 +54,6 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 _PRECISIONS = (torch.bfloat16, torch.float32)
-_SPARE_COPIES = 2
 _NOTABLE_WAIT_S = 10.0
 _ABSENT_S = 5.0
 """How long a drain waits for a member that misses the sums."""
@@ -169,7 +168,6 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         self._syncs = self._commits = 0
         self._waited_s = self._round_began = 0.0
         self._work = [Work()] * schedule.parts
-        self._spares: list[torch.Tensor] = []
         self._copied: set[int] = set()
         """The parts that have been copied into the model, and not checked since."""
         self._late: dict[int, torch.Tensor | None] = {}
@@ -424,12 +422,11 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
         for sync in thread.wanted(self._step, self._syncs):
             part = self._schedule.part(sync)
             if (work := self._work[part]).steps:
-                spare = self._spares.pop() if self._spares else self._synced.new_spare()
-                copy = self._synced.copy_in(spare, part, self._live.dtype_of(part))
-                self._live.read(part, copy)
+                copy = self._synced.new_copy(part, self._live.dtype_of(part))
+                self._live.read(part, copy.values)
                 self._synced.meet()
                 moves = self._averaged.offer(self._synced.windows.at(sync), sync)
-                if thread.stage(sync, Staged(copy, spare, work, self._borrower.reached, moves)):
+                if thread.stage(sync, Staged(copy, work, self._borrower.reached, moves)):
                     self._work[part] = Work()
 
     def _merge(self, thread: StreamingSyncThread) -> News:
@@ -474,7 +471,7 @@ class StreamingDiLoCo(LocalTraining[StreamingSyncThread]):
                 self._reset(part)
             else:
                 self._live.add(part, shift)
-                self._spares = [*self._spares, shift][-_SPARE_COPIES:]
+                self._synced.give_back(shift)
         for part in list(self._synced.missed):
             self._live.add(part, self._synced.take_missed(part))
             self._copied.add(part)

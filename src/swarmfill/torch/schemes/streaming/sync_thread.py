@@ -7,7 +7,9 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import math
+import statistics
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -18,6 +20,7 @@ import torch
 from swarmfill.data import quarantine
 from swarmfill.data.leases import Lease
 from swarmfill.data.spans import Span
+from swarmfill.group.events import Contribute
 from swarmfill.outer.dealer import MOST_ROUNDS_OWED, Hand
 from swarmfill.outer.header import Entry, Header
 from swarmfill.outer.outcome import Outcome, Sync
@@ -26,6 +29,8 @@ from swarmfill.outer.passes import Rows
 from swarmfill.outer.schedule import Schedule
 from swarmfill.torch.member import NO_WEIGHT, GaveUp
 from swarmfill.torch.schemes.local.sync_thread import SyncThread
+from swarmfill.torch.schemes.streaming import early
+from swarmfill.torch.schemes.streaming.early import EarlyOffers
 from swarmfill.torch.schemes.streaming.offers import Offers, Staged, Work
 from swarmfill.torch.schemes.streaming.pace import Pace
 from swarmfill.torch.schemes.streaming.synced import Synced
@@ -92,6 +97,10 @@ class StreamingSyncThread(SyncThread):
         self.fell_short = False
         """It has left without a due sync or repair, and no error has told the program so."""
         self._packer = Packer()
+        self._early = EarlyOffers(core, self._offers, self._changed, self._staged, self._due_at)
+        self._pace.is_pipelined = synced.offer_bytes >= early.LEAST_BYTES
+        self._syncs_after: int | None = None
+        """In the step after the coming one. Every worker must know that before it gives early."""
         self._take_length()
 
     # The training thread.
@@ -134,9 +143,12 @@ class StreamingSyncThread(SyncThread):
             ahead = min(pace.syncs_ahead(time.monotonic(), steps_left), most)
             if self._must_wait(step):  # Its overlap may be shorter than the group's steps.
                 ahead = max(ahead, pace.syncs)
-            early = max(schedule.syncs_by(step + pace.may_overrun), coming + ahead)
+            if self._syncs_after:
+                in_flight = pace.syncs + 2 * self._syncs_after  # One step may end meanwhile.
+                ahead = max(ahead, pace.syncs_passed(time.monotonic(), in_flight))
+            furthest = max(schedule.syncs_by(step + pace.may_overrun), coming + ahead)
             # Only another worker can bring a sync about before this one has reached it.
-            end = early if self.share[1] > 1 else self._schedule.syncs_by(step)
+            end = furthest if self.share[1] > 1 else self._schedule.syncs_by(step)
             end = min(end, collected + self._schedule.parts)  # Its part's last shift comes first.
             return [sync for sync in range(coming, end) if sync not in self._staged]
 
@@ -193,6 +205,19 @@ class StreamingSyncThread(SyncThread):
 
     # Its own thread.
 
+    def _run(self) -> None:
+        if self._pace.is_pipelined:
+            self._early.start(self._devices)
+        try:
+            super()._run()
+        finally:
+            self._early.close()
+
+    def before_reload(self) -> None:
+        super().before_reload()
+        with self._early.working:
+            pass  # An offer that was being made has now finished reading the state.
+
     def applying(self) -> None:
         """Comes at the start of `apply`, and decides which copies' work outlasts a missed sync.
 
@@ -212,6 +237,8 @@ class StreamingSyncThread(SyncThread):
         timings = [(header.step_s, header.left_s) for header in outcome.headers.values()]
         with self._changed:
             self._pace.heard(time.monotonic(), timings, synced=len(outcome.syncs))
+            wishes = [header.wish for header in outcome.headers.values() if header.wish]
+            self._syncs_after = self._fitting(statistics.median_low(wishes)) if wishes else None
             if put_off and (put_off.held or put_off.cleared or put_off.clipped):
                 self._pace.put_off(time.monotonic())
             for sync in outcome.syncs:
@@ -250,7 +277,7 @@ class StreamingSyncThread(SyncThread):
 
     def _forget(self) -> None:
         self._staged.clear()
-        self._header = Header()
+        self._header, self._syncs_after = Header(), None
 
     def _reloaded(self) -> None:
         self._news = dataclasses.replace(self._news, syncs=self._synced.syncs, reloaded=True)
@@ -268,7 +295,18 @@ class StreamingSyncThread(SyncThread):
             return now
         return self._pace.send_at(now, left, self._news.syncs + syncs - 1 in self._staged)
 
+    def _due_at(self, syncs: int) -> float:
+        """When this trainer or the median one has reached so many syncs in all."""
+        further = syncs - self._news.syncs
+        return 0.0 if self._steps_left(further) <= 0 else self._pace.passed_at(further)
+
     def _commit(self) -> None:
+        with self._early.working:
+            commit = self._prepare()
+        commit()
+        self._take_length()
+
+    def _prepare(self) -> Callable[[], object]:
         with self._changed:
             header, resting, pace = self._trainers_state(), self._resting, self._pace
             sendable = pace.near and self._is_leased() and self._core.ranked
@@ -280,17 +318,26 @@ class StreamingSyncThread(SyncThread):
         with self._changed:
             if self._void is not None:
                 header = header._replace(void=self._void, spoiled=self._ruined)
-        note, length = msgspec.msgpack.encode(header), None if resting else self._length_of(wish)
-        self._core.commit(
-            rows, weight or NO_WEIGHT, note=note, next_length=length, period_s=period_s
+            wish = None if resting or wish is None else self._fitting(wish)
+            if pace.is_pipelined:
+                header, wish = header._replace(wish=wish or 0), self._syncs_after
+            expected = wish if wish and rows is not None and self.share[1] > 1 else 0
+            following = range(syncs.stop, syncs.stop + expected)
+            self._early.expect(self._core.step + 1, following, expected * pace.period_s)
+        return functools.partial(
+            self._core.commit,
+            *(rows, weight or NO_WEIGHT),
+            note=msgspec.msgpack.encode(header),
+            next_length=wish and wish * self._synced.offer_bytes,
+            period_s=period_s,
         )
-        self._take_length()
 
     def _with_offers(
         self, header: Header, copies: dict[int, Staged | None], resting: bool
-    ) -> tuple[Header, Rows | None, float]:
+    ) -> tuple[Header, Rows | Contribute | None, float]:
         """The header with an entry for each of those syncs, and the rows and weight to send."""
         entries, offers, spoiled = list[Entry](), list[tuple[Rows | None, float]](), False
+        self._offers.are_plain = True
         for at, (sync, staged) in enumerate(copies.items()):
             # With a sampler, the lease ends at the first offer that is not finite.
             entry, rows = self._offers.make(sync, None if spoiled and self.lease else staged)
@@ -303,17 +350,21 @@ class StreamingSyncThread(SyncThread):
             self.give_up_lease(ruined=True)
         if self._synced.memory.holds(self._core.name, self._history.life):
             header = header._replace(loss=math.nan)
-        return header._replace(entries=tuple(entries)), *self._packer.pack(offers)
+        header = header._replace(entries=tuple(entries))
+        if given := self._early.take(offers):
+            return header, given, given.weight
+        return header, *self._packer.pack(offers)
 
-    def _length_of(self, syncs: int | None) -> int | None:
-        """In bytes, of a step that carries so many, or as many as it may."""
-        size = self._synced.offer_bytes
-        return None if syncs is None else size * min(max(syncs, 1), self._schedule.most_syncs(size))
+    def _fitting(self, syncs: int) -> int:
+        """So many, or as many as one step may carry."""
+        syncs = min(syncs, early.MOST_SYNCS) if self._pace.is_pipelined else syncs
+        return min(max(syncs, 1), self._schedule.most_syncs(self._synced.offer_bytes))
 
     def _take_length(self) -> None:
         """The group's last step has fixed that of the next, as the median of the wishes."""
         with self._changed:
             self._pace.syncs = max((self._core.next_length or 0) // self._synced.offer_bytes, 1)
+            self._synced.syncs_in_step = self._pace.syncs
 
     def _trainers_state(self) -> Header:
         """All of the header that is not about the offers."""

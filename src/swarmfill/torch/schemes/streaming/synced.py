@@ -5,9 +5,11 @@ On the host the native passes do the arithmetic, and on a device the tensor code
 
 from __future__ import annotations
 
+import contextlib
 import math
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 import torch
@@ -24,6 +26,15 @@ from swarmfill.torch.schemes.streaming import rule
 from swarmfill.torch.schemes.streaming.rule import Rule
 
 _PIECE_VALUES = 1 << 17
+_SPARE_COPIES = 2
+
+
+class Copy(NamedTuple):
+    """Of one part's live weights."""
+
+    values: torch.Tensor
+    spare: torch.Tensor
+    """Their memory, as float32."""
 
 
 @dataclass
@@ -34,9 +45,10 @@ class Offer:
     """The norm of its scales. It is infinite if the offer could spoil the group's weights."""
     still: bool
     """This worker has not moved the part's rows for padding."""
-    spare: torch.Tensor
+    base: torch.Tensor | None
+    """On a device, the weights that it stands for. On the host they follow from the rows."""
     shift: torch.Tensor | None = None
-    """Once the offer has counted, what to add to the live weights. It takes `spare`'s memory."""
+    """Once the offer has counted, what to add to the live weights. It takes `base`'s memory."""
 
 
 class Synced(OuterState):
@@ -70,6 +82,8 @@ class Synced(OuterState):
         """The syncs through which a trainer with no sampler keeps its work, if it misses them."""
         self._offers: dict[int, Offer] = {}
         """By sync, this worker's latest."""
+        self.syncs_in_step = 1
+        self._spares: list[torch.Tensor] = []
 
     def weights(self, part: int) -> torch.Tensor:
         return self.tensors[self.names[part]][0]
@@ -80,6 +94,19 @@ class Synced(OuterState):
         copy = shortage.patiently(lambda: memory.zeros(weights.shape, dtype or weights.dtype))
         shortage.patiently(lambda: memory.copy_values(copy, weights))
         return copy
+
+    def _take_spare(self, part: int) -> torch.Tensor:
+        """Memory for a copy of the part's live weights, or for their shift."""
+        with torch.inference_mode(False):  # Another thread will write it.
+            with contextlib.suppress(IndexError):
+                return self._spares.pop().resize_(len(self.weights(part)))
+            terms = [self._longest], torch.float32, self.device
+            return shortage.patiently(lambda: memory.zeros(*terms)).resize_(len(self.weights(part)))
+
+    def give_back(self, spare: torch.Tensor) -> None:
+        """Enough are kept for a step's shifts, since fresh pages cost more than a pass."""
+        if len(self._spares) < _SPARE_COPIES + self.syncs_in_step - 1:
+            self._spares.append(spare)
 
     # The training thread.
 
@@ -93,15 +120,10 @@ class Synced(OuterState):
             device.meet()
         devices.finish(self._devices)
 
-    def new_spare(self) -> torch.Tensor:
-        """Memory for a copy of any part's live weights, and later for their shift."""
-        with torch.inference_mode(False):  # Another thread will write it.
-            return memory.zeros([self._longest], torch.float32, self.device)
-
-    def copy_in(self, spare: torch.Tensor, part: int, dtype: torch.dtype) -> torch.Tensor:
+    def new_copy(self, part: int, dtype: torch.dtype) -> Copy:
         """Where to copy the part's live weights, which `dtype` holds exactly."""
-        length = len(self.weights(part))
-        return spare.resize_(length).view(dtype if self.arrays else spare.dtype)[:length]
+        spare = self._take_spare(part)
+        return Copy(spare.view(dtype if self.arrays else spare.dtype)[: len(spare)], spare)
 
     def check(self, part: int) -> bool:
         """Whether what has been read of the part so far was sound. If not, a repair follows."""
@@ -143,10 +165,17 @@ class Synced(OuterState):
             self.meet()
             return copy
 
-    # The thread that syncs.
+    # The threads that sync.
 
-    def offer(self, sync: int, copy: torch.Tensor, spare: torch.Tensor) -> Offer | None:
-        """From a `copy_in` that spare. None if the part is damaged."""
+    def offer(self, sync: int, copy: Copy) -> Offer | None:
+        """It uses up the copy. None if the part is damaged."""
+        with self.lock:
+            offer = self._offer(sync, copy.values)
+        if self.arrays:
+            self.give_back(copy.spare)
+        return offer
+
+    def _offer(self, sync: int, copy: torch.Tensor) -> Offer | None:
         part = self.part(sync)
         weights, padding = self.weights(part), self.padding[part]
         still = all(torch.equal(copy[each].float(), weights[each].float()) for each in padding)
@@ -161,7 +190,7 @@ class Synced(OuterState):
             rows, size = self._offer_on_device(weights, copy, padding * still)
         self._offers = {at: each for at, each in self._offers.items() if self.syncs <= at != sync}
         if self.seals.check(self.names[part], hashes, prefix=True):
-            self._offers[sync] = Offer(sync, rows, size, still, spare)
+            self._offers[sync] = Offer(sync, rows, size, still, None if self.arrays else copy)
         return self._offers.get(sync)
 
     def _offer_on_device(
@@ -182,15 +211,17 @@ class Synced(OuterState):
         keeps = self.dealer or sync.number in self.kept
         if keeps and self.trainer and not counted and part not in self.missed:
             self.missed[part] = self._on_host(part)
+        shift = offer.base if offer else None
         if not self.arrays:
             sound = self._step_on_device(part, step, offer)
         elif offer:
-            own = Own(offer.rows, self.padding[part] * offer.still, offer.spare.numpy())
+            shift = self._take_spare(part)
+            own = Own(offer.rows, self.padding[part] * offer.still, shift.numpy())
             sound = self._step_array(part, step, own)
         else:
             sound = self._step_array(part, step, None)
         if offer and sound:
-            offer.shift = offer.spare
+            offer.shift = shift
 
     def _step_on_device(self, part: int, step: Step, offer: Offer | None) -> bool:
         name, outer = self.names[part], Rule(step.bits, step.rate, step.momentum)
@@ -198,7 +229,7 @@ class Synced(OuterState):
         sound, (weights, momentum) = self.seals.check(name), self.tensors[name]
         outer.apply(weights, momentum, total, step.weight, step.turn, list(step.still))
         self.seals.wrote(name)
-        if offer:
-            rule.shift(weights, offer.spare)
+        if offer and offer.base is not None:
+            rule.shift(weights, offer.base)
         devices.finish(self._devices)
         return sound

@@ -1,0 +1,66 @@
+"""Measures a member's link by the traffic of one sum. It errs on the quick side."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Collection, Mapping
+
+from swarmfill.group.io.step_streams import Inbound, Outbound
+
+_SAMPLE_S = 0.05
+_LONGEST_SAMPLE_S = 0.15
+"""A longer one means that this process was held up, and not its link."""
+_LEAST_TIMED_BYTES = 512 << 10
+_LEAST_FULL_SAMPLES = 3
+
+
+class LinkMeter:
+    def __init__(self) -> None:
+        self.rate = 0
+        """The most bytes a second that it has sent. It sends its own gradient as fast as it can."""
+        self._up_rate = self._down_rate = 0.0
+        self._down_bytes = self._full_samples = 0
+        self._sampled_at = time.monotonic()
+        self._delivered_bytes: int | None = None
+        self._received_bytes: dict[str, int] = {}
+
+    def watch(self, sender: str, inbound: Inbound) -> None:
+        self._received_bytes[sender] = inbound.received_bytes
+
+    def sample(
+        self,
+        outbound: Mapping[str, Outbound],
+        inbound: Mapping[str, Inbound],
+        parents: Collection[str | None],
+        is_last: bool,
+    ) -> None:
+        """The member's own gradient goes to its `parents`."""
+        now, earlier_bytes = time.monotonic(), self._delivered_bytes
+        if earlier_bytes is not None and not is_last and now - self._sampled_at < _SAMPLE_S:
+            return
+        took_s, self._sampled_at = max(now - self._sampled_at, _SAMPLE_S), now
+        self._delivered_bytes = sum(each.delivered_bytes for each in outbound.values())
+        if earlier_bytes is None:
+            return
+        up_bytes, before = self._delivered_bytes - earlier_bytes, self._received_bytes
+        self._received_bytes = {name: each.received_bytes for name, each in inbound.items()}
+        down_bytes = sum(self._received_bytes.values()) - sum(before.values())
+        self.rate = max(self.rate, int(up_bytes / took_s))
+        self._up_rate = max(self._up_rate, up_bytes / min(took_s, _LONGEST_SAMPLE_S))
+        self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
+        self._down_bytes += down_bytes
+        waiting = [each.is_backlogged for name, each in outbound.items() if name in parents]
+        self._full_samples += 2 * sum(waiting) > len(waiting)
+
+    def seconds_for(self, size_bytes: int) -> tuple[float, float]:
+        """To send and to receive so much, or 0 where that is not known.
+
+        A low rate upwards is the link's own only if most of its streams were waiting at once.
+        """
+        if size_bytes < _LEAST_TIMED_BYTES:
+            return 0.0, 0.0
+        was_full = self._full_samples >= _LEAST_FULL_SAMPLES and self._up_rate
+        return (
+            size_bytes / self._up_rate if was_full else 0.0,
+            size_bytes / self._down_rate if 2 * self._down_bytes >= size_bytes else 0.0,
+        )

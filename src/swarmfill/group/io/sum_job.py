@@ -1,0 +1,170 @@
+"""One member's share of one sum in stripes: its memory, its arithmetic, and its link's rates."""
+
+from __future__ import annotations
+
+import asyncio
+import math
+import socket
+from array import array
+from collections import defaultdict, deque
+
+import xxhash
+
+from swarmfill import _native
+from swarmfill.group.allreduce.stripes import Circuit, Ship
+from swarmfill.group.allreduce.sums import peak_of
+from swarmfill.group.context import Summed
+from swarmfill.group.events import VALUE_BITS
+from swarmfill.group.exchange import Exchange
+from swarmfill.group.io.link_meter import LinkMeter
+from swarmfill.group.io.step_streams import Inbound, Outbound, stream_count
+from swarmfill.group.log.records import Member
+from swarmfill.net.frames import allocate
+
+_FAR_S = 0.08
+_WINDOW_S = 0.6
+"""It covers a stripe's way up and back, between any regions."""
+
+
+class Job:
+    """One exchange, with its memory."""
+
+    def __init__(self, exchange: Exchange, update: memoryview, staging: memoryview) -> None:
+        self.exchange, self.update = exchange, update
+        self.route, self.peers = exchange.plan.route, exchange.peers
+        """These stay when its step's plan replaces an early `exchange`."""
+        self.task: asyncio.Task[None] | None = None
+        self.stirred = asyncio.Event()
+        self.in_place = exchange.reduction == "mean"
+        self.circuit = Circuit(exchange.duties, exchange.contribution is not None, self.in_place)
+        self.outbound: dict[str, Outbound] = {}
+        self.sink_numbers: dict[str, int] = {}
+        """By receiver."""
+        self.inbound: dict[str, Inbound] = {}
+        self.sinks: dict[str, _native.Sink] = {}
+        """By sender."""
+        self._own_ships: deque[Ship] = deque()
+        self._withheld: defaultdict[str, list[Ship]] = defaultdict(list)
+        self.weights: dict[tuple[int, str], float] = {}
+        self.places: dict[tuple[int, str], int] = {}
+        """Where each feeder's rows wait, since a sum is rounded only once it has them all."""
+        size = 0
+        for stripe, duty in enumerate(() if self.in_place else exchange.duties):
+            for name in duty.feeders:
+                self.places[stripe, name], size = size, size + duty.stop - duty.start
+        self.staging = staging if size <= len(staging) <= 2 * size else allocate(size * 5 // 4 + 1)
+        # Once only: making one waits for every page fault in it, and streams will cause many.
+        terms = update if self.in_place else self.staging
+        self._totals, self._terms = (_native.Memory([each], True) for each in (update, terms))
+        if self.in_place:
+            own, piece_bytes = exchange.contribution, exchange.duties[0].stop
+            values, weight = (own.payload, own.weight) if own else (b"", 1.0)
+            self._terms.add_to(values, weight, min(piece_bytes, _native.BLOCK_BYTES))
+        self._due_from: defaultdict[str | None, list[int]] = defaultdict(list)
+        for stripe, duty in enumerate(exchange.duties):
+            for sender in (duty.parent, *duty.feeders):
+                self._due_from[sender].append(stripe)
+        self.worked_bytes = 0
+        self.hasher, self.peak = xxhash.xxh3_128(), 0.0
+        self.summed: Summed | None = None
+        self.told_at = 0.0
+        self.meter = LinkMeter()
+        self._parents = {duty.parent for duty in exchange.duties if not duty.feeders}
+        self._awaited_bytes = sum(d.stop - d.start for d in exchange.duties if d.parent)
+
+    def carries_out(self, exchange: Exchange) -> bool:
+        own = self.exchange
+        return (own.run, own.me, self.route) == (exchange.run, exchange.me, exchange.plan.route)
+
+    @property
+    def receivers(self) -> set[str]:
+        gives = self.exchange.contribution is not None
+        upward = {duty.parent for duty in self.exchange.duties if gives or duty.feeders}
+        names = upward.union(*(duty.followers for duty in self.exchange.duties))
+        return {name for name in names if name in self.exchange.peers and name}
+
+    def own_streams(self, receiver: Member, needed_rate: float) -> int:
+        """How many it dials to send on. One that owns nothing does so, since it may be hidden,
+        which nobody yet knows of a newcomer."""
+        exchange = self.exchange
+        if exchange.me.name in exchange.owners:
+            return 0
+        size_bytes = len(self._due_from[receiver.name]) * exchange.duties[0].stop
+        rtt_s = _FAR_S * (receiver.region != exchange.me.region)
+        return stream_count(size_bytes, exchange.plan.length, rtt_s, needed_rate)
+
+    def expect(self, sender: str, inbound: Inbound, number: int, bell: socket.socket) -> int:
+        """Tells the sender's streams where its stripes go. Returns how many bytes will come."""
+        spans = [(self._totals, 0, 0)] * len(self.exchange.duties)
+        for stripe in self._due_from[sender]:
+            start, stop, parent, _, _ = self.exchange.duties[stripe]
+            memory = self._totals if sender == parent else self._terms
+            spans[stripe] = memory, self.places.get((stripe, sender), start), stop - start
+        sink = _native.Sink(number, spans, array("I", bytes(4 * len(spans))))
+        sink.ring(bell.fileno())
+        sink.expect(0, len(spans), 1)
+        self.inbound[sender], self.sinks[sender] = inbound, sink
+        self.meter.watch(sender, inbound)
+        inbound.expect(number, sink)
+        self.stirred.set()
+        return sum(spans[stripe][2] for stripe in self._due_from[sender])
+
+    def measure(self, last: bool = False) -> None:
+        self.meter.sample(self.outbound, self.inbound, self._parents, last)
+
+    def landed(self, stripe: int, sender: str, weight: float) -> int:
+        """Returns how many bytes."""
+        start, stop, parent, _, _ = self.exchange.duties[stripe]
+        self.weights[stripe, sender] = weight
+        self.circuit.landed(stripe, sender)
+        self._awaited_bytes -= stop - start if sender == parent else 0
+        return stop - start
+
+    @property
+    def lead_bytes(self) -> float:
+        """How much of the next step's gradient may be sent by now.
+
+        TCP shares a full link unevenly, so the next sum could starve one of this sum's streams.
+        """
+        return (
+            _WINDOW_S * self.meter.rate - self._awaited_bytes if self._awaited_bytes else math.inf
+        )
+
+    def ship(self, is_early: bool, own_bytes: float = math.inf) -> int:
+        """Of its gradient, it sends only the first `own_bytes`. Returns how many bytes it has sent.
+
+        An early sum's stripes go only to peers that have started it too. Any other would stop
+        reading at the first of them, and so never get the rest of the present sum.
+        """
+        own, duties, size_bytes = self.exchange.contribution, self.exchange.duties, 0
+        for ship in self.circuit.ships():
+            if ship.to in self.outbound:
+                (self._own_ships if ship.own else self._withheld[ship.to]).append(ship)
+        while self._own_ships and duties[self._own_ships[0].stripe].start < own_bytes:
+            self._withheld[self._own_ships[0].to].append(self._own_ships.popleft())
+        for name in [each for each in self._withheld if each in self.inbound or not is_early]:
+            outbound, sink = self.outbound[name], self.sink_numbers[name]
+            for stripe, _, is_own in self._withheld.pop(name):
+                start, stop = duties[stripe][:2]
+                data, weight = (own.payload, own.weight) if own and is_own else (self.update, 1.0)
+                outbound.ship(stripe, memoryview(data)[start:stop], weight, sink)
+                size_bytes += stop - start
+        if size_bytes:  # The blocks that this worker serves make way for them.
+            _native.cede_pace(size_bytes)
+        return size_bytes
+
+    def add(self, stripes: list[int]) -> None:
+        own = self.exchange.contribution
+        for stripe in stripes:
+            start, stop, _, feeders, _ = self.exchange.duties[stripe]
+            terms = [(memoryview(own.payload)[start:stop], own.weight)] if own else []
+            for name in feeders:
+                place = self.places[stripe, name]
+                terms.append((self.staging[place:][: stop - start], self.weights[stripe, name]))
+            _native.add_up(self.update[start:stop], terms, VALUE_BITS[self.exchange.reduction])
+
+    def hash(self, total: memoryview) -> None:
+        """Everybody must hold the leader's very bytes, so it alone looks for a flipped bit."""
+        self.hasher.update(total)
+        if self.exchange.plan.leader == self.exchange.me.name:
+            self.peak = max(self.peak, peak_of(total, self.exchange.reduction))
