@@ -1,5 +1,6 @@
 import gc
 import os
+import signal
 import sys
 import tempfile
 from pathlib import Path
@@ -20,6 +21,9 @@ pytest.register_assert_rewrite(*(f"tests.{each.name}" for each in Path(__file__)
 # By default the idle threads of OpenMP and OpenBLAS spin on every core, and starve the other tests.
 os.environ.setdefault("OMP_WAIT_POLICY", "passive")
 os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
+
+# A shell's background job ignores SIGINT, and so would every process that a test starts.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 # A property test draws the same examples each time, and does not fail for being slow.
 hypothesis.settings.register_profile(
