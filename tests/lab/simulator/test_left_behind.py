@@ -85,3 +85,16 @@ def test_a_joiner_does_not_wait_at_every_update_for_a_peer_that_has_died():
     world.pause(joiner.name, 0.5)
     world.timeline.run(15)
     assert joiner.training
+
+
+def test_a_group_with_no_state_says_so_however_long_its_steps_took():
+    world = group("aaa", step_s=8.0)
+    world.run_until(lambda: world.checker.latest.step > 4, "the run has stopped")
+    world.fault("w2", "has a bit flipped, and its repair never ends")
+    world.workers["w2"].pulls.perform = lambda *_: None
+    world.workers["w2"].flip_bit()
+    world.run_until(lambda: not world.workers["w2"].life.is_verified, "it is not outvoted")
+    for name in ("w0", "w1"):
+        world.leave(name)
+    world.timeline.run(15)
+    assert "no member holds the state" in world.workers["w2"].sidecar.status.stalled

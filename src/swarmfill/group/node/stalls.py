@@ -124,6 +124,8 @@ class Stalls:
 
     def _overdue_s(self, replica: Replica) -> float:
         """The median of the last steps, since a stall is among them too."""
+        if self._context.view.stateless:  # No step is under way, however long they usually take.
+            return _OVERDUE_S
         gaps_s = sorted(self._gaps_s)
         usual_s = gaps_s[len(gaps_s) // 2] if gaps_s else replica.round.pace_s
         return overdue_s(usual_s)
@@ -156,6 +158,8 @@ def _lost_majority(context: Context) -> str:
 
 def _delay(context: Context, replica: Replica) -> str:
     view, collection = context.view, replica.round.collection
+    if view.stateless:
+        return "no member holds the state"
     if not replica.office:
         return f"the proposer, {replica.leader}, has not got it decided"
     if not view.ranked:
