@@ -28,6 +28,9 @@ The drain first counted as inner steps, so a run that stopped at step 133 went o
 
 Under plain DiLoCo the early end of a round at first left out a trainer that was in the middle of a step, with all of its round. The round now stays open until each has stopped or hangs.
 
+An independent test, by a model, found four ways to lose the run. A worker took any live run with another id for the next one. So when a founder's script was started again without a pending note, and began at step 0, all the others joined it.
+The next run must now be related to the old one, and have begun no earlier than its last step. A stale note also overrode a later checkpoint that the program had restored, and now gives way to it.
+
 ## Figures
 
 Three streaming workers with 25 million parameters and steps of 0.1 s, on four shared cores over loopback, one run each. `inner_steps` went from 100 to 60, `parts` from 100 to 30, and `bits` from 4 to 2.

@@ -1,16 +1,22 @@
 """An operator hands a run of real processes over to a build whose protocols differ."""
 
+import dataclasses
 import json
 import re
 import shutil
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 from click.testing import CliRunner
 
 import swarmfill
+from swarmfill.checkpoint import ancestry
 from swarmfill.cli import main
+from swarmfill.net.authority import throwaway_run
 from tests.ports import free_address
 
 NAMES = "a", "b", "c"
@@ -155,3 +161,63 @@ def test_a_worker_whose_disk_fails_keeps_its_copy_until_it_can_save(run):
     assert run.jobs["c"].poll() is None
     obstacle.rmdir()
     run.logged("c", "HandedOver: .* has saved its copy")
+
+
+class Pair:
+    """Two workers in this process, whose run has been handed over."""
+
+    def __init__(self, folder):
+        keys, at = throwaway_run(folder, ["a", "b"]), {name: free_address() for name in "ab"}
+        common = {"neighbors": [*at.values()], "handover_folder": folder / "kept"}
+        a, b = (swarmfill.Config(credentials=keys[n], listen=at[n], **common) for n in "ab")
+        both = threading.Event()
+
+        def train(enter, config):
+            with pytest.raises(swarmfill.HandedOver), enter(self.state(), id, config) as worker:
+                while True:
+                    if len(worker.commit(np.ones(1)).contributors) == 2:
+                        both.set()
+            return worker.step
+
+        with ThreadPoolExecutor() as pool:
+            steps = pool.map(train, (swarmfill.found, swarmfill.join), (a, b))
+            both.wait()
+            words = ["handover", at["a"], f"--credentials={keys['a']}", "--wait=0", "--yes"]
+            founder = CliRunner().invoke(main, words).output.split()[-4]
+            self.step = max(steps)
+        ancestry.note_founded()  # As in a new process.
+        pair = (dataclasses.replace(each, founder_wait_s=0) for each in (a, b))
+        self.founder, self.other = sorted(pair, key=lambda each: each.listen != at[founder])
+
+    @staticmethod
+    def state():
+        return {"w": np.zeros(4)}
+
+
+@pytest.mark.parametrize("kind", ["unrelated", "earlier"])
+def test_no_worker_joins_a_run_that_has_not_gone_on_from_the_handover(tmp_path, caplog, kind):
+    pair = Pair(tmp_path)
+    step = pair.step + 5 if kind == "unrelated" else 0
+    if kind == "earlier":
+        note = json.loads(next(tmp_path.glob("kept/*/handover.json")).read_text())
+        ancestry.note_held(bytes.fromhex(note["run"]), step)
+    stray = dataclasses.replace(pair.founder, handover_folder=None)
+    with swarmfill.found(pair.state(), id, stray, step=step):
+        while "not from this handover" not in caplog.text:
+            with pytest.raises(swarmfill.JoinRefused, match="take-over"):
+                swarmfill.join(pair.state(), id, pair.other).close()
+
+
+def test_a_script_that_calls_found_never_begins_the_run_all_over_again(tmp_path):
+    pair = Pair(tmp_path)
+    with swarmfill.found(pair.state(), id, pair.founder) as worker:
+        assert worker.step == pair.step
+    with pytest.raises(swarmfill.JoinRefused):
+        swarmfill.found(pair.state(), id, pair.founder).close()
+
+
+def test_a_note_gives_way_to_a_later_state(tmp_path):
+    pair = Pair(tmp_path)
+    for config in pair.founder, pair.other:
+        with swarmfill.found(pair.state(), id, config, step=pair.step + 9) as worker:
+            assert worker.step == pair.step + 9

@@ -19,6 +19,7 @@ from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
 from swarmfill.ops.handover import folder_of, read_note, successors, write_note
 from swarmfill.ops.survey import survey
+from swarmfill.state.restoring import Preferences
 
 _SECONDS = click.IntRange(0, 86_400)
 _LAST_STEP_S = 900.0
@@ -45,14 +46,29 @@ _LAST_STEP_S = 900.0
     metavar="SECONDS",
     help="The next run starts without the rest once no worker has come back for so long.",
 )
+@click.option(
+    "--prefer",
+    type=(str, str),
+    multiple=True,
+    metavar="NAME SIDE",
+    help="Whose value wins where the new program differs from the run, as in a restore.",
+)
 @click.option("-y", "--yes", is_flag=True, help="Do not ask first.")
-def handover(config: Config, founder: str | None, drain_s: int, wait_s: int, yes: bool) -> None:
+def handover(
+    config: Config,
+    founder: str | None,
+    drain_s: int,
+    wait_s: int,
+    prefer: tuple[tuple[str, str], ...],
+    yes: bool,
+) -> None:
     """Stop the run at one step, so that it goes on under a new release or new settings.
 
     Every worker saves its copy in its handover_folder, and exits. When the programs start again,
     they go on from those copies by themselves. Install the change on every machine first.
     """
     credentials = Credentials.load(config.credentials)
+    Preferences(dict(prefer))
     found = asyncio.run(survey(config.neighbors, credentials))
     group = _live_group(found)
     trainers = [each for each in group.members if each.rank is not None]
@@ -71,7 +87,7 @@ def handover(config: Config, founder: str | None, drain_s: int, wait_s: int, yes
     if not yes:
         click.confirm(f"Stop all {len(group.members)} members of run {group.run[:16]}?", abort=True)
     click.echo("Draining. The handover goes on even if this command is stopped.")
-    request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s))
+    request = wire.HandOver(group.run, Handover(founders, drain_s, wait_s, prefer))
     end = asyncio.run(_await_end([reached[name] for name in founders], credentials, request))
     click.echo(f"Run {group.run[:16]} has ended at step {end.step}.")
     click.echo(
@@ -130,6 +146,8 @@ def take_over(path: str | None, yes: bool) -> None:
     name, folder = credentials.name, folder_of(config, credentials.name)
     if not (folder and (note := read_note(folder))):
         raise ConfigError(f"{name} has no copy from a handover. Run this with a worker's settings.")
+    if not note.trained:
+        raise ConfigError(f"{name} was only a standby or a holder. Choose a worker that trained.")
     checkpoint.read(folder / note.file, "take over from")
     if members := asyncio.run(successors([*note.addresses, *config.neighbors], credentials, note)):
         raise SwarmfillError(f"The run has gone on, at {members[0]}. Nothing was changed.")
@@ -137,3 +155,4 @@ def take_over(path: str | None, yes: bool) -> None:
         click.confirm(f"Have {name} found the run from step {note.step}?", abort=True)
     write_note(folder, replace(note, founder=name, pending=True))
     click.echo(f"Start {name} again, and it founds the run from step {note.step}.")
+    click.echo(f"Unless it is one of {', '.join(note.addresses)}, add it to the others' neighbors.")

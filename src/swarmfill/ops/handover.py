@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import functools
+import logging
 import os
 import shutil
 import tempfile
@@ -18,6 +20,8 @@ from swarmfill.group.events import Reduction
 from swarmfill.group.paxos.recovery import STOPPED_FOR_GOOD
 from swarmfill.net.credentials import Credentials
 from swarmfill.ops import wire
+
+log = logging.getLogger(__name__)
 
 _NOTE = "handover.json"
 _PATIENCE_S = 3.0
@@ -38,6 +42,8 @@ class Note(msgspec.Struct, frozen=True):
     """This worker had a rank."""
     pending: bool = True
     """It has yet to enter the next run."""
+    length: int | None = None
+    prefer: dict[str, str] = {}
 
 
 def folder_of(config: Config, name: str) -> Path | None:
@@ -86,14 +92,27 @@ def require_room(config: Config, name: str, state_bytes: int) -> None:
         raise SwarmfillError(f"{name} needs {state_bytes:,} bytes in {folder}, and has {free:,}.")
 
 
+@functools.lru_cache(64)
+def _warn_of_stranger(name: str, run: str, step: int) -> None:
+    log.warning(
+        "%s is in run %s, which began at step %d and not from this handover. Restart it to join.",
+        *(name, run[:16], step),
+    )
+
+
 async def successors(addresses: Sequence[str], credentials: Credentials, note: Note) -> list[str]:
-    """Some members of a live run other than the note's, as soon as any answers."""
+    """Some members of a live run that has gone on from the note's, as soon as any answers."""
 
     async def ask(address: str) -> list[str]:
         question = wire.AskStatus()
         answers, _ = await wire.ask_all([address], credentials, question, wire.Status, _PATIENCE_S)
         for group in (each.group for each in answers.values()):
-            if group.member and group.run != note.run and group.stall_cause not in STOPPED_FOR_GOOD:
+            if not group.member or group.run == note.run or group.stall_cause in STOPPED_FOR_GOOD:
+                continue
+            # Related runs share the second half of their ids.
+            if group.run[16:] != note.run[16:] or group.first_step < note.step:
+                _warn_of_stranger(group.name, group.run, group.first_step)
+            else:
                 others = {each.address for each in group.members if not each.hidden}
                 return [*dict.fromkeys((address, *filter(others.__contains__, addresses)))]
         return []

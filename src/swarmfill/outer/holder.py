@@ -37,7 +37,12 @@ class Holder:
 
     def __init__(self, config: Config) -> None:
         copies: list[Path] = []
-        config = handover.resume(config, handover.Ways(copies.append, None, lambda c: c)) or config
+        config = (
+            handover.resume(
+                config, handover.Ways(lambda path, _: copies.append(path), None, lambda c: c)
+            )
+            or config
+        )
         self.state, self._progress = HeldState(_describe(config)), Progress()
         self._failure: BaseException | None = None
         restore = functools.partial(checkpoint.restore, self.state)

@@ -323,17 +323,20 @@ def _resuming(enter: Enter) -> Enter:
         common = {
             n: options[n] for n in options.keys() & {"seeded", "parts", "touches", "on_start"}
         }
+        founds = enter.__name__ == "found"
         joining = {**common, "on_progress": options.get("on_progress")}
 
         def found_next(config: Config, note: Note) -> Worker:
-            own = options if enter.__name__ == "found" else {**common, "reduction": note.reduction}
+            length = None if note.reduction == "gather" else note.length or None
+            own = options if founds else {**common, "reduction": note.reduction, "length": length}
             terms: dict[str, Any] = own | {"size": note.size, "step": note.step}
             return found(state, apply, config, **terms)
 
         ways = handover.Ways(
-            lambda path: restore(state, path, options.get("seeded")),
+            lambda path, note: restore(state, path, options.get("seeded"), prefer=note.prefer),
             found_next,
             lambda config: join(state, apply, config, **joining),
+            founds_at=options.get("step", 0) if founds else None,
         )
         if enter.__name__ == "standby":
             ways = ways._replace(standby=lambda config: enter(state, apply, config, **options))

@@ -100,6 +100,8 @@ class GroupStatus(msgspec.Struct, frozen=True):
     departure_counts: dict[Reason, int] = {}
     link_bytes_per_s: tuple[float | None, float | None] = (None, None)
     """This worker's, up and down."""
+    first_step: int = 0
+    """The step at which the run was founded or recovered."""
 
     def with_lagging(self, names: Collection[str]) -> GroupStatus:
         replace = msgspec.structs.replace
@@ -165,6 +167,7 @@ def describe(node: Node, traffic: Traffic) -> GroupStatus:
         run=view.run.hex(),
         member=context.member,
         step=view.step,
+        first_step=view.first_step,
         index=view.index,
         members=members,
         proposer=replica.leader,

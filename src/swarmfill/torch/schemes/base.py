@@ -13,6 +13,7 @@ from typing import Any, TypeVar
 import torch
 
 from swarmfill.config import Config
+from swarmfill.ops.handover import Note
 from swarmfill.torch.member import Standby, Training, Worker
 from swarmfill.torch.ranks import worker as ranks
 from swarmfill.torch.ranks.team import Team
@@ -36,7 +37,7 @@ class Scheme(Training):
     def found(self, config: Config, *, size: int = 1, step: int = 0) -> Worker:
         """Starts a new run from this model, and returns once it has `size` members."""
         self._drop_gradients()
-        enter = self._resuming(config, lambda: self._found(config, size, step))
+        enter = self._resuming(config, lambda: self._found(config, size, step), founds_at=step)
         return ranks.found(self.team, enter) if self.team else enter()
 
     def join(self, config: Config, *, on_progress: api.OnProgress | None = None) -> Worker:
@@ -59,14 +60,15 @@ class Scheme(Training):
         enter: Callable[[], T],
         on_progress: api.OnProgress | None = None,
         stands_by: bool = False,
+        founds_at: int | None = None,
     ) -> Callable[[], T]:
         """After a handover, the note decides whether this worker founds or joins."""
 
-        def restore(path: Path) -> None:
+        def restore(path: Path, note: Note) -> None:
             """Only rank 0 is here, inside a call that hands the result to the others."""
             around, self.state.around_restore = self.state.around_restore, operator.call
             try:
-                api.restore(self.state, path)
+                api.restore(self.state, path, prefer=note.prefer)
             finally:
                 self.state.around_restore = around
 
@@ -75,6 +77,7 @@ class Scheme(Training):
             lambda config, note: self._found(config, note.size, note.step),
             functools.partial(self._join, on_progress=on_progress),
             functools.partial(self._standby, on_progress=on_progress) if stands_by else None,
+            founds_at,
         )
         return lambda: handover.resume(config, ways) or enter()
 

@@ -18,6 +18,7 @@ from typing import Any, NamedTuple, Self, cast
 
 from msgspec.structs import replace
 
+from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
 from swarmfill.errors import ConfigError, LayoutMismatch, NoRunFound, SwarmfillError
 from swarmfill.group.events import Standing
@@ -49,15 +50,23 @@ def save(
             rescue.write(saver, "This worker is to found the next run, but has no handover_folder")
         return
     terms = handover.founders[0], handover.addresses, handover.size, handover.wait_s
+    run = standing.run.hex()
+    note = Note(
+        f"{run[:8]}-step-{standing.step}.safetensors",
+        run,
+        standing.step,
+        *terms,
+        standing.reduction,
+        standing.rank is not None,
+        length=standing.length,
+        prefer=dict(handover.prefer),
+    )
     while True:
         try:
             folder.mkdir(parents=True, exist_ok=True)
-            run = standing.run.hex()
-            path = cast(Path, saver.save(folder / f"{run[:8]}-step-{standing.step}.safetensors"))
-            trained = standing.rank is not None
-            write_note(
-                folder, Note(path.name, run, standing.step, *terms, standing.reduction, trained)
-            )
+            write_note(folder, note)  # First, so that a worker that is killed now still joins.
+            if (path := cast(Path, saver.save(folder / note.file))).name != note.file:
+                write_note(folder, replace(note, file=path.name))
             break
         except (OSError, SwarmfillError) as error:
             log.error(_NOT_SAVED, error)
@@ -71,12 +80,14 @@ def save(
 class Ways(NamedTuple):
     """How a program's state is restored, and how it enters a run."""
 
-    restore: Callable[[Path], object]
+    restore: Callable[[Path, Note], object]
     found: Callable[[Config, Note], Any] | None
     """None for a holder."""
     join: Callable[[Config], Any]
     standby: Callable[[Config], Any] | None = None
     """Given only if the program has asked for a standby."""
+    founds_at: int | None = None
+    """The step, if the program has asked to found a run."""
 
 
 def resume(config: Config, ways: Ways) -> Any:
@@ -86,8 +97,15 @@ def resume(config: Config, ways: Ways) -> Any:
     credentials = Credentials.load(config.credentials)
     folder = folder_of(config, credentials.name)
     assert folder
-    if folder in _resuming or not (note := read_note(folder)) or not note.pending:
+    if folder in _resuming or not (note := read_note(folder)):
         return None
+    if (step := ways.founds_at) is not None and step > note.step:
+        write_note(folder, replace(note, pending=False))  # The program has a later state.
+        return None
+    if not note.pending:
+        if step is None or step == note.step or ancestry.ancestor_at(step):
+            return None
+        note = replace(note, founder="")  # Its script would begin the run all over again.
     log.warning(
         "Going on from the handover at step %d. To start otherwise, delete %s.", note.step, folder
     )
@@ -102,7 +120,10 @@ def resume(config: Config, ways: Ways) -> Any:
         ):
             entered = _found(config, folder, note, ways)
             return _Promoted(entered) if ways.standby else entered
-        reuses = restore_if_possible(folder / note.file, ways.restore) or config.reuse_state
+        reuses = (
+            restore_if_possible(folder / note.file, lambda path: ways.restore(path, note))
+            or config.reuse_state
+        )
         members = _await_run(addresses, credentials, note, config.founder_wait_s)
         config = dataclasses.replace(config, neighbors=members, reuse_state=reuses)
         entered = (ways.standby if ways.standby and not note.trained else ways.join)(config)
@@ -122,7 +143,7 @@ def founding_wait_s(config: Config, name: str) -> float | None:
 def _found(config: Config, folder: Path, note: Note, ways: Ways) -> Any:
     """The note is used up first, so that no restart of this worker can start a second history."""
     assert ways.found
-    ways.restore(folder / note.file)
+    ways.restore(folder / note.file, note)
     write_note(folder, replace(note, pending=False))
     try:
         return ways.found(config, note)
@@ -147,8 +168,8 @@ def _await_run(
     began = said_at = time.monotonic()
     while not (members := _ask(addresses, credentials, note)):
         missing = (
-            f"{note.founder} has not founded the run after the handover, or runs another release. "
-            "If it is lost, name another founder with `swarmfill take-over`"
+            f"{note.founder or 'the founder'} has no run after the handover, or is of another "
+            "release. If it is lost, name another founder with `swarmfill take-over`"
         )
         if (now := time.monotonic()) - began >= wait_s:
             raise NoRunFound(missing)
