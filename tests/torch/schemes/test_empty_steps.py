@@ -79,3 +79,15 @@ def test_a_step_without_a_batch_is_not_counted_also_after_a_restore(configs, tmp
     step = swarmfill.restore((second := make()).state, tmp_path / "from 2")
     train(second, step if goes_on else 0)
     assert hooked == ([1, 2, 3, 4] if goes_on else [1, 2, 1, 2])
+
+
+def test_a_second_found_at_the_workers_step_continues_its_run(configs, tmp_path):
+    program, step, file = Program(), 0, tmp_path / "saved.safetensors"
+    for empty in 3, 0:
+        with program.replica.found(configs[0], step=step) as worker:
+            for _ in range(empty):
+                program.replica.discard(worker.core)
+            program.backward()
+            assert worker.commit().step == step + 1
+            assert worker.save(file) == file
+        step = worker.step

@@ -15,6 +15,7 @@ from torch.nn.modules.module import register_module_parameter_registration_hook
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from swarmfill.checkpoint import ancestry
 from swarmfill.config import Config
 from swarmfill.data.sampler import Sampler
 from swarmfill.errors import ConfigError, NotReproducible
@@ -180,8 +181,11 @@ class Replica(Scheme):
         self._restored_step = step
 
     def _found(self, config: Config, size: int, step: int) -> Worker:
-        if step != self._restored_step:  # The program gives a count of its own.
-            self.state.notes.pop(_EMPTY, None)
+        if step != self._restored_step and _EMPTY in self.state.notes:
+            if ancestry.ancestor_at(group_step := step + self.state.notes[_EMPTY]):
+                step = group_step  # The program gave the `step` of a worker that has closed.
+            else:  # It gives a count of its own.
+                del self.state.notes[_EMPTY]
         self._modes.train()
         self._max_norms.enforce(self._max_norms.names)
         return super()._found(config, size, step)
