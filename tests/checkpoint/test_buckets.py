@@ -8,8 +8,10 @@ import random
 import signal
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -18,7 +20,8 @@ from click.testing import CliRunner
 
 import swarmfill
 from swarmfill import checkpoint, headroom
-from swarmfill.checkpoint.bucket import download, pruning, upload
+from swarmfill.checkpoint import history
+from swarmfill.checkpoint.bucket import draft, pruning, upload
 from swarmfill.checkpoint.file_format import BadCheckpoint
 from swarmfill.cli import main
 from swarmfill.errors import ConfigError, SwarmfillError
@@ -239,26 +242,60 @@ def test_a_pull_whose_bucket_fails_midway_says_so(bucket, donor):
     assert bucket.steps() == [1]
 
 
-def test_a_reader_whose_checkpoint_is_replaced_takes_the_new_one(bucket, monkeypatch):
-    def replace_first(size):
-        monkeypatch.setattr(download, "_room_for", room_for)
-        bucket.save("x", 2, keep=0)
-        return room_for(size)
+@pytest.mark.parametrize("request_for", ["list-type=2", "/000001"])
+def test_a_reader_whose_checkpoint_is_replaced_takes_the_new_one(bucket, request_for):
+    def replace_first(method, path):
+        if identity in path and request_for in path:
+            bucket.proxy.meddle = lambda *_: None
+            bucket.save("x", 2, keep=0)
 
     bucket.save("x", 1)
-    room_for = download._room_for
-    monkeypatch.setattr(download, "_room_for", replace_first)
+    (identity,) = bucket.data()
+    bucket.proxy.meddle = replace_first
     assert bucket.restored() == 2
 
 
-@pytest.mark.parametrize("damage", ["flipped", "shorter", "longer", "missing", "manifest"])
+@pytest.mark.parametrize("fault", ["altered", "403"])
+def test_a_restore_that_fails_midway_says_so_and_has_loaded_no_bad_byte(bucket, fault):
+    for step in 1, 2:
+        bucket.save("x", step)
+    key = bucket.data()[bucket.manifests()[1][-37:-5]][-1]
+    data = bytearray(bucket.objects.get(key, 1 << 20))
+    data[len(data) // 2] ^= 1
+    bucket.objects.put(key, data)
+    bucket.proxy.meddle = lambda _, path: 403 * (fault == "403" and path.endswith(key))
+    with pytest.raises(SwarmfillError, match=f"{fault}.*do not train on it") as raised:
+        swarmfill.restore(state := state_of(0), bucket.url)
+    assert not isinstance(raised.value, ConfigError) and {*state["w"].tolist()} <= {0, 2}
+    bucket.save("x", 2)
+    assert swarmfill.restore(state, bucket.url) == 2 and (state["w"] == 2).all()
+
+
+def test_a_foreign_object_with_a_hash_in_its_name_is_no_manifest(bucket):
+    bucket.save("x", 1)
+    bucket.objects.put(f"metrics-{'a' * 32}.json", b"{}")
+    assert bucket.restored() == 1
+
+
+def test_one_writers_wrong_clock_does_not_crowd_the_history(bucket, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(draft, "time", SimpleNamespace(time=lambda: time.time() + 1e7))
+        bucket.save("x", 0)
+    ages_s = []
+    monkeypatch.setattr(history, "by_worth", lambda given: ages_s.extend(given) or [])
+    for step in 1, 2:
+        bucket.save("x", step)
+    assert len(ages_s) == 3 and min(ages_s) >= 0
+
+
+@pytest.mark.parametrize("damage", ["shorter", "longer", "missing", "manifest"])
 def test_damage_is_refused_with_nothing_loaded_and_a_new_save_mends_it(bucket, damage):
     for step in 1, 2:
         bucket.save("x", step)
     earlier, latest = bucket.manifests()
     key = latest if damage == "manifest" else bucket.data()[latest[-37:-5]][-1]
     data = bytearray(bucket.objects.get(key, 1 << 20))
-    data[len(data) // 2] ^= damage in ("flipped", "manifest")
+    data[len(data) // 2] ^= damage == "manifest"
     bucket.objects.put(key, {"shorter": data[:-1], "longer": data + b"0"}.get(damage, data))
     bucket.objects.delete([key] * (damage == "missing"))
     with pytest.raises(BadCheckpoint, match=rf"(altered|missing).*Nothing was loaded.*{earlier}"):
@@ -294,14 +331,28 @@ def test_wrong_settings_are_named_before_anything_is_pulled(
         checkpoint.pull(donor.config, bucket.url)
 
 
-def test_a_restore_that_is_short_of_memory_uses_a_disk_or_is_refused(bucket, monkeypatch):
+def test_a_restore_needs_room_for_no_copy(bucket, monkeypatch):
+    bucket.save("x", 1, state=(state := noise(3)))
+    monkeypatch.setattr(headroom, "free_memory_bytes", lambda: upload.OBJECT_BYTES)
+    monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
+    swarmfill.restore(blank := {"w": state["w"] * 0}, bucket.url)
+    assert contents(blank) == contents(state)
+
+
+def test_a_state_with_a_restore_of_its_own_gets_the_bytes(bucket):
+    bucket.save("x", 1)
+    checkpoint.restore(SimpleNamespace(restore=(given := []).append), bucket.url)
+    assert state_of(1)["w"].tobytes() in given[0].contents
+
+
+def test_a_copy_for_which_memory_is_short_goes_to_a_disk_or_is_refused(bucket, monkeypatch):
     bucket.save("x", 1)
     monkeypatch.setattr(headroom, "free_memory_bytes", lambda: 100_000)
     monkeypatch.setattr(headroom, "is_in_memory", lambda _: False)
-    assert bucket.restored() == 1
+    assert state_of(1)["w"].tobytes() in checkpoint.read(bucket.url, "export")[1]
     monkeypatch.setattr(headroom, "is_in_memory", lambda _: True)
     with pytest.raises(SwarmfillError, match="fit neither in memory nor"):
-        bucket.restored()
+        checkpoint.read(bucket.url, "export")
 
 
 def helper_of(bucket):

@@ -7,20 +7,23 @@ import glob
 import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from swarmfill.checkpoint import ancestry
 from swarmfill.checkpoint import file_format as form
-from swarmfill.checkpoint.bucket.download import Download, Superseded
+from swarmfill.checkpoint.bucket.download import Download
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.checkpoint.mending import mend
 from swarmfill.checkpoint.saving import pull
 from swarmfill.errors import SwarmfillError
 from swarmfill.net import revocation
 from swarmfill.state import restoring
+from swarmfill.state.contents import Content, Superseded, in_memory
 from swarmfill.state.layout import State
 
 __all__ = ["mend", "pull", "read", "restore"]
+
+T = TypeVar("T")
 
 _TRIES = 3
 
@@ -28,50 +31,56 @@ _TRIES = 3
 def restore(state: State, path: Path | str, prefer: restoring.Preferences | None = None) -> int:
     """Loads a checkpoint into `state` in place, and returns its step, to pass to `found`.
 
-    A truncated or altered file, or one of another layout, raises before anything is loaded.
+    A truncated or altered file, or one of another layout, raises before anything is loaded. A
+    bucket's bytes go straight into the state, so its error says whether any have.
     Workers that this process starts from now on refuse the names that the checkpoint's run did,
     and a run that it founds at that step counts as a continuation of the checkpoint's.
     """
-    # Of several ranks, only one needs the bytes.
-    found = _find(locate(path), "restore", lazily=isinstance(state, restoring.Fetching))
-    contents, prefer = found.contents, prefer or restoring.Preferences()
-    saved = restoring.Saved(contents.description, found.tensors, contents.step, prefer)
-    restoring.restore(state, saved)
-    if found.has_changed():
-        raise SwarmfillError(
-            f"{path} was written to while it was restored. The state may be a mixture: do not "
-            "train on it. Restore it again once the writer has finished."
-        )
-    revocation.restored.update(contents.revocations, found.revoked_beside)
-    ancestry.note_held(contents.run, contents.step)
-    return contents.step
+
+    def load(found: _Found) -> int:
+        contents, sides = found.contents, prefer or restoring.Preferences()
+        saved = restoring.Saved(contents.description, found.tensors, contents.step, sides)
+        restoring.restore(state, saved)
+        if found.has_changed():
+            raise SwarmfillError(
+                f"{path} was written to while it was restored. The state may be a mixture: do not "
+                "train on it. Restore it again once the writer has finished."
+            )
+        revocation.restored.update(contents.revocations, found.revoked_beside)
+        ancestry.note_held(contents.run, contents.step)
+        return contents.step
+
+    return _using(locate(path), "restore", load)
 
 
 def read(path: Path | str, purpose: str) -> tuple[form.Contents, Sequence[memoryview]]:
     """A checkpoint whose every byte has been checked, and each tensor's bytes."""
-    return _find(locate(path), purpose)[:2]
+    return read_with(path, purpose, lambda contents, tensors: (contents, in_memory(tensors)))
+
+
+def read_with(
+    path: Path | str, purpose: str, reader: Callable[[form.Contents, Sequence[Content]], T]
+) -> T:
+    """`reader` fetches what it needs. It is called again if a writer replaces the checkpoint."""
+    return _using(locate(path), purpose, lambda found: reader(found.contents, found.tensors))
 
 
 class _Found(NamedTuple):
     contents: form.Contents
-    tensors: Sequence[memoryview]
+    tensors: Sequence[Content]
     revoked_beside: Iterable[revocation.Revocation]
     has_changed: Callable[[], bool] = lambda: False
 
 
-def _find(place: Location, purpose: str, lazily: bool = False) -> _Found:
+def _using(place: Location, purpose: str, use: Callable[[_Found], T]) -> T:
     if isinstance(place, Path):
         stored, contents, views = _open(place, purpose)
-        return _Found(contents, views, _revoked_beside(place), stored.has_changed)
-
-    def fetch() -> _Found:
-        download = Download(place, purpose)
-        return _Found(download.contents, download if lazily else download[:], download.revocations)
-
-    for _ in range(_TRIES - 1):
-        with contextlib.suppress(Superseded):
-            return fetch()
-    return fetch()
+        return use(_Found(contents, views, _revoked_beside(place), stored.has_changed))
+    with contextlib.closing(Download(place, purpose)) as download:
+        for _ in range(_TRIES - 1):
+            with contextlib.suppress(Superseded):
+                return use(_Found(*download.find()))
+        return use(_Found(*download.find()))
 
 
 def _revoked_beside(path: Path) -> Iterator[revocation.Revocation]:

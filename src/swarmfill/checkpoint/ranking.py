@@ -30,10 +30,14 @@ class Checkpoint(ABC):
 
     def __init__(self, contents: Contents, saved_at_s: float) -> None:
         self.contents, self.saved_at_s = contents, saved_at_s
+        self._whole: bool | None = None
 
-    @functools.cached_property
+    @property
     def whole(self) -> bool:
-        return self._is_whole()
+        """A `cached_property` has one lock for all in Python 3.11, which a bucket could stall."""
+        if self._whole is None:
+            self._whole = self._is_whole()
+        return self._whole
 
     @property
     def confirmed(self) -> bool:

@@ -8,24 +8,20 @@ from __future__ import annotations
 import logging
 import re
 import weakref
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from fnmatch import fnmatchcase
 from typing import Any, Protocol, runtime_checkable
 
-import numpy as np
-from xxhash import xxh3_128
-
-from swarmfill import shortage
 from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
-from swarmfill.state import codec, parts
+from swarmfill.state import codec, contents, parts
+from swarmfill.state.contents import Content
 from swarmfill.state.layout import Description, Load, State
 from swarmfill.state.store import Range, own_store
 
 log = logging.getLogger(__name__)
 
 _MOST_NAMED = 4
-_THREADS, _THREAD_WORTH_BYTES, _SLICE_BYTES = 8, 1 << 20, 16 << 20
 _SIDE = re.compile(r"checkpoint|program|group [0-9]{1,9}")
 
 
@@ -84,17 +80,24 @@ class Saved:
     """What a checkpoint holds of a state."""
 
     description: Description
-    contents: Sequence[memoryview]
+    contents: Sequence[Content]
     """Each tensor's bytes."""
     step: int
     prefer: Preferences = field(default_factory=Preferences)
 
     def fill(self, load: Load) -> None:
-        if store := own_store(load):
-            ranges = [Range((at,), 0, each.nbytes) for at, each in enumerate(self.contents)]
-            store.write(ranges, self.contents)
-        else:
-            _in_slices(_copy, zip(load.buffers(), self.contents, strict=True))
+        store = own_store(load)
+        buffers = () if store else load.buffers()
+        if not store and len(buffers) != len(self.contents):
+            raise Misloaded("it has other tensors")
+
+        def take(place: int, start: int, data: memoryview) -> None:
+            if store:
+                store.write([Range((place,), start, len(data))], [data])
+            else:
+                contents.copy(buffers[place], start, data)
+
+        contents.stream(self.contents, take)
         parts.finish(load, self.description)
 
     def load_into(self, state: State) -> None:
@@ -107,32 +110,8 @@ class Saved:
             raise Misloaded("it has other tensors")
         buffers = () if own_store(capture) else capture.buffers()
         pairs = ((buffer, saved[tensor]) for tensor, buffer in zip(held, buffers, strict=False))
-        if places := _in_slices(_differs, pairs):
+        if places := contents.differing(pairs):
             raise Misloaded(f"{held[min(places)].name!r} has other bytes")
-
-
-def _in_slices(
-    work: Callable[[memoryview, memoryview], object], pairs: Iterable[tuple[memoryview, memoryview]]
-) -> list[int]:
-    """Gives the places of the pairs for which `work` is true. Large ones go to several threads."""
-    found, jobs = [], []
-    with shortage.Pool(_THREADS, "swarmfill-restore") as pool:
-        for place, (buffer, content) in enumerate(pairs):
-            if len(content) >= _THREAD_WORTH_BYTES:
-                for at in range(0, len(content), _SLICE_BYTES):
-                    where = slice(at, at + _SLICE_BYTES)
-                    jobs.append((place, pool.submit(work, buffer.cast("B")[where], content[where])))
-            elif content and work(buffer.cast("B"), content):
-                found.append(place)
-        return found + [place for place, job in jobs if job.result()]
-
-
-def _copy(buffer: memoryview, content: memoryview) -> None:
-    np.copyto(np.asarray(buffer), np.asarray(content))  # It lets other threads run meanwhile.
-
-
-def _differs(buffer: memoryview, content: memoryview) -> bool:
-    return xxh3_128(buffer).digest() != xxh3_128(content).digest()
 
 
 @runtime_checkable
@@ -141,16 +120,6 @@ class Restorable(Protocol):
 
     def restore(self, saved: Saved) -> None:
         """Raises before anything has changed."""
-
-
-@runtime_checkable
-class Fetching(Protocol):
-    """A `Restorable` whose `restore` reads all the contents first, in the one rank that needs them.
-
-    So they can be fetched only then, and an error still leaves it unchanged.
-    """
-
-    around_restore: Callable[[Callable[[], None]], None]
 
 
 @runtime_checkable
@@ -169,6 +138,8 @@ _owners: weakref.WeakValueDictionary[int, Resumable] = weakref.WeakValueDictiona
 def restore(state: State, saved: Saved) -> None:
     try:
         if isinstance(state, Restorable):
+            if not getattr(state, "streams_contents", False):  # A program's own expects bytes.
+                saved = replace(saved, contents=contents.in_memory(saved.contents))
             state.restore(saved)
         else:
             saved.load_into(state)

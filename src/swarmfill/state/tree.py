@@ -87,6 +87,8 @@ class Tree:
         self.load_seeded(seeded)
         return _Load(self, filling)
 
+    streams_contents = True
+
     def restore(self, saved: restoring.Saved) -> None:
         """Nothing tells a setting from a value that training has made, except in a sampler."""
         values = self._replicated.resumed(saved.description.values)

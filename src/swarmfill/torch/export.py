@@ -10,7 +10,7 @@ import logging
 import math
 import re
 import warnings
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -20,6 +20,7 @@ from swarmfill import checkpoint
 from swarmfill.checkpoint.locations import Location, locate
 from swarmfill.errors import ConfigError, SwarmfillError
 from swarmfill.outer import buffers
+from swarmfill.state.contents import Content, in_memory
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.torch import destinations
 from swarmfill.torch.schemes.local import averaged
@@ -32,6 +33,7 @@ log = logging.getLogger(__name__)
 
 WEIGHTS, ADAPTER = "model.safetensors", "adapter_model.safetensors"
 _MODEL, _TIED, _TRAINED = "model.", "tied to ", "the trained "
+_PART = re.compile(r"synced\.\d+")
 
 
 class Model(NamedTuple):
@@ -74,12 +76,46 @@ def export(
 
 
 def model_in(path: Path | str, ema: bool) -> Model:
-    contents, views = checkpoint.read(path, "export")
-    return model_of(contents.description, views, str(path), ema)
+    return checkpoint.read_with(
+        path, "export", lambda found, views: model_of(found.description, views, str(path), ema)
+    )
+
+
+class _Tensors(Mapping[str, torch.Tensor]):
+    """Fetches only those that are read, since an optimizer's state is most of a checkpoint.
+
+    Of a streaming run's parts it has only the first row.
+    """
+
+    def __init__(self, specs: Sequence[Tensor], views: Sequence[Content]) -> None:
+        self._stored = {spec.name: (spec, view) for spec, view in zip(specs, views, strict=True)}
+        self._read: dict[str, torch.Tensor] = {}
+
+    def fetch(self, names: Sequence[str]) -> None:
+        """Several at once are quicker."""
+        specs = [_needed(self._stored[name][0]) for name in names if name not in self._read]
+        views = in_memory([self._stored[s.name][1] for s in specs], [s.nbytes for s in specs])
+        self._read |= {s.name: _view(s, view) for s, view in zip(specs, views, strict=True)}
+
+    def __getitem__(self, name: str) -> torch.Tensor:
+        self.fetch([name])
+        return self._read[name]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._stored)
+
+    def __len__(self) -> int:
+        return len(self._stored)
+
+
+def _needed(spec: Tensor) -> Tensor:
+    if not _PART.fullmatch(spec.name):
+        return spec
+    return Tensor(spec.name, spec.dtype, (1, spec.shape[1]), spec.nbytes // spec.shape[0])
 
 
 def model_of(
-    description: Description, views: Sequence[memoryview], path: str, ema: bool = False
+    description: Description, views: Sequence[Content], path: str, ema: bool = False
 ) -> Model:
     """`path` names the state in errors."""
     try:
@@ -87,9 +123,10 @@ def model_of(
         values = values_of(description)
     except SwarmfillError:
         raise ConfigError(f"{path} holds no PyTorch model. Open it with safetensors.") from None
-    saved = {s.name: _view(s, view) for s, view in zip(description.tensors, views, strict=True)}
+    saved = _Tensors(description.tensors, views)
+    saved.fetch([name for name in saved if name.startswith(_MODEL) or _PART.fullmatch(name)])
     settings, seeded = values[OWN]["settings"], tensors.unpack(description.seeded)
-    found = {name: tensor for name, tensor in saved.items() if name.startswith(_MODEL)}
+    found = {name: saved[name] for name in saved if name.startswith(_MODEL)}
     found |= _synced(saved, settings) | seeded["buffers"]
     notes = values[OWN].get("notes", {})
     for name, flat in (buffers.by_name(notes) or buffers.by_name(values.get("outer", {}))).items():
@@ -158,12 +195,11 @@ def _synced(
     return found
 
 
-def _averages(
-    values: Mapping[str, Any], saved: Mapping[str, torch.Tensor], path: str
-) -> dict[str, torch.Tensor]:
+def _averages(values: Mapping[str, Any], saved: _Tensors, path: str) -> dict[str, torch.Tensor]:
     if "ema_decay" not in values[OWN]["settings"]:
         raise ConfigError(f"{path} holds no moving average: its Replica had no ema_decay.")
     average = values["ema"]
+    saved.fetch([spec.name for spec in average["of"].values()])
     return {name: saved[spec.name] for name, spec in average["of"].items() if average["steps"]}
 
 

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import errno
+import re
 from collections.abc import Collection
 
 from swarmfill.checkpoint import ranking
@@ -15,6 +16,7 @@ from swarmfill.checkpoint.file_format import Contents
 from swarmfill.checkpoint.finite import Worst
 
 _LISTINGS = 10
+_WRITERS_NAME = re.compile(r"\w+-\d+-[0-9a-f]{8}(-unconfirmed)?-(?P<id>[0-9a-f]{32})\.json")
 
 
 class Remote(ranking.Checkpoint):
@@ -83,7 +85,8 @@ class Catalog:
             key: error
             for key in self.listed
             if isinstance(error := self._read[key][0], ValueError)
-            and {*manifests.ID.findall(key)} - replaced
+            and (name := _WRITERS_NAME.fullmatch(key))
+            and name["id"] not in replaced
         }
 
     def ids(self) -> set[str]:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import collections
 import contextlib
 import errno
 import importlib.util
@@ -79,21 +78,18 @@ class Bucket:
         self._ask("get", key, [b"%d" % most_bytes], lambda source, n: pieces.append(source.read(n)))
         return b"".join(pieces)
 
-    def get_into(self, key: str, buffers: Sequence[memoryview]) -> bool:
-        """False if the object's size is not that of the buffers together."""
-        left = collections.deque(buffers)
+    def get_into(self, key: str, buffer: memoryview) -> bool:
+        """False if the object's size is not the buffer's."""
 
         def take(source: service.Channel, size: int) -> None:
-            while size:
-                if not left:
-                    raise OSError(errno.EIO, "the server sent more than it had announced")
-                source.read_into(piece := (buffer := left.popleft())[:size])
-                size -= len(piece)
-                if len(piece) < len(buffer):
-                    left.appendleft(buffer[len(piece) :])
+            nonlocal buffer
+            if size > len(buffer):
+                raise OSError(errno.EIO, "the server sent more than it had announced")
+            source.read_into(buffer[:size])
+            buffer = buffer[size:]
 
-        self._ask("get", key, [b"%d" % sum(map(len, buffers))], take)
-        return not left
+        self._ask("get", key, [b"%d" % len(buffer)], take)
+        return not buffer
 
     def list(self, folder: str = "") -> Listing:
         answer = self._ask("list", folder)

@@ -3,122 +3,159 @@
 from __future__ import annotations
 
 import contextlib
-import functools
+import itertools
 import mmap
 import os
 import tempfile
-from collections.abc import Iterator, Sequence
+import threading
+from collections.abc import Iterator, Mapping
+from concurrent.futures import as_completed
 from pathlib import Path
-from typing import Any
+from typing import NoReturn
 
 import xxhash
 
 from swarmfill import headroom
 from swarmfill.checkpoint.bucket import manifest as manifests
-from swarmfill.checkpoint.bucket.catalog import Catalog, current
+from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, current
 from swarmfill.checkpoint.bucket.client import Bucket
 from swarmfill.checkpoint.bucket.manifest import Part, part_key
-from swarmfill.checkpoint.file_format import BadCheckpoint, offsets
+from swarmfill.checkpoint.file_format import BadCheckpoint, Contents
 from swarmfill.checkpoint.locations import Url
 from swarmfill.errors import SwarmfillError
-from swarmfill.state.store import Cutter, Range
+from swarmfill.net.revocation import Revocation
+from swarmfill.state.contents import Superseded, Take, Unfetched, copy
+from swarmfill.state.store import Cutter, Piece, Range
 
 _MOST_NAMED = 4
+_ALIGNMENT = 64
 
 
-class Superseded(SwarmfillError):
-    """A writer deleted the current checkpoint while it was read, so there is a better one."""
+class Download:
+    """The URL names one manifest, or a folder for its current checkpoint.
 
-
-class Download(Sequence[memoryview]):
-    """Each tensor's bytes. All are fetched on first use, so that only one of several ranks does.
-
-    The URL names one manifest, or a folder for its current checkpoint.
+    Nothing is fetched before it is asked for, so of several ranks only one downloads.
     """
 
     def __init__(self, url: Url, purpose: str) -> None:
         self._url, self._purpose = url, purpose
         named = url.endswith(manifests.SUFFIX) and url.count("/") > 2
-        folder, _, self._key = url.rpartition("/") if named else (url, "", "")
-        self._folder, self._others = Url(folder), list[str]()
-        with self._reading() as bucket:
-            (catalog := Catalog(bucket)).refresh()
+        folder, _, self._named = url.rpartition("/") if named else (url, "", "")
+        self._folder, self._key, self._others = Url(folder), self._named, list[str]()
+        self._has_loaded = False
+        self._open = contextlib.ExitStack()
+
+    def find(self) -> tuple[Contents, list[Unfetched], list[Revocation]]:
+        """Chooses the checkpoint anew. The revocations are those of all in the folder."""
+        with self._reading():
+            self._bucket = self._open.enter_context(Bucket(self._folder))
+            (catalog := Catalog(self._bucket)).refresh()
             found = catalog.checkpoints
             self._others = [each.key for each in reversed(found)]
-            self.revocations = [entry for each in found for entry in each.contents.revocations]
-            """Those that any checkpoint in the folder holds."""
-            if named:
-                text = bucket.get(self._key, manifests.MAX_BYTES)
-                self._manifest, self.contents = manifests.decode(text)
-                return
-            for key, error in catalog.unreadable.items():
-                raise ValueError(f"{key} may be the current checkpoint, but {error}")
-            if not (best := current(found)):
-                raise ValueError(f"it holds no {'current ' if found else ''}checkpoint")
-            self._key, self._manifest, self.contents = best.key, best.manifest, best.contents
+            self._chosen = chosen = self._choose(catalog)
+            self._key = self._named or chosen.key
+            if not chosen.whole:
+                self._incomplete()
+        tensors = enumerate(chosen.contents.description.tensors)
+        revocations = [entry for each in found for entry in each.contents.revocations]
+        return chosen.contents, [Unfetched(self, at, t.nbytes) for at, t in tensors], revocations
 
-    def __len__(self) -> int:
-        return len(self.contents.description.tensors)
+    def stream(self, sizes: Mapping[int, int], take: Take) -> None:
+        self._has_loaded = True
+        with self._reading():
+            self._read(sizes, take)
 
-    def __getitem__(self, index: Any) -> Any:
-        return self._views[index]
-
-    @functools.cached_property
-    def _views(self) -> list[memoryview]:
-        tensors = self.contents.description.tensors
-        sizes, places = [each.nbytes for each in tensors], range(len(tensors))
-        with self._reading() as bucket:
-            # They lie as in a file, since those who read them need them aligned.
-            room, starts, cutter = _room_for(sum(sizes)), offsets(tensors), Cutter(sizes)
-            views = [room[at : at + size] for at, size in zip(starts, sizes, strict=True)]
-
-            def fetch(part: Part) -> None:
-                buffers: list[memoryview] = []
-                for start, size in part.extents:
-                    if start is None:
-                        buffers.append(_room_for(size))
-                    else:
-                        pieces = cutter.pieces(Range(places, start, size))
-                        buffers += (views[place][at : at + n] for place, at, n in pieces)
-                self._fill(bucket, part, buffers)
-
-            try:
-                for _ in bucket.pool.map(fetch, self._manifest.parts):
-                    pass
-            except FileNotFoundError:
-                if self._key not in bucket.list().objects:
-                    reason = "a writer replaced it while it was read, so try again"
-                    raise Superseded(self._refusal(reason)) from None
-                raise ValueError(f"an object of {self._key} is missing") from None
+    def fetch(self, sizes: Mapping[int, int]) -> dict[int, memoryview]:
+        edges = list(itertools.accumulate((n + -n % _ALIGNMENT for n in sizes.values()), initial=0))
+        with self._reading():
+            room = _room_for(edges[-1])
+            views = {p: room[at : at + sizes[p]] for p, at in zip(sizes, edges, strict=False)}
+            self._read(sizes, lambda place, start, data: copy(views[place], start, data))
         return views
 
-    def _fill(self, bucket: Bucket, part: Part, buffers: Sequence[memoryview]) -> None:
-        key, digest = part_key(self._manifest.id, part.number), xxhash.xxh3_128()
-        fits = bucket.get_into(key, buffers)
-        for each in buffers if fits else ():
-            digest.update(each)
-        if not fits or digest.hexdigest() != part.checksum:
-            raise ValueError(f"{key} was altered: its checksum does not match")
+    def close(self) -> None:
+        self._open.close()
+
+    def _choose(self, catalog: Catalog) -> Remote:
+        if self._named:
+            text = self._bucket.get(self._named, manifests.MAX_BYTES)
+            return Remote(self._bucket, *manifests.decode(text))
+        for key, error in catalog.unreadable.items():
+            raise ValueError(f"{key} may be the current checkpoint, but {error}")
+        if not (best := current(catalog.checkpoints)):
+            raise ValueError(f"it holds no {'current ' if catalog.checkpoints else ''}checkpoint")
+        return best
+
+    def _read(self, sizes: Mapping[int, int], take: Take) -> None:
+        """Each object waits in its thread's one buffer until it has been checked."""
+        own = threading.local()
+
+        def read(part: Part, pieces: list[tuple[int, Piece]]) -> None:
+            if len(getattr(own, "buffer", b"")) < part.size:
+                own.buffer = _room_for(part.size)
+            key, data = part_key(self._chosen.manifest.id, part.number), own.buffer[: part.size]
+            fits = self._bucket.get_into(key, data)
+            if not fits or xxhash.xxh3_128(data).hexdigest() != part.checksum:
+                raise ValueError(f"{key} was altered: its checksum does not match")
+            for at, (place, start, size) in pieces:
+                take(place, start, data[at : at + size])
+
+        jobs = [self._bucket.pool.submit(read, *each) for each in self._wanted(sizes)]
+        try:
+            for job in as_completed(jobs):
+                job.result()
+        except FileNotFoundError:
+            for job in jobs:
+                job.cancel()
+            self._incomplete()
+
+    def _wanted(self, sizes: Mapping[int, int]) -> Iterator[tuple[Part, list[tuple[int, Piece]]]]:
+        """The objects that hold any of those bytes, and where in the object each piece lies."""
+        tensors = self._chosen.contents.description.tensors
+        cutter, places = Cutter([each.nbytes for each in tensors]), range(len(tensors))
+        for part in self._chosen.manifest.parts:
+            pieces, end = [], 0
+            for offset, length in part.extents:
+                at, end = end, end + length
+                if offset is None:
+                    continue
+                for place, start, size in cutter.pieces(Range(places, offset, length)):
+                    if (needed := min(size, sizes.get(place, 0) - start)) > 0:
+                        pieces.append((at, Piece(place, start, needed)))
+                    at += size
+            if pieces:
+                yield part, pieces
+
+    def _incomplete(self) -> NoReturn:
+        if self._key not in self._bucket.list().objects:
+            reason = "a writer replaced it while it was read, so try again"
+            raise Superseded(self._refusal(reason)) from None
+        raise ValueError(f"an object of {self._key} is missing, or was altered") from None
 
     @contextlib.contextmanager
-    def _reading(self) -> Iterator[Bucket]:
-        """An outage is no `BadCheckpoint`, or a program might start afresh because of one."""
+    def _reading(self) -> Iterator[None]:
+        """A program may start afresh after a `BadCheckpoint`, so an outage or a mixture is none."""
         try:
-            with Bucket(self._folder) as bucket:
-                yield bucket
+            with contextlib.ExitStack() as on_failure:
+                on_failure.callback(self.close)  # No thread may go on writing to the state.
+                yield
+                on_failure.pop_all()
         except ValueError as error:
             others = [key for key in self._others if key != self._key][:_MOST_NAMED]
             hint = f" To read another, add its name to {self._folder}/: {', '.join(others)}."
-            raise BadCheckpoint(self._refusal(error) + (hint if others else "")) from None
+            kind = SwarmfillError if self._has_loaded else BadCheckpoint
+            raise kind(self._refusal(error) + (hint if others else "")) from None
         except OSError as error:
             raise SwarmfillError(self._refusal(error.strerror)) from None
 
     def _refusal(self, reason: object) -> str:
-        return f"Cannot {self._purpose} {self._url}: {reason}. Nothing was loaded."
+        mixture = "The state may be a mixture: do not train on it before a restore has succeeded"
+        outcome = mixture if self._has_loaded else "Nothing was loaded"
+        return f"Cannot {self._purpose} {self._url}: {reason}. {outcome}."
 
 
 def _room_for(size: int) -> memoryview:
-    """Memory, unless that would leave none for a model that is yet to get its own.
+    """Memory, unless that would leave an export none for the copies that it makes.
 
     It is then a nameless temporary file, whose pages the kernel can take back.
     """

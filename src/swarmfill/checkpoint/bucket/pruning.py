@@ -6,9 +6,8 @@ can never each delete the one that the other relies on.
 
 from __future__ import annotations
 
-import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from swarmfill.checkpoint import history, ranking
 from swarmfill.checkpoint.bucket.catalog import Catalog, Remote, contenders, current, data_of
@@ -21,7 +20,8 @@ ABANDONED_S = 86400.0
 
 def prune(bucket: Bucket, catalog: Catalog, keep: int, now_s: float) -> None:
     """`now_s` is by the server's clock."""
-    doomed = list(superseded(catalog.checkpoints, keep))
+    ages_s = {key: now_s - each.written_at_s for key, each in catalog.listed.items()}
+    doomed = list(superseded(catalog.checkpoints, keep, ages_s))
     bucket.delete(each.key for each in doomed)
     for each in doomed:
         del catalog.listed[each.key]
@@ -36,7 +36,9 @@ def prune(bucket: Bucket, catalog: Catalog, keep: int, now_s: float) -> None:
             bucket.delete(objects)
 
 
-def superseded(checkpoints: Sequence[Remote], keep: int) -> Iterator[Remote]:
+def superseded(
+    checkpoints: Sequence[Remote], keep: int, ages_s: Mapping[str, float]
+) -> Iterator[Remote]:
     """Those that are not worth keeping, with `keep` of each kind of history left."""
     best, racing = current(checkpoints), contenders(checkpoints)
     histories: dict[object, list[Remote]] = defaultdict(list)
@@ -55,7 +57,6 @@ def superseded(checkpoints: Sequence[Remote], keep: int) -> Iterator[Remote]:
             histories[mark, manifest.disputed and old.contents.run].append(old)
         else:
             yield old
-    now_s = time.time()
     for each in histories.values():
-        order = history.by_worth([now_s - old.saved_at_s for old in each])
+        order = history.by_worth([ages_s[old.key] for old in each])
         yield from map(each.__getitem__, order[: -keep or None])

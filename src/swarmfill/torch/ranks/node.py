@@ -18,6 +18,7 @@ import torch.distributed as dist
 from swarmfill import errors
 from swarmfill.errors import WorkerClosed
 from swarmfill.net import forks
+from swarmfill.state.contents import Superseded
 from swarmfill.state.restoring import CheckpointMismatch
 from swarmfill.torch.memory import view_of
 from swarmfill.torch.ranks.links import Message, connect
@@ -28,7 +29,7 @@ T = TypeVar("T")
 ALIGNMENT_BYTES = 256
 _ERRORS: dict[str, type[Exception]] = {
     kind.__name__: kind
-    for kind in (*vars(errors).values(), CheckpointMismatch, ValueError, TypeError)
+    for kind in (*vars(errors).values(), CheckpointMismatch, Superseded, ValueError, TypeError)
     if isinstance(kind, type)
 }
 

@@ -9,10 +9,9 @@ from typing import Any
 
 import torch
 from torch.utils import _pytree as pytree
-from xxhash import xxh3_128_digest
 
 from swarmfill.errors import ConfigError, LayoutMismatch, Misloaded
-from swarmfill.state import restoring
+from swarmfill.state import contents, restoring
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.state.placement import Placement
 from swarmfill.state.restoring import Saved
@@ -139,7 +138,7 @@ class Restore:
         for spec, content in zip(saved.description.tensors, saved.contents, strict=True):
             if content.nbytes and spec in specs:
                 own = HostViews([on_host(held.tensors[spec.name])]).buffers[0]
-                if xxh3_128_digest(own) != xxh3_128_digest(content):
+                if contents.differing([(own, content)]):
                     if spec.name not in programs:
                         raise Misloaded(f"{spec.name!r} has other bytes")
                     self._require_meant(spec.name)
@@ -216,7 +215,7 @@ class Restore:
     def _read(self, spec: Tensor) -> torch.Tensor:
         tensor = tensors.allocate(spec)
         at = self._saved.description.tensors.index(spec)
-        HostViews([tensor]).buffers[0][:] = self._saved.contents[at]
+        HostViews([tensor]).buffers[0][:] = contents.in_memory([self._saved.contents[at]])[0]
         return tensor
 
     def _seeded(self, names: Iterable[str], fresh: Iterable[str]) -> bytes:

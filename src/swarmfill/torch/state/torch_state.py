@@ -168,12 +168,13 @@ class TorchState:
         if self._after_load:  # It also passes the buffers on to the other ranks.
             self._after_load()
 
+    streams_contents = True
+
     def restore(self, saved: Saved) -> None:
         """Takes the checkpoint's state, and this program's settings where it has changed them."""
         self.around_restore(functools.partial(self._restore, saved))
 
     def _restore(self, saved: Saved) -> None:
-        saved = dataclasses.replace(saved, contents=saved.contents[:])  # It may fetch them.
         ours = self.capture().describe()
         self._last = None
         with _well_formed():

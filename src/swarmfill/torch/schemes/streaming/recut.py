@@ -7,24 +7,24 @@ import dataclasses
 import itertools
 from collections.abc import Sequence
 
-import numpy as np
 import torch
 
 from swarmfill.data import resuming
+from swarmfill.state import contents
 from swarmfill.state.layout import Description, Tensor
 from swarmfill.state.restoring import Saved
-from swarmfill.torch.memory import HostViews
+from swarmfill.torch.memory import HostViews, tensor_over
 from swarmfill.torch.schemes.streaming.synced import Synced
 from swarmfill.torch.state import tensors
 from swarmfill.torch.state.restoring import OWN, values_of
 
 
 class Recut:
-    """The parts are filled one at a time from the mapped file, so no second state is in memory."""
+    """The parts are filled straight from the checkpoint, so no second state is in memory."""
 
     def __init__(self, synced: Synced) -> None:
         self._synced = synced
-        self._stored: list[tuple[Tensor, memoryview]] = []
+        self._stored: list[tuple[Tensor, contents.Content]] = []
 
     def convert(self, saved: Saved) -> Saved:
         """The checkpoint with this program's parts, whose bytes are left for `fill`."""
@@ -59,18 +59,35 @@ class Recut:
     def fill(self) -> None:
         """Writes the weights and their momentum, once the rest has been accepted."""
         stored, self._stored = self._stored, []
-        old, start = _edges([spec for spec, _ in stored]), 0
-        for part in self._synced.tensors.values() if stored else ():
-            stop, size = start + part.shape[1], part.dtype.itemsize
-            on_host = part if part.is_cpu else torch.empty_like(part, device="cpu")
-            target = np.frombuffer(HostViews([on_host]).buffers[0], f"u{size}").reshape(2, -1)
-            for at in _overlaps(old, start, stop):
-                source = np.frombuffer(stored[at][1], f"u{size}").reshape(2, -1)
-                low, high = max(start, old[at]), min(stop, old[at + 1])
-                target[:, low - start : high - start] = source[:, low - old[at] : high - old[at]]
-            if on_host is not part:
-                part.copy_(on_host)
-            start = stop
+        if not stored:
+            return
+        parts = list(self._synced.tensors.values())
+        old, new = (
+            list(itertools.accumulate((each.nbytes // 2 for each in side), initial=0))
+            for side in ([spec for spec, _ in stored], parts)
+        )
+        buffers = [HostViews([part]).buffers[0] if part.is_cpu else None for part in parts]
+
+        def write(row: int, start: int, data: memoryview) -> None:
+            """`start` counts bytes along that row of all parts."""
+            for at in _overlaps(new, start, start + len(data)):
+                low, high = max(start, new[at]), min(start + len(data), new[at + 1])
+                piece = data[low - start : high - start]
+                inner = row * (new[at + 1] - new[at]) + low - new[at]
+                if buffer := buffers[at]:
+                    contents.copy(buffer, inner, piece)
+                elif piece:
+                    flat = parts[at].view(-1).view(torch.uint8)
+                    flat[inner : inner + len(piece)].copy_(tensor_over(piece))
+
+        def take(place: int, start: int, data: memoryview) -> None:
+            row_bytes = old[place + 1] - old[place]
+            while data:
+                row, inner = divmod(start, row_bytes)
+                write(row, old[place] + inner, piece := data[: row_bytes - inner])
+                start, data = start + len(piece), data[len(piece) :]
+
+        contents.stream([content for _, content in stored], take)
 
 
 def _edges(parts: Sequence[Tensor]) -> list[int]:
