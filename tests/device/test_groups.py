@@ -156,3 +156,13 @@ def test_a_streaming_joiner_on_meta_learns_with_a_founder_on_either_device(confi
     assert joiner.replica.state.tensors["synced.0"].device.type == (places[1] if outer else "cpu")
     streaming.assert_equal_states(founder, joiner)
     assert joiner.synced_loss() < loss_of(streaming.Rotary(0), 0, 0) / 4
+
+
+def test_a_streaming_checkpoint_is_cut_anew_on_a_device(configs, tmp_path):
+    first = streaming.Trainer(streaming.Rotary(0))
+    second = streaming.Trainer(streaming.Rotary(1).to(DEVICE), outer_device=DEVICE, parts=3)
+    with first.replica.found(configs[0]) as worker:
+        swarmfill.restore(second.replica.state, worker.save(tmp_path / "saved"))
+    saved, restored = ([*each.replica._synced.tensors.values()] for each in (first, second))
+    assert len(saved) != len(restored) and not restored[0].is_cpu
+    assert torch.equal(torch.cat(saved, 1), torch.cat([each.cpu() for each in restored], 1))

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import logging
 import re
+import threading
 import weakref
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -86,14 +87,15 @@ class Saved:
     prefer: Preferences = field(default_factory=Preferences)
 
     def fill(self, load: Load) -> None:
-        store = own_store(load)
+        store, turn = own_store(load), threading.Lock()
         buffers = () if store else load.buffers()
         if not store and len(buffers) != len(self.contents):
             raise Misloaded("it has other tensors")
 
         def take(place: int, start: int, data: memoryview) -> None:
             if store:
-                store.write([Range((place,), start, len(data))], [data])
+                with turn:  # Each write may need a window of a device's memory.
+                    store.write([Range((place,), start, len(data))], [data])
             else:
                 contents.copy(buffers[place], start, data)
 
