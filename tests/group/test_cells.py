@@ -105,12 +105,42 @@ def test_a_new_leader_keeps_the_cells_until_it_has_measured_the_rates():
 
 def test_with_slack_only_a_large_gain_is_worth_a_new_deal():
     planner, rates = CellPlanner(), rates_of(12, random.Random(0))
-    planner.has_slack = True
+    planner.needed_rate = 0.01
     before = planned(planner, rates)
     fastest = max(rates, key=rates.get)
     assert planned(planner, rates | {fastest: 1.3 * rates[fastest]}) == before
     assert planned(CellPlanner(), rates | {fastest: 1.3 * rates[fastest]}) != before
     assert fastest not in stripes.owners(*planned(planner, rates | {fastest: 0.1}))
+
+
+def test_the_newcomers_of_a_replaced_region_own_its_stripes_from_their_first_sum():
+    planner, rates = CellPlanner(), rates_of(36, random.Random(0))
+    planner.needed_rate = 0.01
+    planned(planner, {name: rate for name, rate in rates.items() if region(name) != "c"})
+    rates = {name: None if region(name) == "c" else rate for name, rate in rates.items()}
+    cells = stripes.layout(*planned(planner, rates)).cells
+    assert all(region(name) == cell.region for cell in cells for name in cell.members)
+
+
+@pytest.mark.parametrize("measured_every", [1, 32, 1000])
+@pytest.mark.parametrize("order", [region, len], ids=["region by region", "in turn"])
+def test_nobody_is_overloaded_as_a_group_grows_from_one(measured_every, order):
+    planner, rates = CellPlanner(), {}
+    planner.needed_rate = 0.01
+    for count, name in enumerate(sorted(rates_of(160, random.Random(0)), key=order)):
+        rates[name] = None
+        rates = rates if count % measured_every else dict.fromkeys(rates, 1.0)
+        for cell in stripes.layout(*planned(planner, rates)).cells:
+            assert {*map(region, cell.members)} == {cell.region}
+            assert len(cell.members) * max(cell.shares) / sum(cell.shares) < 4
+
+
+def test_a_small_region_whose_owners_cannot_keep_pace_sends_to_the_others():
+    planner = CellPlanner()
+    planner.needed_rate = 0.72
+    rates = {name: 1.0 if region(name) == "c" else 10.0 for name in rates_of(9, random.Random(0))}
+    assert {*map(region, stripes.owners(*planned(planner, rates)))} == {"a", "b"}
+    assert_each_stripe_has_one_tree(*planned(planner, rates))
 
 
 def test_a_cell_that_has_lost_many_owners_is_dealt_anew():

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import enum
+import math
 from typing import Annotated
 
 import msgspec
@@ -75,13 +76,22 @@ class StripePlan(msgspec.Struct, frozen=True, array_like=True):
     """The ranks that own nothing because their links have held up a sum."""
     continues: Attempt | None = None
     """That of the last step. Sums that were started early beside it go on under this plan."""
+    rates: bytes = b""
+    """By rank, six times the binary logarithm of each link's rate, or 0 if that is unknown."""
+
+    def rates_by_name(self, slots: tuple[str, ...]) -> dict[str, float]:
+        return {name: 2 ** (log / 6) for name, log in zip(slots, self.rates, strict=False) if log}
+
+    @staticmethod
+    def pack_rates(slots: tuple[str, ...], rates: dict[str, float]) -> bytes:
+        return bytes(min(round(6 * math.log2(max(rates.get(name, 0), 1))), 255) for name in slots)
 
     @property
     def route(self) -> StripePlan:
         """What the streams know its sum by. An early start has it before the plan is made."""
         if self.continues is None:
             return self
-        return msgspec.structs.replace(self, round=0, attempt=self.continues, unfit=b"")
+        return msgspec.structs.replace(self, round=0, attempt=self.continues, unfit=b"", rates=b"")
 
 
 class Tally(msgspec.Struct, frozen=True, array_like=True):
@@ -97,6 +107,8 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     """By rank, the most bytes a second that each holder has moved one way."""
     digests: Annotated[tuple[Digest, ...], msgspec.Meta(max_length=MAX_DIGESTS)] = ()
     """Of the holders' totals. There is only one, unless a bit has flipped."""
+    stuck: Annotated[tuple[tuple[Text, Text], ...], msgspec.Meta(max_length=MAX_CLOGGED)] = ()
+    """Those of the `clogged` whose streams used to work, and now carry nothing."""
 
 
 class Stance(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -43,6 +43,8 @@ class Headway(NamedTuple):
     """The largest magnitude in the total, which only the leader measures."""
     link_s: tuple[float, float] = (0.0, 0.0)
     """How long its link takes to send and to receive one update, or 0 while that is unknown."""
+    stuck: tuple[str, ...] = ()
+    """Those of the `clogged` whose streams used to work, and now carry nothing."""
 
 
 class Attempts:
@@ -86,7 +88,7 @@ class Attempts:
         layout = stripes.layout(view, plan)
         nested = contributors and not contributors & ~receivers and plan.leader in layout.everyone
         nested = nested and (not any(plan.shares) or layout.owners.keys() <= layout.contributors)
-        nested = nested and len(plan.shares) <= len(view.slots)
+        nested = nested and max(len(plan.shares), len(plan.rates)) <= len(view.slots)
         if not nested or not view.is_striped(plan.length) or plan.length % view.unit_bytes:
             raise ProtocolError("a plan's members or length are impossible")
 
@@ -113,9 +115,8 @@ class Attempts:
         self.plan, self.exchange, self.headway, self.holders = plan, None, Headway(), 0
         self._moved_at, context.early_exchange = context.clock.now, None
         contribution = contribution or self._early_gradient()
-        context.last_unfit = stripes.names_in(view, plan.unfit)
         if plan.cells and any(plan.shares):
-            context.last_cells = plan.cells, view.slots
+            context.last_plan = plan, view.slots
         self._receivers = int.from_bytes(plan.receivers, "little")
         mask = context.topology.mask(me) if context.ranked else 0
         self._below = self._receivers & context.topology.subtree_mask(me) if mask else 0
@@ -180,6 +181,8 @@ class Attempts:
         moved_bytes = self.headway.moved_bytes + sum(each.moved_bytes for each in below)
         clogged = [(me, name) for name in self.headway.clogged]
         clogged += (edge for each in below for edge in each.clogged)
+        stuck = [(me, name) for name in self.headway.stuck]
+        stuck += (edge for each in below for edge in each.stuck)
         rates = {rank: rate for each in below for rank, rate in each.rates.items()}
         if self.headway.summed and self.headway.rate and context.ranked:
             rates[context.topology.rank[me]] = self.headway.rate
@@ -193,6 +196,7 @@ class Attempts:
             tuple(clogged[:MAX_CLOGGED]),
             rates,
             tuple(dict.fromkeys(digests))[:MAX_DIGESTS],
+            tuple(stuck[:MAX_CLOGGED]),
         )
 
     def is_seconded(self) -> bool:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import statistics
 from collections import Counter
 from collections.abc import Collection, Mapping
 
@@ -12,22 +13,26 @@ from swarmfill.group.messages import CellPlan
 _MOST_VACANT = 0.25
 """Of a cell's shares. Its other owners then have a third more to do."""
 _WORTHWHILE = 0.8
-"""A new deal opens cold connections and voids an early sum. So with slack, it is made only if it
-brings the busiest owner's time down to this share."""
+"""A new deal opens cold connections and voids an early sum. So if trainers do not wait for the
+sums, it is made only if it brings some region's busiest owner's time down to this share."""
 
 _Planned = tuple[bytes, tuple[CellPlan, ...]]
 
 
 class CellPlanner:
-    def __init__(self, last: tuple[tuple[CellPlan, ...], tuple[str, ...]] = ((), ())) -> None:
+    def __init__(
+        self,
+        last: tuple[tuple[CellPlan, ...], tuple[str, ...]] = ((), ()),
+        rates: Mapping[str, float] = {},
+    ) -> None:
         """`last` has the cells and the slots of the last plan that this worker followed. A new
-        leader keeps those cells until it has measured the members' rates itself."""
+        leader keeps those cells until it measures other `rates` than that plan had."""
         self._cells = cells.decode(*last)
         self._considered = {name for cell in self._cells for name in cell.members}
         """Those who could have had a seat when the cells were dealt, or deserved none since."""
-        self._rates: Mapping[str, float] = {}
-        self.has_slack = False
-        """Trainers do not wait for the sums."""
+        self._rates = dict(rates)
+        self.needed_rate = 0.0
+        """The bytes a second in which training makes updates, if it does not wait for the sums."""
         self._last: tuple[object, _Planned] | None = None
         """What the last plan was made from, and that plan."""
 
@@ -49,9 +54,13 @@ class CellPlanner:
             shares = {name: share for name, share in zip(view.slots, dealt, strict=True) if share}
             if not shares:
                 return b"", ()
+            shares = self._without_weak_regions(shares, regions, rates)
             seated = {name: share for name, share in self._seated().items() if name in regions}
             new_s, old_s = (_busiest_s(each, regions, rates) for each in (shares, seated))
-            if is_broken or not self.has_slack or new_s <= _WORTHWHILE * old_s:
+            is_better = new_s.keys() != old_s.keys() or any(
+                new_s[region] <= _WORTHWHILE * old_s[region] for region in new_s
+            )
+            if is_broken or is_better or not self.needed_rate:
                 self._cells = cells.deal(shares, view.slots, regions, self._cells)
             self._considered, self._rates = set(), dict(rates)
         self._considered = (self._considered | able).intersection(view.slots)
@@ -59,6 +68,18 @@ class CellPlanner:
         seated = self._seated()
         by_rank = bytes(seated.get(name, 0) if name in able else 0 for name in view.slots)
         return by_rank, cells.encode(self._cells, view.slots)
+
+    def _without_weak_regions(
+        self, shares: dict[str, int], regions: Mapping[str, str], rates: Mapping[str, float]
+    ) -> dict[str, int]:
+        """The few members of a region whose owners could not keep pace send to other regions."""
+        seconds = _busiest_s(shares, regions, rates)
+        loads = {region: self.needed_rate * each for region, each in seconds.items()}
+        sizes = Counter(regions.values())
+        weak = {each for each, load in loads.items() if load > 1 and sizes[each] <= stripes.FEW}
+        if not any(load < 1 / 2 for load in loads.values()):
+            return shares
+        return {name: share for name, share in shares.items() if regions[name] not in weak}
 
     def _seated(self) -> dict[str, int]:
         return {n: share for c in self._cells for n, share in zip(c.seats, c.shares, strict=True)}
@@ -88,14 +109,17 @@ class CellPlanner:
 
 def _busiest_s(
     shares: Mapping[str, int], regions: Mapping[str, str], rates: Mapping[str, float]
-) -> float:
-    """How long the busiest of these owners needs for each byte of an update. 0 if nobody knows."""
+) -> dict[str, float]:
+    """How long each region's busiest owner needs for a byte of an update."""
     members, dealt = Counter(regions.values()), Counter[str]()
     for name, share in shares.items():
         dealt[regions[name]] += share
-    weights = {region: members[region] / total for region, total in dealt.items()}
-    known = shares.keys() & rates.keys()
-    return max(((1 + shares[n] * weights[regions[n]]) / rates[n] for n in known), default=0.0)
+    usual_rate, found = statistics.median(rates.values() or [1.0]), dict.fromkeys(dealt, 0.0)
+    for name, share in shares.items():
+        region = regions[name]
+        updates = 1 + share * members[region] / dealt[region]
+        found[region] = max(found[region], updates / rates.get(name, usual_rate))
+    return found
 
 
 def _vacant(cell: cells.Cell, able: Collection[str]) -> float:

@@ -22,8 +22,8 @@ from swarmfill.group.exchange import Duty
 from swarmfill.group.log.records import View
 from swarmfill.group.messages import CellPlan, StripePlan
 
-_CELL_OWNERS = 16
-"""It bounds the peers that a member has streams to."""
+FEW = 4
+"""So many members of a region may leave their sums to others, even in another region."""
 _STRIPES_PER_OWNER = 16
 """Within a cell. So many even out the shares, and each one more costs the event loop a turn."""
 _LEAST_STRIPE_BYTES, _STRIPE_BYTES = 64 << 10, 2 << 20
@@ -70,14 +70,17 @@ def shares(view: View, candidates: Collection[str], rates: Mapping[str, float]) 
     """By rank, so that the members of a region need equally long at their `rates`.
 
     Each moves one update's worth for itself, and as owners they move one more on average. So one
-    with half the usual rate owns nothing, and one that has not been measured is taken for such.
+    with half the usual rate owns nothing, and one that has not been measured is taken for such,
+    unless it came in a crowd that the rest of its region could not carry.
     """
     found: dict[str, float] = {}
     best = max(rates.values(), default=1.0)
     for names in view.trees.values():
         present = [name for name in names if name in candidates]
         usual = statistics.median([rates[name] for name in present if name in rates] or [best])
-        known = ((rates.get(name, usual / 2), name) for name in present)
+        unknown = sum(name not in rates for name in present)
+        assumed = usual if unknown > max(len(present) / 2, FEW) else usual / 2
+        known = ((rates.get(name, assumed), name) for name in present)
         low, high = (usual * each for each in _ALIKE)
         ranked = sorted((usual if low < rate < high else rate, name) for rate, name in known)
         total, seconds = sum(rate for rate, _ in ranked), 0.0

@@ -159,9 +159,12 @@ class Follower:
                 self._too_old(view.step)
         elif self.source not in willing:
             waited_s = context.clock.now - self._progress_at
-            self.source = upstream if upstream in willing else None
-            if not self.source and (not upstream or waited_s > _STALL_S + 2 * self._step_s):
-                self.source = min(willing, key=lambda each: context.peers.at(each).rtt_s)
+            roomy = context.with_room([*map(context.peers.at, willing)])
+            self.source = next((each.address for each in roomy if each.address == upstream), None)
+            if not self.source and (
+                upstream in (None, *willing) or waited_s > _STALL_S + 2 * self._step_s
+            ):
+                self.source = min(roomy, key=lambda peer: peer.rtt_s).address
 
     def poll_as_learner(self, view: View | None, step: int) -> None:
         context, now = self._context, self._context.clock.now
@@ -299,6 +302,7 @@ class Follower:
             if not spare or len(self.suppliers) >= 2 * self._width:
                 break
         asked = [table[at] for at in self.suppliers if at in table and reachable(table[at])]
+        asked = context.with_room(asked) if context.ranked else asked
         near = [peer for peer in asked if 0 < peer.least_rtt_s < FAR_S and context.is_member(peer)]
         if near and self._is_settled and self._width == _SUPPLIERS:
             asked = near  # The updates have crossed into this region already.

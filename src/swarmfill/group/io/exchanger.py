@@ -188,6 +188,7 @@ class Exchanger:
     def _make_present(self, job: Job) -> None:
         for name, outbound in job.outbound.items():
             dials = job.own_streams(job.peers[name], self._needed_rate)
+            outbound.most_rate = job.most_rate(job.peers[name], self._needed_rate)
             outbound.begin(dials, job.sink_numbers[name])
         self._prune(job)
         self._ship()
@@ -273,8 +274,9 @@ class Exchanger:
             return
         moved_bytes = job.worked_bytes + sum(each.received_bytes for each in job.inbound.values())
         clogged = tuple(name for name, each in job.outbound.items() if each.clogged)
+        stuck = tuple(name for name in clogged if job.outbound[name].is_stuck)
         rate, link_s = job.meter.rate, job.meter.seconds_for(len(job.update))
-        headway = Headway(moved_bytes, clogged, job.summed, rate, job.peak, link_s)
+        headway = Headway(moved_bytes, clogged, job.summed, rate, job.peak, link_s, stuck)
         self._host.on_headway(job.exchange, headway)
 
     async def _work(self, job: Job) -> None:

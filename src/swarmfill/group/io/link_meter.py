@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Collection, Mapping
+from collections import deque
+from collections.abc import Mapping
 
 from swarmfill.group.io.step_streams import Inbound, Outbound
 
@@ -12,6 +13,8 @@ _LONGEST_SAMPLE_S = 0.15
 """A longer one means that this process was held up, and not its link."""
 _LEAST_TIMED_BYTES = 512 << 10
 _LEAST_FULL_SAMPLES = 3
+_FALLEN_SAMPLES = 10
+"""After so many in a row with a full link, a far higher rate from before no longer counts."""
 
 
 class LinkMeter:
@@ -20,6 +23,7 @@ class LinkMeter:
         """The most bytes a second that it has sent. It sends its own gradient as fast as it can."""
         self._up_rate = self._down_rate = 0.0
         self._down_bytes = self._full_samples = 0
+        self._full_rates: deque[float] = deque(maxlen=_FALLEN_SAMPLES)
         self._sampled_at = time.monotonic()
         self._delivered_bytes: int | None = None
         self._received_bytes: dict[str, int] = {}
@@ -31,10 +35,8 @@ class LinkMeter:
         self,
         outbound: Mapping[str, Outbound],
         inbound: Mapping[str, Inbound],
-        parents: Collection[str | None],
         is_last: bool,
     ) -> None:
-        """The member's own gradient goes to its `parents`."""
         now, earlier_bytes = time.monotonic(), self._delivered_bytes
         if earlier_bytes is not None and not is_last and now - self._sampled_at < _SAMPLE_S:
             return
@@ -49,8 +51,13 @@ class LinkMeter:
         self._up_rate = max(self._up_rate, up_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_rate = max(self._down_rate, down_bytes / min(took_s, _LONGEST_SAMPLE_S))
         self._down_bytes += down_bytes
-        waiting = [each.is_backlogged for name, each in outbound.items() if name in parents]
-        self._full_samples += 2 * sum(waiting) > len(waiting)
+        if up_bytes and 2 * sum(each.is_backlogged for each in outbound.values()) > len(outbound):
+            self._full_samples += 1
+            self._full_rates.append(up_bytes / min(took_s, _LONGEST_SAMPLE_S))
+        else:
+            self._full_rates.clear()
+        if len(self._full_rates) == _FALLEN_SAMPLES and 2 * max(self._full_rates) < self._up_rate:
+            self._up_rate = max(self._full_rates)
 
     def seconds_for(self, size_bytes: int) -> tuple[float, float]:
         """To send and to receive so much, or 0 where that is not known.

@@ -38,6 +38,8 @@ _UNANSWERED_S = 1.0
 _REVERSE_STREAMS = 8
 _FILLER_SINK = 0
 _RATE_S, _CLOGGED_S = 0.5, 2.0
+_STUCK_S, _LOOK_S = 0.8, 0.15
+"""A longer time between two looks does not count, since this process was held up."""
 _WEIGHT, _LABEL = struct.Struct("<d"), struct.Struct("<Q")
 """A block's label has a field for its step, in which a stripe carries its weight."""
 
@@ -52,12 +54,14 @@ class Outbound:
             self._accept()
         self.sink = 0
         """The number under which the receiver expects the present sum or payload."""
+        self.most_rate = 0.0
         self._sinks = itertools.count(1)
         self.used_at = self._dialed_at = time.monotonic()
         self._serials, self._unsent = itertools.count(), dict[int, tuple[int, int]]()
         """The sink and the size of each shipment."""
         self._waiting_bytes = self._expected = 0
         self._is_awaited = False
+        self._arrived_bytes, self._still_s, self._looked_at = 0, 0.0, self.used_at
         self._samples: deque[tuple[float, int]] = deque()
         """When it was looked at while it had something to send, and what had arrived by then."""
         self.look()
@@ -72,6 +76,11 @@ class Outbound:
             (arrived_bytes - before) / (now - then) * max(_CLOGGED_S, (now - self.used_at) / 2)
         )
         return now - then >= _RATE_S and self._waiting_bytes > limit_bytes
+
+    @property
+    def is_stuck(self) -> bool:
+        """Its streams used to work, and nothing of what waits has arrived for a while."""
+        return self._arrived_bytes > 0 and self._still_s > _STUCK_S
 
     @property
     def delivered_bytes(self) -> int:
@@ -125,13 +134,17 @@ class Outbound:
     def look(self) -> None:
         """Lets go of the memory that has been sent. Call it several times a second."""
         now, (count, sent_bytes) = time.monotonic(), self._outlet.counters()
-        self._outlet.steer(1 << 62, max(count, self._expected, 1), 0.0)
+        width = max(count, self._expected, 1)
+        self._outlet.steer(1 << 62, width, self.most_rate / width)  # Far sockets each get this.
         self._forget_sent()
         arrived_bytes, self._waiting_bytes = sent_bytes, 0
         if self._is_awaited:
             arrived_bytes -= (flying_bytes := self._outlet.unacknowledged())
             queued = (size for sink, size in self._unsent.values() if sink <= self.sink)
             self._waiting_bytes = flying_bytes + sum(queued)
+        is_still = self._waiting_bytes and arrived_bytes <= self._arrived_bytes
+        self._still_s = self._still_s + min(now - self._looked_at, _LOOK_S) if is_still else 0.0
+        self._arrived_bytes, self._looked_at = max(arrived_bytes, self._arrived_bytes), now
         needed = self._expected and now - self.used_at < 2 * _UNANSWERED_S
         if not self._waiting_bytes:
             self._samples.clear()

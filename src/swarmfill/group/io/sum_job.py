@@ -22,6 +22,8 @@ from swarmfill.group.log.records import Member
 from swarmfill.net.frames import allocate
 
 _FAR_S = 0.08
+_BURST, _HOP_S = 6, 0.03
+"""Far streams may send at so many times the needed rate, or one stripe in this time."""
 _WINDOW_S = 0.6
 """It covers a stripe's way up and back, between any regions."""
 
@@ -69,7 +71,6 @@ class Job:
         self.summed: Summed | None = None
         self.told_at = 0.0
         self.meter = LinkMeter()
-        self._parents = {duty.parent for duty in exchange.duties if not duty.feeders}
         self._awaited_bytes = sum(d.stop - d.start for d in exchange.duties if d.parent)
 
     def carries_out(self, exchange: Exchange) -> bool:
@@ -93,6 +94,16 @@ class Job:
         rtt_s = _FAR_S * (receiver.region != exchange.me.region)
         return stream_count(size_bytes, exchange.plan.length, rtt_s, needed_rate)
 
+    def most_rate(self, receiver: Member, needed_rate: float) -> float:
+        """For the streams to it together, or 0 for no limit.
+
+        Far streams that are never full stay in BBR's startup, and would send each sum as one burst.
+        """
+        if not needed_rate or receiver.region == self.exchange.me.region:
+            return 0.0
+        share = len(self._due_from[receiver.name]) / len(self.exchange.duties)
+        return share and max(_BURST * needed_rate * share, self.exchange.duties[0].stop / _HOP_S)
+
     def expect(self, sender: str, inbound: Inbound, number: int, bell: socket.socket) -> int:
         """Tells the sender's streams where its stripes go. Returns how many bytes will come."""
         spans = [(self._totals, 0, 0)] * len(self.exchange.duties)
@@ -110,7 +121,7 @@ class Job:
         return sum(spans[stripe][2] for stripe in self._due_from[sender])
 
     def measure(self, last: bool = False) -> None:
-        self.meter.sample(self.outbound, self.inbound, self._parents, last)
+        self.meter.sample(self.outbound, self.inbound, last)
 
     def landed(self, stripe: int, sender: str, weight: float) -> int:
         """Returns how many bytes."""

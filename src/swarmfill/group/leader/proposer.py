@@ -187,6 +187,8 @@ class Leader:
             self.roll.end()
         self._new_voters |= not set(next_voters) <= set(view.voters)
         survey = stepping and self._surveys.due(now, self._survey.began, self._new_voters)
+        # In stripes nobody relays an update. Probes would only load the links, and time the queues.
+        survey &= not view.is_striped(update.length if update else None)
         self._new_voters &= not stepping
         record = Record(
             index=view.index + 1,
@@ -573,8 +575,9 @@ class Leader:
             hung,
             labs,
         )
-        # The order of succession.
-        chosen = tuple(sorted(chosen, key=lambda name: (name in hidden, name in slow)))
+        # The order of succession. One with a cut link would soon have to hand over again.
+        last = {*slow, *self._steward.unfit}
+        chosen = tuple(sorted(chosen, key=lambda name: (name in hidden, name in last)))
         wanted = self.inquiry.mediator() or (stepping and self._survey.better_leader()) or me
         fit = sorted(
             chosen,

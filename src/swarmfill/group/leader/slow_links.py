@@ -9,6 +9,8 @@ from __future__ import annotations
 import statistics
 from collections.abc import Collection
 
+from swarmfill.group.allreduce import stripes
+from swarmfill.group.allreduce.cells import Cell
 from swarmfill.group.allreduce.round import Round
 from swarmfill.group.context import Context
 from swarmfill.group.leader.eviction import Inquiry
@@ -76,7 +78,7 @@ class SlowLinks:
         if not round.attempts.headway.summed:  # Until then, anybody may be waiting for a sender.
             times = {name: (up, 0.0) for name, (up, _) in times.items()}
         period_s = allowed_period_s(timings)
-        for name, (own_s, usual_s) in self._in_stripes(times, size_bytes).items():
+        for name, (own_s, usual_s) in self._in_stripes(round, times, size_bytes).items():
             must_count = timings.get(context.topology.rank[name], Timing()).must_count
             if period_s and own_s > max(period_s, _FAR_SLOWER * usual_s) and not must_count:
                 return name
@@ -110,7 +112,7 @@ class SlowLinks:
         self._quick_sums = {n: count for n, count in self._quick_sums.items() if n in links}
         rests_s: dict[str, float] = {}
         if self._is_heavy(size_bytes):
-            rests_s = self._rests_s(timings, size_bytes)
+            rests_s = self._rests_s(round, timings, size_bytes)
             rests_s |= dict.fromkeys(self._left_behind(), _BEHIND_S)
             rests_s |= dict.fromkeys(self._cut_again(cut), _CUT_REST_S)
         self._summed_at = now if size_bytes else self._summed_at
@@ -183,11 +185,17 @@ class SlowLinks:
         )
         return {name: times[name] for name in warm if name not in view.resting}
 
-    def _rests_s(self, timings: dict[int, Timing], size_bytes: int) -> dict[str, float]:
+    def _rests_s(
+        self, round: Round, timings: dict[int, Timing], size_bytes: int
+    ) -> dict[str, float]:
         """For each member whose link is too slow, how long it should rest."""
         context, view, times = self._context, self._context.view, self._times()
         is_striped = view.is_striped(size_bytes)
-        outliers = (self._in_stripes if is_striped else self._by_tree)(times, size_bytes)
+        outliers = (
+            self._in_stripes(round, times, size_bytes)
+            if is_striped
+            else self._by_tree(times, size_bytes)
+        )
         self._streaks = {name: self._streaks.get(name, 0) + 1 for name in outliers}
         period_s = allowed_period_s(timings)
         share = max(_LEAST_SHARE, 1 / len(view.ranked))
@@ -206,10 +214,15 @@ class SlowLinks:
                 rests_s[name] = _BLOCKING_RESTS * own_s
         return {name: rest_s for name, rest_s in rests_s.items() if rest_s > 0}
 
-    def _in_stripes(self, times: Times, size_bytes: int) -> _Outliers:
+    def _in_stripes(self, round: Round, times: Times, size_bytes: int) -> _Outliers:
         """While one member sends slowly, the others get the total slowly whatever their links."""
         up, down = ({n: each[way] * size_bytes for n, each in times.items()} for way in (UP, DOWN))
-        return self._outliers(up) or self._outliers(down)
+        found, plan = self._outliers(up) or self._outliers(down), round.attempts.plan
+        for cell in stripes.layout(self._context.view, plan).cells if found and plan else ():
+            for name in found.keys() & cell.members:
+                if found[name][0] < _SLOWER * _owners_s(cell, name, up):
+                    del found[name]
+        return found
 
     def _by_tree(self, times: Times, size_bytes: int) -> _Outliers:
         """The way up and the way down add up. In a gather, only a member's own share goes up."""
@@ -241,6 +254,12 @@ class SlowLinks:
         }
         siblings = siblings - {name, parent, *context.view.resting} or {parent}
         return statistics.median_high(seconds.get(each, 0.0) for each in siblings)
+
+
+def _owners_s(cell: Cell, name: str, seconds: dict[str, float]) -> float:
+    """How long the cell's other owners need for all its members. Those can be no quicker."""
+    others = [seconds.get(each, 0.0) for each in cell.seats if each and each != name]
+    return len(cell.members) / sum(1 / each for each in others) if others and all(others) else 0.0
 
 
 def allowed_period_s(timings: dict[int, Timing]) -> float:

@@ -52,7 +52,10 @@ class Steward:
         """The round whose deadline each has missed."""
         self._plan: StripePlan | None = None
         self._planned_in = context.view
-        self._cells = CellPlanner(context.last_cells)
+        last, slots = context.last_plan or (None, ())
+        self._rates = last.rates_by_name(slots) if last else {}
+        self._seen = dict(self._rates)
+        self._cells = CellPlanner((last.cells if last else (), slots), self._rates)
         self._foreseen = False
         """The plan has yet to be compared with the ruling."""
         self._began = self._moved_at = 0.0
@@ -65,8 +68,6 @@ class Steward:
         self._took_s = self._usual_s = math.inf
         """How long the members with a rank took over this sum, and the last."""
         self._usual_length = 1
-        self._seen: dict[str, float] = {}
-        self._rates: dict[str, float] = {}
         self._sums = 0
         """Since it last knew the rates of too few."""
         self._count, self._counted = 0, -1
@@ -74,7 +75,8 @@ class Steward:
         self._unfit: dict[str, tuple[float, int]] = {}
         """The time and the sum until which each owns no stripe. It is then known to be slow, and
         is waited for."""
-        self._demote(context.last_unfit)
+        if last:
+            self._demote(slots[rank] for rank in bits.ranks(bits.unpack(last.unfit, len(slots))))
 
     def foresee(self, round: Round, given_up: Iterable[str], ballot: Ballot) -> None:
         """Plans for those who gave the last step a gradient, so that each can start at once.
@@ -102,8 +104,8 @@ class Steward:
         self._count, self._counted = self._count + (self._counted != round.number), round.number
         if plan and plan.round != round.number:
             self._stalls = self._cut = self._missed = 0
-        if round.contribution:
-            self._cells.has_slack = bool(round.contribution.period_s)
+        if own := round.contribution:
+            self._cells.needed_rate = own.period_s and len(own.payload) / own.period_s
         present, fresh = self._present(given_up), False
         covered = round.collection.covered | self._mask([context.me.name])
         if plan and self._foreseen:
@@ -152,6 +154,11 @@ class Steward:
         """Those whose values have missed this round's deadline."""
         return [name for name, number in self._late.items() if number == round.number]
 
+    @property
+    def unfit(self) -> Collection[str]:
+        """Those whose links have lately held up a sum."""
+        return self._unfit.keys()
+
     def _present(self, given_up: Collection[str]) -> int:
         """If the silent keep coming back, they are starved. A plan then ends only by eviction."""
         context, silent = self._context, self._mask(given_up)
@@ -194,6 +201,7 @@ class Steward:
             guests=guests,
             fresh=fresh,
             cells=cells,
+            rates=StripePlan.pack_rates(context.view.slots, self._rates),
             unfit=bits.pack(self._mask(self._unfit)),
             continues=None if earlier else self._continued(round),
         )
@@ -210,13 +218,27 @@ class Steward:
         return None
 
     def _guests(self, since_round: int) -> dict[str, str]:
-        """A newcomer that had to fetch the update afterwards would hold up its first step."""
+        """A newcomer that had to fetch the update afterwards would hold up its first step.
+
+        A crowd in a region without owners does fetch it, since learners share what crosses to them.
+        """
         context, view = self._context, self._context.view
-        return {
+        guests = {
             name: member.region
             for name, member in view.members.items()
             if name not in view.ranked and context.confirms(name)
             if name == context.me.name or context.peer(name).stance.round >= since_round
+        }
+        counts = Counter(guests.values())
+        crowded = {
+            each
+            for each, count in counts.items()
+            if count > stripes.FEW and not view.trees.get(each)
+        }
+        return {
+            name: region
+            for name, region in guests.items()
+            if region not in crowded or name == context.me.name
         }
 
     def _may_hurry(self, plan: StripePlan, round: Round) -> bool:
@@ -333,7 +355,9 @@ class Steward:
         context, edges = self._context, self._clogged(round)
         opening_s = SILENCE_S + context.peers.answer_s()  # Its streams may be new.
         period_s = allowed_period_s(round.collection.total().timings)
-        limit_s = max(self._overdue_s(plan), opening_s, _OVERDUE * period_s)
+        limit_s = max(self._overdue_s(plan), opening_s, 2 * _OVERDUE * period_s)
+        if any(tally.stuck for tally in self._tallies(round)):
+            limit_s = SILENCE_S  # A member that had yet to give its gradient was not reading.
         if len(edges) != 1 or context.clock.now - self._began < limit_s:
             return False
         ends, owners = edges.pop(), stripes.owners(context.view, plan).keys()

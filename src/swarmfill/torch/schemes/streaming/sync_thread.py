@@ -313,7 +313,8 @@ class StreamingSyncThread(SyncThread):
             syncs = range(self._news.syncs, self._news.syncs + pace.syncs)
             copies = {sync: self._staged.get(sync) if sendable else None for sync in syncs}
             wish = pace.sending(time.monotonic(), self._steps_left(len(syncs)))
-            period_s = len(syncs) * pace.period_s
+            is_hidden = 3 * self._schedule.overlap >= self._schedule.stride  # Or trainers wait.
+            sync_s = pace.period_s if is_hidden else 0.0
         header, rows, weight = self._with_offers(header, copies, resting)
         with self._changed:
             if self._void is not None:
@@ -323,13 +324,13 @@ class StreamingSyncThread(SyncThread):
                 header, wish = header._replace(wish=wish or 0), self._syncs_after
             expected = wish if wish and rows is not None and self.share[1] > 1 else 0
             following = range(syncs.stop, syncs.stop + expected)
-            self._early.expect(self._core.step + 1, following, expected * pace.period_s)
+            self._early.expect(self._core.step + 1, following, expected * sync_s)
         return functools.partial(
             self._core.commit,
             *(rows, weight or NO_WEIGHT),
             note=msgspec.msgpack.encode(header),
             next_length=wish and wish * self._synced.offer_bytes,
-            period_s=period_s,
+            period_s=len(syncs) * sync_s,
         )
 
     def _with_offers(
