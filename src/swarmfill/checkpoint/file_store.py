@@ -138,7 +138,7 @@ class _Scan:
         self, store: FileStore, ranges: Sequence[Range], copies: Sequence[memoryview] | None
     ) -> None:
         self._store, self._ranges, self._copies = store, ranges, copies
-        self._cancelled = False
+        self._cancelled, self._own = False, threading.local()
 
     def run(self, threads: int, /) -> list[bytes] | None:
         starts = [range(0, each.size, _READ_BYTES) for each in self._ranges]
@@ -151,11 +151,17 @@ class _Scan:
     def cancel(self) -> None:
         self._cancelled = True
 
+    def _scratch(self) -> memoryview:
+        """This thread's. Fresh memory for each piece would cost more than reading it."""
+        if not hasattr(self._own, "buffer"):
+            self._own.buffer = pages.zeroed(_READ_BYTES)
+        return memoryview(self._own.buffer)
+
     def _hashes(self, index: int, at: int) -> bytes:
         if self._cancelled:
             return b""
         places, start, size = self._ranges[index]
         size = min(size - at, _READ_BYTES)
-        piece = self._copies[index][at : at + size] if self._copies else memoryview(bytearray(size))
+        piece = self._copies[index][at : at + size] if self._copies else self._scratch()[:size]
         self._store.read(Range(places, start + at, size), piece)
         return b"".join(HostStore([piece]).scan([Range((0,), 0, size)]).run(1) or ())
