@@ -68,6 +68,7 @@ class StateReader:
         self._layouts = Layouts(channel, parts, budget_bytes)
         self._guard, self._budget_bytes = guard, budget_bytes
         self._snapshot_room_bytes = 0
+        self._warned_of: tuple[int, ...] = ()
         self._lock, self._queue = threading.Condition(), ReadQueue()
         self.watches_size = True
         """Whether it reads the state now and then with nobody pulling, to see if that has grown."""
@@ -251,7 +252,8 @@ class StateReader:
 
         if ends_within(_BRIEF_S):
             return True
-        if stays():
+        if stays() and self._warned_of != self._queue.stay:  # A snapshot may hold up many updates.
+            self._warned_of = self._queue.stay
             log.warning(
                 "Training waits for a checkpoint or a joiner whose copy the donors' spare memory "
                 "cannot hold, or for a joiner to catch a layout that changes at every step."
