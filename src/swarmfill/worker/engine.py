@@ -29,9 +29,7 @@ from swarmfill.state.layout import Capture, State
 from swarmfill.state.parts import parts_of, touched_by
 from swarmfill.state.tree import Tree
 from swarmfill.transfer import Progress, Puller, StateReader
-from swarmfill.transfer.fetch.dialer import Dialer
 from swarmfill.transfer.fetch.part import Fetched
-from swarmfill.transfer.fetch.wall import Wall
 from swarmfill.transfer.versions import UNVERSIONED
 from swarmfill.updates.results import SKIPPED, Commit, JoinReport, Means, Statistics, Update
 from swarmfill.worker import effects, handled, notice
@@ -40,6 +38,7 @@ from swarmfill.worker.checking.hasher import Hasher
 from swarmfill.worker.checking.sealing import Sealing
 from swarmfill.worker.joining import preparation
 from swarmfill.worker.joining.account import JoinAccount
+from swarmfill.worker.joining.pullers import Pullers
 from swarmfill.worker.joining.pulls import Pulls
 from swarmfill.worker.joining.reseeding import Reseedable, Reseeder
 from swarmfill.worker.joining.versioning import Versioning
@@ -56,7 +55,6 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 MIN_BACKLOG_BYTES = 256 << 20
-_REPAIR_DONORS = 8
 _LOOK_FOR_DAMAGE_S = 1.0
 _DISPUTED = "This worker stops with a state that may be the right one"
 _ONE_PART = "The state is one part, so serving a join takes up to two more copies of it: %s."
@@ -92,8 +90,6 @@ class Engine:
         self.report: JoinReport | None = None
         self.closed = False
         self._owner = forks.Owner("worker")
-        self._puller: Puller | None = None
-        self._wall = Wall()
         if unparted := getattr(state, "unparted", ""):
             log.info(_ONE_PART, unparted)
         self._versioning = Versioning(state)
@@ -101,7 +97,6 @@ class Engine:
         self._pulls = Pulls(unparted, self._account, self._versioning)
         exact = self._versioning.exact
         self._sealing = Sealing(state, self._versioning, self._pulls) if exact else None
-        self._sources: tuple[str, ...] = ()
         self._pulls_at_join = self._wire_bytes = 0
         self._torn = self._was_proven = False
         self._backup, self._cadence = Backup(), Cadence()
@@ -122,9 +117,10 @@ class Engine:
         self._abandoning = self._has_abandoned = False
         with contextlib.ExitStack() as stack:
             self.credentials = Credentials.read(config.credentials)
-            self.sidecar, self._dialer = preparation.take(config, self.credentials)
+            self.sidecar, dialer = preparation.take(config, self.credentials)
+            self._pullers = Pullers(config, self.credentials, self.sidecar, dialer)
             stack.callback(self.sidecar.close)
-            stack.callback(self._release_dialer)
+            stack.callback(self._pullers.drop_dialer)
             self.life = Life(config.wanted_size, self.credentials.name, config.stable)
             self.life.drains = getattr(state, "drains", False)
             self.life.founding_wait_s = handover.founding_wait_s(config, self.life.name)
@@ -148,7 +144,8 @@ class Engine:
                 self._sealing.seals if self._sealing else None,
             )
             stack.callback(self._state_reader.close)
-            self._reseeder = stack.enter_context(contextlib.closing(Reseeder(self._open_asker)))
+            self._reseeder = Reseeder(lambda: self._pullers.open_asker(self.life.run))
+            stack.callback(self._reseeder.close)
             self._hasher = stack.enter_context(contextlib.closing(Hasher()))
             self.notice = stack.enter_context(contextlib.closing(notice.Notice()))
             self.rescue = rescue.Rescue(self._saver, self.notice, lambda: self.life.standing)
@@ -206,7 +203,7 @@ class Engine:
                     effect = flow.send(result)
         except StopIteration as end:
             self._release_puller()
-            self._release_dialer()
+            self._pullers.drop_dialer()
             value: T = end.value
             return value
         except Paused:
@@ -592,9 +589,9 @@ class Engine:
         give_up_at = time.monotonic() + (self._config.founder_wait_s if self.life.is_joining else 0)
         while True:
             self.credentials.renew()
-            self._puller = self._open_puller(pull.run, self._neighbors(pull.run, pull.sources))
+            puller = self._open_puller(pull.run, self._pullers.donors(pull.run, pull.sources))
             try:
-                loaded = self._pulls.begin(self._puller, *terms)
+                loaded = self._pulls.begin(puller, *terms)
             except _FellBehind as fell:
                 behind: events.Behind = fell.args[0]
                 return behind
@@ -613,12 +610,10 @@ class Engine:
         self._account.begin_pull()
         self.credentials.renew()
         try:
-            if not (holders := self.sidecar.members(learners=True)):
-                raise JoinRefused("there is no other worker")
-            self._puller = self._open_puller(self.life.run, [*holders[:_REPAIR_DONORS]])
+            puller = self._open_puller(self.life.run, self._pullers.holders())
             slow = events.Reloading(keeps_state=True)
             return self._pulls.fetch_part(
-                self._puller, self._state, fetch, lambda: self.sidecar.tell(slow)
+                puller, self._state, fetch, lambda: self.sidecar.tell(slow)
             )
         except JoinRefused:
             self._keep_damaged_parts()
@@ -657,8 +652,8 @@ class Engine:
 
     def _follow(self, run: bytes, step: int, sources: Sequence[str], state_bytes: int) -> None:
         backlog_bytes = max(MIN_BACKLOG_BYTES, state_bytes)
-        self._sources = tuple(sources)
-        self.sidecar.tell(events.Follow(run, step, self._sources, backlog_bytes))
+        self._pullers.last_sources = tuple(sources)
+        self.sidecar.tell(events.Follow(run, step, tuple(sources), backlog_bytes))
 
     def _progressed(self, progress: Progress) -> None:
         self.sidecar.require_alive()
@@ -673,56 +668,18 @@ class Engine:
     def _witness(self, witness: effects.Witness) -> tuple[int, list[bytes]]:
         self._hasher.start(self._state.capture())
         self.credentials.renew()
-        self._puller = self._puller or self._open_puller(
-            self.life.run, self._neighbors(self.life.run, witness.sources)
+        puller = self._pullers.current or self._open_puller(
+            self.life.run, self._pullers.donors(self.life.run, witness.sources)
         )
         try:
-            return self._puller.witness(witness.min_step, witness.count)
+            return puller.witness(witness.min_step, witness.count)
         except JoinRefused:
             self._release_puller()  # The next try starts from the members of that moment.
             raise
 
-    def _neighbors(self, run: bytes | None, sources: tuple[str, ...]) -> list[str]:
-        """The first pull asks the neighbors. Later they may be gone, and any member will do."""
-        neighbors = list(self._config.neighbors)
-        if run is not None:
-            known = dict.fromkeys([*sources, *(self.sidecar.members() or self._sources)])
-            known.pop(self.sidecar.address, None)
-            best = sorted(known, key=lambda each: (each not in sources[:1], each not in neighbors))
-            # A founder may know nobody. It is then refused in the usual way, and keeps its state.
-            neighbors = best[:_REPAIR_DONORS] or neighbors or [self.sidecar.address]
-        return neighbors
-
-    def _open_puller(self, run: bytes | None, neighbors: list[str]) -> Puller:
-        return Puller(
-            self.credentials,
-            neighbors,
-            run=run,
-            shards=self._config.shards,
-            discovery=self._config.discovery,
-            state_reader=self._state_reader,
-            address=self.sidecar.address,
-            dialer=self._take_dialer() or preparation.dialer_for(self._config, self.credentials),
-            trains=True,
-            wall=self._wall,
-            on_wait=self._heed_notice,
-        )
-
-    def _open_asker(self) -> Puller:
-        self.credentials.renew()
-        return Puller(self.credentials, self._neighbors(self.life.run, ())[:2], run=self.life.run)
-
-    def _take_dialer(self) -> Dialer | None:
-        """The links that `prepare` opened are for the first pull."""
-        dialer, self._dialer = self._dialer, None
-        return dialer
-
-    def _release_dialer(self) -> None:
-        if dialer := self._take_dialer():
-            dialer.close()
+    def _open_puller(self, run: bytes | None, donors: Sequence[str]) -> Puller:
+        return self._pullers.open(run, donors, self._state_reader, self._heed_notice)
 
     def _release_puller(self) -> None:
         self._pulls.end()
-        puller, self._puller = self._puller, None
-        if puller:
-            puller.close()
+        self._pullers.release()
