@@ -53,6 +53,7 @@ The tests' own mistakes were of a few kinds.
 | A joiner gets its rank before a founder has finished a short run, or can catch up with one at full speed. | The founder slows down. |
 | Every trainer takes all of a round's steps, so that a weight stays within a bound. | Those tests run in lockstep, with the same bounds. |
 | A streaming trainer may stay idle. After 2 s it counts as hung, and a repair waits for it. | The test says that it is idle. |
+| A host stays tuned with no process on it. After 5 s its follower finds itself alone, and undoes the tuning. | The host has a resident process. |
 | Its process was as the usual order of tests leaves it. | `conftest.py` resets the random generators, PyTorch's threads and what the package remembers of earlier runs. |
 
 We also recorded both sides of every numeric assertion over several runs, and listed those whose distance from the bound was no larger than their spread. That named two more tests of `test_rates.py`, which had not failed in those runs.

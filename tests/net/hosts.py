@@ -25,6 +25,8 @@ class Host:
     def __init__(self, net, folder):
         self.net, self._folder = net, folder
         self._caller = net.popen("h1", PROBE, **PIPES)
+        # A follower undoes the tuning once it finds no other process on its host.
+        self._resident = net.popen("h0", ["cat"], **PIPES)
         self.ip(f"link add name cable type veth peer name cable netns {self._caller.pid}")
         for host, end in ("h0", 1), ("h1", 2):
             self.ip(f"address add 10.1.0.{end}/24 dev cable", host)
