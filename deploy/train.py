@@ -1,93 +1,136 @@
-"""A small job to deploy: least squares on random batches. Put your own loop in its place.
+"""A small language model under streaming DiLoCo. It saves on SIGTERM. See docs/deployment.md.
 
-A worker founds the run only if the file `found` is in its working directory, and deletes that file
-first. So whatever restarts it makes it join, and never starts a second history. It restores
-the checkpoint, unless that file says `new`.
+A worker joins the run, unless the file `found` is in its working directory. It then deletes that
+file and founds, so whatever restarts it never starts a second history. It restores the checkpoint,
+unless that file says `new`.
 """
 
 import argparse
+import contextlib
 import logging
+import math
 import os
+import signal
 import sys
+import threading
 import time
 from pathlib import Path
 
-import numpy as np
-
 import swarmfill
 
-FEATURES = 256
-FOUND, CHECKPOINT = Path("found"), Path("checkpoint.safetensors")
+FOUND = Path("found")
 log = logging.getLogger("train")
 
 
-def checkpoints() -> list[str]:
+def checkpoints(path: Path) -> list[str]:
     """The others lie beside the file that a link leads to."""
-    real = CHECKPOINT.resolve() if CHECKPOINT.is_symlink() else CHECKPOINT
-    paths = [CHECKPOINT, *sorted(real.parent.glob(f"{real.stem}.*{real.suffix}"))]
-    return [str(path) for path in paths if path.exists()]
+    real = path.resolve() if path.is_symlink() else path
+    paths = [path, *sorted(real.parent.glob(f"{real.stem}.*{real.suffix}"))]
+    return [str(each) for each in paths if each.exists()]
 
 
-def train(state_bytes: int, step_s: float, standby: bool) -> None:
-    state = {
-        "weights": np.zeros(FEATURES, np.float32),
-        "ballast": np.zeros(state_bytes // 4, np.float32),  # As large as a real model.
-    }
+def how_to_start(config: swarmfill.Config, options: argparse.Namespace) -> str:
+    path, saved = options.checkpoint, checkpoints(options.checkpoint)
+    if not FOUND.exists():
+        return "restore" if options.closed and swarmfill.should_restore(config, path) else "join"
+    if FOUND.read_bytes().strip() == b"new":
+        if not saved:
+            return "new"
+        raise swarmfill.ConfigError(
+            f"The file `found` says `new` beside checkpoints: {', '.join(saved)}. "
+            "Move them away to begin at step 0, or empty `found` to restore."
+        )
+    if path.exists():
+        return "restore"
+    if saved:
+        raise swarmfill.ConfigError(
+            f"There is no {path}. Rename one of {', '.join(saved)} to that."
+        )
+    raise swarmfill.ConfigError(
+        f"{path.resolve()} is missing. Mount its volume, or write `new` into the file `found` to "
+        "begin at step 0."
+    )
 
-    def apply(update: swarmfill.Update) -> None:
-        state["weights"] -= np.float32(0.1) * update.mean
 
+def use_up_found() -> None:
+    FOUND.unlink(missing_ok=True)
+    os.fsync(folder := os.open(".", os.O_RDONLY))  # Or a power cut could bring it back.
+    os.close(folder)
+
+
+def train(options: argparse.Namespace) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # There is nothing to save yet.
     config = swarmfill.Config.load()
-    swarmfill.prepare(config)  # A busy port must not use up the file `found`.
-    if FOUND.exists():
-        if FOUND.read_bytes().strip() == b"new":
-            if earlier := checkpoints():
-                raise swarmfill.ConfigError(
-                    f"The file `found` says `new` beside checkpoints: {', '.join(earlier)}. "
-                    "Move them away to begin at step 0, or empty `found` to restore."
-                )
-            step = 0
-            np.random.default_rng(0).random(dtype=np.float32, out=state["ballast"])
-        elif CHECKPOINT.exists():
-            step = swarmfill.restore(state, CHECKPOINT)
-        elif others := checkpoints():
-            raise swarmfill.ConfigError(
-                f"There is no {CHECKPOINT}. Rename one of {', '.join(others)} to that."
-            )
-        else:
-            raise swarmfill.ConfigError(
-                f"{CHECKPOINT.resolve()} is missing. Mount its volume, or write `new` into the "
-                "file `found` to begin at step 0."
-            )
-        FOUND.unlink()
-        os.fsync(folder := os.open(".", os.O_RDONLY))  # Or a power cut could bring it back.
-        os.close(folder)
-        worker = swarmfill.found(state, apply, config, step=step)
-    elif standby:
-        worker = swarmfill.standby(state, apply, config).wait()
-    else:
-        worker = swarmfill.join(state, apply, config)
+    start = how_to_start(config, options)
+    swarmfill.prepare(config)  # It warms the links while PyTorch is imported.
 
-    truth = np.linspace(-1, 1, FEATURES, dtype=np.float32)
-    with worker:
-        log.info("%s is a member at step %d, on %s", worker.name, worker.step, worker.address)
-        while True:
-            random = np.random.default_rng([worker.step, worker.rank])
-            batch = random.standard_normal((64, FEATURES), np.float32)
-            error = batch @ (state["weights"] - truth)
-            time.sleep(step_s)
-            if worker.commit(batch.T @ error / np.float32(len(batch))).step % 50 == 0:
-                log.info("step %d, %d workers, loss %.3g", worker.step, worker.size, error.var())
+    import torch
+    from model import Model, Text
+
+    from swarmfill.torch import StreamingDiLoCo
+
+    torch.manual_seed(0)
+    device = "cuda" if torch.cuda.is_available() else "cpu"
+    text, model = Text(options.text), Model(options.width, options.layers).to(device)
+    optimizer = torch.optim.AdamW(model.parameters(), lr=1e-3)
+    warmup = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda step: min((step + 1) / 20, 1))
+    sampler = swarmfill.Sampler(len(text), options.batch_size, epochs=None)
+    replica = StreamingDiLoCo(
+        model, optimizer, warmup, inner_steps=options.inner_steps, clip_norm=1.0, sampler=sampler
+    )
+    if start == "join":
+        peer = replica.standby(config) if options.standby else replica.join(config)
+    else:
+        step = swarmfill.restore(replica.state, options.checkpoint) if start == "restore" else 0
+        use_up_found()
+        peer = replica.found(config, step=step)
+
+    notice, logged_at, saved_at = threading.Event(), -math.inf, -math.inf
+    signal.signal(signal.SIGTERM, lambda *_: notice.set())
+    with contextlib.ExitStack() as stack:
+        worker = stack.enter_context(peer)
+        if start == "join" and options.standby:
+            worker = peer.wait()
+        log.info(
+            "%s is a member at step %d, on %s (%s)", worker.name, worker.step, worker.address, start
+        )
+        for batch in () if notice.is_set() else worker.batches(text):
+            loss = model(batch.to(device))
+            loss.backward()
+            worker.commit(loss, weight=batch[:, 1:].numel())
+            if notice.is_set() or worker.step >= options.steps:
+                break
+            if (now := time.monotonic()) - logged_at >= 10:
+                log.info("step %d, %d workers, loss %.3f", worker.step, worker.size, worker.loss)
+                logged_at = now
+            if options.save_every and worker.rank == 0 and now - saved_at >= options.save_every:
+                saved_at = now
+                try:
+                    worker.save(options.checkpoint)
+                except (swarmfill.SwarmfillError, OSError) as error:
+                    log.error("No checkpoint was saved, and the training goes on: %s", error)
+        log.info("Saved step %d as %s", worker.step, worker.save(options.checkpoint))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--state-bytes", type=int, default=300_000_000)
-    parser.add_argument("--step-s", type=float, default=0.4)
+    parser.add_argument("--text", type=Path, default=Path("text.txt"))
+    parser.add_argument("--checkpoint", type=Path, default=Path("checkpoint.safetensors"))
+    parser.add_argument("--save-every", type=float, metavar="SECONDS", help="on the first worker")
+    parser.add_argument("--steps", type=int, default=1_000_000)
+    parser.add_argument("--inner-steps", type=int, default=100)
+    parser.add_argument("--batch-size", type=int, default=16)
+    parser.add_argument("--width", type=int, default=256)
+    parser.add_argument("--layers", type=int, default=4)
     parser.add_argument("--standby", action="store_true", help="wait as a spare until promoted")
+    parser.add_argument(
+        "--closed",
+        action="store_true",
+        help="`neighbors` lists every worker and holder, so a run that they all lost is restored",
+    )
     logging.basicConfig(level=logging.INFO, format="%(levelname)s %(name)s: %(message)s")
     try:
-        train(**vars(parser.parse_args()))
+        train(parser.parse_args())
     except swarmfill.SwarmfillError as error:
         log.error("%s", error)
         lasting = swarmfill.ConfigError | swarmfill.LayoutMismatch | swarmfill.UnsupportedValue

@@ -33,7 +33,7 @@ class Site:
         self.folder, self.host = folder, "localhost"
         self.jobs, self.addresses = {}, {}
         self.python = [sys.executable]
-        self.program = [ROOT / "deploy/train.py", "--state-bytes=8000000", "--step-s=0.05"]
+        self.program = [ROOT / "tests/cli/job.py", "--state-bytes=8000000", "--step-s=0.05"]
 
     def issue(self, *names):
         """`lab/name` is kept in the folder `name`."""

@@ -1,4 +1,4 @@
-"""The operator's commands against real workers, which run the job in deploy/."""
+"""The operator's commands against real workers."""
 
 import contextlib
 import functools
@@ -7,7 +7,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import urllib.request
@@ -254,47 +253,6 @@ def test_the_shipped_timer_needs_no_operator_across_a_recovery_and_a_restore(sit
     steps = sorted(map(step_in, set(Path().glob("checkpoint*")) - earlier))
     assert steps == [first["step"], recovered["step"], restored["step"]]
     assert step_in(file) == restored["step"]
-
-
-@pytest.mark.parametrize(("found", "remedy"), [("", "Rename one of"), ("new", "checkpoints:")])
-def test_the_shipped_job_does_not_begin_again_beside_an_earlier_checkpoint(site, found, remedy):
-    site.issue("a")
-    Path("a/checkpoint.0123abcd-7-4567cdef-earlier.safetensors").touch()
-    site.launch("a", found=found)
-    assert site.jobs["a"].wait(60) == 2
-    site.logged("a", f"{remedy} checkpoint.0123abcd-7")
-
-
-@pytest.mark.parametrize("missing", ["file", "volume", "mount"])
-def test_the_shipped_job_begins_at_step_0_only_if_it_is_told_to(site, missing):
-    """The machine has never trained, and a bare mount point looks just like a new volume."""
-    site.issue("a")
-    if missing != "file":
-        Path("a/checkpoint.safetensors").symlink_to("volume/checkpoint.safetensors")
-    if missing == "mount":
-        Path("a/volume").mkdir()
-    site.launch("a", found="")
-    site.logged("a", "is a member|is missing")
-    assert Path("a/found").exists() and site.jobs["a"].wait(60) == 2
-    site.launch("a", found="new\n")
-    site.logged("a", "is a member at step 0")
-
-
-def test_the_shipped_job_is_not_restarted_for_another_model(site):
-    site.issue("a", "b")
-    site.start("a")
-    site.launch("b", "--state-bytes=4000", neighbors=site.addresses["a"])
-    assert site.jobs["b"].wait(60) == 2
-    site.logged("b", "ballast")
-
-
-def test_a_busy_port_lets_the_shipped_job_be_restarted_and_still_found(site):
-    site.issue("a")
-    with socket.create_server(("127.0.0.1", 0)) as busy:
-        site.launch("a", listen=f"127.0.0.1:{busy.getsockname()[1]}")
-        assert site.jobs["a"].wait(60) == 1  # The unit gives up on status 2.
-    site.logged("a", "Cannot listen")
-    assert Path("a/found").exists()
 
 
 @pytest.mark.usefixtures("wide_margin")

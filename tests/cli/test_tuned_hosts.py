@@ -31,7 +31,7 @@ def test_doctor_says_which_end_is_tuned(tmp_path):
     (keys["a"] / "found").write_text("new")
     with rig("packet", hosts=2, tuned="h0") as net:
         net.set_link("h0", "h1", rtt_ms=30)
-        job = [sys.executable, ROOT / "deploy/train.py", "--state-bytes=1000000"]
+        job = [sys.executable, ROOT / "tests/cli/job.py", "--state-bytes=1000000"]
         settings = {"SWARMFILL_CREDENTIALS": ".", "SWARMFILL_LISTEN": net.listen_address("h0")}
         worker = net.popen("h0", job, cwd=keys["a"], env=settings, stderr=subprocess.PIPE)
         assert any(b"a member at step" in line for line in worker.stderr)

@@ -26,6 +26,7 @@ COMMANDS = {
     "status": "swarmfill.cli.status:status",
     "take-over": "swarmfill.cli.handover:take_over",
     "tune": "swarmfill.cli.tune:tune",
+    "wait": "swarmfill.cli.wait:wait",
 }
 
 

@@ -48,6 +48,32 @@ class Reports(Message, frozen=True):
     deposited: tuple[Report, ...] = ()
 
 
+class AskEmpty(Message, frozen=True):
+    """A machine that waits for a run answers `Empty`, and a worker answers `Status`."""
+
+
+class Saved(msgspec.Struct, frozen=True):
+    """As a checkpoint's header has them."""
+
+    run: Digest
+    step: Count
+    time_ms: Count
+
+
+class Empty(Message, frozen=True):
+    """No worker runs at this address, and so no state is held there."""
+
+    name: Text
+    life: int
+    """Drawn at random each time that the machine begins to wait."""
+    neighbors: Text
+    """A hash of its list."""
+    saved: Saved | None
+    can_found: bool
+    claims: bool
+    """It is about to restore the run, unless it sees another's claim."""
+
+
 class Reserve(Message, frozen=True):
     """Back a recovery from this worker and no other, for a while."""
 
@@ -145,12 +171,12 @@ class Refused(Message, frozen=True):
     reason: str
 
 
-Request = AskStatus | AskReports | Reserve | Recover | Move | HandOver | Share
+Request = AskStatus | AskEmpty | AskReports | Reserve | Recover | Move | HandOver | Share
 REQUESTS: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(Request)
 _ANSWERS: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    Status | Reports | Ended | Shared | Refused
+    Status | Empty | Reports | Ended | Shared | Refused
 )
-Answer = TypeVar("Answer", Status, Reports, Ended, Shared)
+Answer = TypeVar("Answer", bound=Message)
 
 
 class NoAnswer(SwarmfillError):

@@ -1,0 +1,146 @@
+# Three workers and three holders. docs/deployment.md says how to make the Secret and found the run.
+# There is no liveness probe, since a pod that seems stuck may hold the last copy of the state.
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: swarmfill}
+data:
+  # Every pod must be listed. Add a new one here, and restart the others one by one, before it starts.
+  SWARMFILL_NEIGHBORS: >-
+    worker-0.run:7400 worker-1.run:7400 worker-2.run:7400
+    holder-0.run:7400 holder-1.run:7400 holder-2.run:7400
+  SWARMFILL_CREDENTIALS: "."
+  SWARMFILL_METRICS: "0.0.0.0:7401"
+  SWARMFILL_FOUNDER_WAIT_S: "30"
+---
+apiVersion: v1
+kind: Service
+metadata: {name: run}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true  # Pods that hold no state must find each other.
+  selector: {app: swarmfill}
+  ports:
+    - {name: swarmfill, port: 7400}
+    - {name: metrics, port: 7401}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata: {name: swarmfill}
+spec:
+  accessModes: [ReadWriteMany]
+  resources:
+    requests: {storage: 10Gi}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: holder}
+spec:
+  maxUnavailable: 1  # The holders have the votes.
+  selector:
+    matchLabels: {app: swarmfill, role: holder}
+---
+# Add a GPU to `resources` to train on it.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: worker}
+spec:
+  serviceName: run
+  replicas: 3
+  podManagementPolicy: Parallel  # None is ready until all have answered.
+  selector:
+    matchLabels: {app: swarmfill, role: worker}
+  template:
+    metadata:
+      labels: {app: swarmfill, role: worker}
+    spec:
+      terminationGracePeriodSeconds: 900  # It saves on SIGTERM.
+      shareProcessNamespace: true  # Process 1 would ignore a SIGTERM that it does not handle.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 1000}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: swarmfill, role: worker}
+      containers:
+        - name: worker
+          image: swarmfill-job
+          command:
+            - sh
+            - -ec
+            - |
+              mkdir -p "/data/$HOSTNAME" && cd "/data/$HOSTNAME"
+              for file in run.pem worker.pem worker.key; do ln -sf "/keys/$HOSTNAME.$file" "$file"; done
+              export TMPDIR="$PWD"
+              exec python /opt/swarmfill/train.py --closed --text ../text.txt --checkpoint ../checkpoint.safetensors
+          envFrom: [{configMapRef: {name: swarmfill}}]
+          ports:
+            - {name: swarmfill, containerPort: 7400}
+            - {name: metrics, containerPort: 7401}
+          readinessProbe:
+            httpGet: {path: /ready, port: metrics}
+            timeoutSeconds: 5
+          resources:
+            requests: {cpu: "2", memory: 2Gi}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: keys, mountPath: /keys, readOnly: true}
+      volumes:
+        - {name: data, persistentVolumeClaim: {claimName: swarmfill}}
+        - {name: keys, secret: {secretName: swarmfill, defaultMode: 0440}}
+---
+# They keep the run alive when every worker is preempted, so place them on nodes that are not.
+apiVersion: apps/v1
+kind: StatefulSet
+metadata: {name: holder}
+spec:
+  serviceName: run
+  replicas: 3
+  podManagementPolicy: Parallel  # None is ready until all have answered.
+  selector:
+    matchLabels: {app: swarmfill, role: holder}
+  template:
+    metadata:
+      labels: {app: swarmfill, role: holder}
+    spec:
+      terminationGracePeriodSeconds: 900  # It saves on SIGTERM.
+      shareProcessNamespace: true  # Process 1 would ignore a SIGTERM that it does not handle.
+      enableServiceLinks: false
+      automountServiceAccountToken: false
+      securityContext: {runAsNonRoot: true, fsGroup: 1000}
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: kubernetes.io/hostname
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {app: swarmfill, role: holder}
+      containers:
+        - name: holder
+          image: swarmfill-job
+          command:
+            - sh
+            - -ec
+            - |
+              mkdir -p "/data/$HOSTNAME" && cd "/data/$HOSTNAME"
+              for file in run.pem worker.pem worker.key; do ln -sf "/keys/$HOSTNAME.$file" "$file"; done
+              export TMPDIR="$PWD"
+              swarmfill wait --checkpoint ../checkpoint.safetensors
+              exec swarmfill hold --checkpoint ../checkpoint.safetensors
+          envFrom: [{configMapRef: {name: swarmfill}}]
+          env: [{name: SWARMFILL_STABLE, value: "true"}]
+          ports:
+            - {name: swarmfill, containerPort: 7400}
+            - {name: metrics, containerPort: 7401}
+          readinessProbe:
+            httpGet: {path: /ready, port: metrics}
+            timeoutSeconds: 5
+          resources:
+            requests: {cpu: "1", memory: 1Gi}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: keys, mountPath: /keys, readOnly: true}
+      volumes:
+        - {name: data, persistentVolumeClaim: {claimName: swarmfill}}
+        - {name: keys, secret: {secretName: swarmfill, defaultMode: 0440}}

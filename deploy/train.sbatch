@@ -1,0 +1,41 @@
+#!/bin/bash
+# One worker on each node, for a run that lies wholly within this job. See docs/deployment.md.
+#SBATCH --job-name=swarmfill --nodes=3 --ntasks-per-node=1
+#SBATCH --requeue --no-kill --open-mode=append
+# Two jobs of this name never run at once.
+#SBATCH --dependency=singleton
+set -euo pipefail
+trap : TERM  # The workers are saving, and would be killed if this shell ended.
+
+address_of() {
+  echo "$(sinfo --noheader --Node --nodes="$1" --format=%o | sed -n 1p):${PORT:-7400}"
+}
+
+worker() {
+  local stopped= status
+  trap stopped=yes TERM
+  SWARMFILL_LISTEN=$(address_of "$SLURMD_NODENAME")
+  export SWARMFILL_LISTEN SWARMFILL_CREDENTIALS=.
+  cd "worker$SLURM_PROCID" || exit
+  while true; do
+    python ../train.py --closed --text ../text.txt --checkpoint ../checkpoint.safetensors --save-every 900 "$@"
+    status=$?
+    # Status 2 is for wrong settings, which a restart does not mend.
+    if [[ $stopped || $status == [02] ]]; then exit $status; fi
+    sleep 2 || exit
+  done
+}
+
+# Slurm has ended the earlier workers on every node that it can reach. Any other node of an earlier
+# start may still be training, so it stays on the list, and nothing is restored until it answers.
+ours=$(scontrol show hostnames "$SLURM_JOB_NODELIST")
+silent=$(sinfo --noheader --Node --dead --format=%N)
+echo "$ours" >>nodes-used
+SWARMFILL_NEIGHBORS=
+for node in $ours $(grep --line-regexp --fixed-strings --file=nodes-used <<<"$silent" || true); do
+  SWARMFILL_NEIGHBORS+="$(address_of "$node") "
+done
+
+export SWARMFILL_NEIGHBORS SWARMFILL_FOUNDER_WAIT_S=30
+export -f address_of worker
+srun --label --no-kill --kill-on-bad-exit=0 --wait=0 bash -c 'worker "$@"' worker "$@"
