@@ -9,6 +9,7 @@ data:
     worker-0.run:7400 worker-1.run:7400 worker-2.run:7400
     holder-0.run:7400 holder-1.run:7400 holder-2.run:7400
   SWARMFILL_CREDENTIALS: "."
+  SWARMFILL_HANDOVER_FOLDER: /data/handover
   SWARMFILL_METRICS: "0.0.0.0:7401"
   SWARMFILL_FOUNDER_WAIT_S: "30"
 ---

@@ -15,7 +15,7 @@ worker() {
   local stopped= status
   trap stopped=yes TERM
   SWARMFILL_LISTEN=$(address_of "$SLURMD_NODENAME")
-  export SWARMFILL_LISTEN SWARMFILL_CREDENTIALS=.
+  export SWARMFILL_LISTEN SWARMFILL_CREDENTIALS=. SWARMFILL_HANDOVER_FOLDER=handover
   cd "worker$SLURM_PROCID" || exit
   while true; do
     python ../train.py --closed --text ../text.txt --checkpoint ../checkpoint.safetensors --save-every 900 "$@"

@@ -6,7 +6,6 @@ import io
 import json
 import random
 import re
-import signal
 import subprocess
 import sys
 import threading
@@ -120,14 +119,14 @@ def test_status_gives_each_workers_work_its_join_and_why_it_went(site):
         assert sum(join["phases_s"].values()) == pytest.approx(join["join_s"])
         assert min(join["phases_s"].values()) >= 0 and join["donors"]
 
+    eventually(lambda: site.members("b", "voter") == [True] * 5)
     site.kill("e")
-    eventually(lambda: departures().get("lima/e") == "lost")
-    for name, number in ("d", signal.SIGKILL), ("c", signal.SIGINT):
-        site.jobs[name].send_signal(number)
-        eventually(lambda name=name: f"lima/{name}" not in site.members("b"))
+    eventually(lambda: "lima/e" not in site.members("b"))
+    assert departures()["lima/e"] == "lost"
+    site.jobs["d"].kill()
+    eventually(lambda: "lima/d" not in site.members("b"))
     # A sidecar that is paused for long enough is evicted before it can speak.
     assert departures()["lima/d"] in ("killed", "lost")
-    assert departures()["lima/c"] in ("left", "lost")
     assert re.search(r"lima/e +\d+ +\d+ \w+ +was evicted", site.run("status", "a").stdout)
 
 

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 import swarmfill
-from swarmfill.ops import restart
+from swarmfill.ops import handover, restart
 from swarmfill.ops.wire import Empty, Saved
 from tests.checkpoint.buckets import bucket as bucket
 from tests.checkpoint.buckets import s3_port as s3_port
@@ -60,6 +60,17 @@ def test_a_lone_worker_restores_from_a_bucket_and_another_then_joins(run, bucket
     assert swarmfill.should_restore(config, bucket.url)
     with swarmfill.found({}, id, config, step=swarmfill.restore({}, bucket.url)):
         assert not swarmfill.should_restore(run.config("b", address), bucket.url)
+
+
+def test_no_checkpoint_is_restored_over_a_handovers_copy(run, tmp_path):
+    with run.found("a") as worker:
+        worker.save(run.file)
+    config = run.config("a", address := free_address())
+    config = dataclasses.replace(config, listen=address, handover_folder=tmp_path)
+    assert swarmfill.should_restore(config, run.file)
+    (folder := handover.folder_of(config, "a")).mkdir()
+    handover.write_note(folder, handover.Note("file", "ab", 9, "a", (), 1, 1.0, "mean", True))
+    assert not swarmfill.should_restore(config, run.file)
 
 
 async def story(seed):

@@ -12,6 +12,7 @@ from swarmfill.config import Config
 from swarmfill.errors import ConfigError
 from swarmfill.net import listener
 from swarmfill.net.credentials import Credentials
+from swarmfill.ops import handover
 from swarmfill.ops.restart import Waiter
 from swarmfill.ops.wire import Saved
 from swarmfill.worker.sidecar import port
@@ -31,6 +32,9 @@ def wait(config: Config, checkpoint: Path | str | None, can_found: bool) -> bool
     if not config.neighbors:
         raise ConfigError("List every worker and holder in `neighbors`, this one too.")
     credentials = Credentials.load(config.credentials)
+    folder = handover.folder_of(config, credentials.name)
+    if folder and (note := handover.read_note(folder)) and note.pending:
+        return False  # It holds a copy on its disk, and `join` goes on from that.
     place = locate(checkpoint) if checkpoint else None
     waiter = Waiter(config, credentials, lambda: _saved(place) if place else None, can_found)
     with contextlib.closing(port.reserve(config.listen)) as sock:

@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import torch
 
+from swarmfill.data import quarantine
 from swarmfill.group import events
 from swarmfill.torch.integrations import planned
 from tests.torch.integrations.pairs import hear, hooks, tell
@@ -118,7 +119,9 @@ def test_a_resume_after_empty_steps_takes_the_steps_that_are_left(alone, tmp_pat
     assert [run(3, False), run(6, True)] == [(3, 3), (6, 6)]
 
 
-def test_a_joiner_gets_a_large_state_although_it_first_asks_in_empty_steps(together):
+def test_a_joiner_gets_a_large_state_although_it_first_asks_in_empty_steps(together, monkeypatch):
+    monkeypatch.setattr(quarantine, "MAX_FAILURES", 1 << 30)  # A batch that is given up is a step.
+
     def work(group, index):
         if index:
             hear("under way")
