@@ -47,7 +47,8 @@ def _saved(place: Location) -> Saved | None:
         if isinstance(place, Url):
             from swarmfill.checkpoint.bucket.download import Download
 
-            contents = Download(place, "restore").contents
+            with contextlib.closing(Download(place, "restore")) as download:
+                contents = download.find()[0]
         else:
             contents = file_format.read(file_format.Stored(place))
         return Saved(contents.run, contents.step, contents.time_ms)
