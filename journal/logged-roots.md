@@ -58,6 +58,8 @@ went on trying to recover from it. The judge was then made stricter, and excuses
 Of 3,000 further seeds, 194 had an excuse, or 6.5%, against 1,880 of 25,000 at 3bb0b7c, or 7.5%. In 111 no right copy was alive, which is mostly a lone worker. In 64 only one worker had computed
 the right state, in 14 no right copy's `apply` had matched, and in 9 the second could not be heard. Of 1,500 seeds in which every state with parts was guarded, 50 had one.
 
+Once dissents were logged, the record of the last step that the senior missed looked redundant. A worker that goes by its own seniority instead failed both stories of seniors that hang, so it stays.
+
 A small state is hashed three times in a step, where it was hashed once, so it is sealed only if one hash takes 1% of a step. Among three workers on four busy cores, the median `commit` in three alternating runs took:
 
 | state, and time between commits | 3bb0b7c | with seals |

@@ -9,7 +9,7 @@ clogged, and waited for it from then on, so that long rounds would not lose all 
 | --- | --- |
 | The sum's own time against a deadline | Not built. It does not say who was slow, and a sum that is bound by round trips is late with no slow link. |
 | Clogged streams | Kept for links that crawl. Alone it blamed a sound 1 Gbps member, which needs over 2 s for a step of eight parts. |
-| The survey's probes | Not used. They measure only members that relay, and take seconds. |
+| The survey's probes | Not used for this. They measure only members that relay, and take seconds. The survey stays, since without it a slow proposer of a sum by tree stretched simulated steps from 0.4 to 5.3 s. |
 | **Timing the steps' own payloads** | Chosen. It costs no traffic. The unit is seconds for each byte, since lengths change from step to step. |
 
 Under streaming the limit is the training time that the update stands for, which the program declares. So 1 Gbps beside 25 counts, and 0.5 Gbps does not.
