@@ -69,12 +69,17 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
             live(index, config, before)
         return live(index, config, after)
 
+    def note_absence(stepped, *rest):
+        absent.update(stepped.absent.keys() - stepped.farewells.keys())
+        return update_of(stepped, *rest)
+
     def hear(record):
         if "asked for a handover" in record.getMessage():
             asked.set()
         return True
 
-    asked = threading.Event()
+    asked, absent, update_of = threading.Event(), set(), swarmfill.Update.of
+    monkeypatch.setattr(swarmfill.Update, "of", note_absence)
     caplog.handler.addFilter(hear)
     with ThreadPoolExecutor(3) as pool:
         reports = pool.map(program, range(3))
@@ -84,7 +89,7 @@ def test_each_sample_is_trained_on_once(configs, tmp_path, unhurried, caplog, mo
     caplog.handler.removeFilter(hear)
     assert {*seen} == {*range(LENGTH)} and reports.count(None) == 1
     # A worker that a busy machine has made late may have to train on some batches again.
-    if not any(word in caplog.text for word in ("dropped", "late", "hung", "too large")):
+    if not (absent or "dropped" in caplog.text):
         assert len(seen) == LENGTH and "count twice" not in caplog.text
         assert make is DiLoCo or min(resumed) == max(stopped)
         assert all(each.wire_bytes < each.state_bytes / 100 for each in filter(None, reports))
