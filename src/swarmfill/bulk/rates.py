@@ -45,6 +45,10 @@ class Meter:
         """An idle sender was given work, whose first byte should come then."""
         self._due_at, self._flowing = at, False
 
+    def skip(self, now: float) -> None:
+        """Stands for `observe` while nothing is due and nothing has come."""
+        self._seen_at = now
+
     def observe(
         self,
         now: float,

@@ -402,6 +402,8 @@ class Join:
         others = sum(not each.peer for each in roster.members.values())
         for member in donors:
             line, supplier = member.line, planner.donors.get(member.name) if planner else None
+            if member.peer and supplier and not supplier.queue:
+                continue  # It has a stream, and nothing to send.
             tuned = member.opened.tuned and line.jumps if member.opened else line.jumps
             count = streams.stream_count(line.rtt_s, size_bytes, tuned or line.warm_rate > 0, crowd)
             if supplier and supplier.queue:

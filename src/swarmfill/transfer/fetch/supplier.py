@@ -68,7 +68,7 @@ class Supplier:
         """What the earliest-finish rule gives it of all that is missing."""
         self.ahead_bytes = self.rests_until = 0.0
         self._stalls, self._due_at, self._overdue_s = 0, math.inf, 0.0
-        self._ordered_blind = False
+        self._ordered_blind = self._was_idle = False
         self._lags = False
         """It stays at an earlier step, and so can give only the part groups untouched since."""
         self._stuck: dict[tuple[int, int], tuple[float, int, int]] = {}
@@ -181,6 +181,11 @@ class Supplier:
         broke, self.offer = offer.reading.breaks > flow.reading.breaks, offer
         if offer.peer and position and position is not self._noted:
             self._note_holdings(position)
+        is_idle = not (self.holds or self.owed_bytes or self.rests_until)
+        if offer.peer and is_idle and self._was_idle and offer.reading == flow.reading:
+            flow.meter.skip(now)  # Most of a swarm's peers are so at any time.
+            return
+        self._was_idle = is_idle
         self.awaited, self.wait_s = {}, 0.0
         for draft, shards in self.asked.values():
             owed = (draft in (self.queue.get(n), self.planned.get(n)) for n in shards)
