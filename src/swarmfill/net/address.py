@@ -27,3 +27,9 @@ def parse(text: str) -> tuple[str, int]:
 
 def join(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def share_host(first: str, second: str) -> bool:
+    """Whether the two are written with the same host. Machines behind one NAT may be, too."""
+    host, other = (each.partition("#")[0].rpartition(":")[0] for each in (first, second))
+    return host == other != ""

@@ -59,6 +59,35 @@ def test_a_joiner_takes_the_state_from_a_near_standby(monkeypatch, neighbors):
     assert refill.crossings < 0.1 and "spare" not in joiner.pulls.pulled.witnesses
 
 
+def beside_a_holder(monkeypatch, seed, regions, stable=False):
+    refill = Refill(monkeypatch, 0, seed, regions=regions)
+    holder = refill.world.join(Host("m:1", "z", stable=stable), refill.members, standby=True)
+    refill.world.run_until(lambda: holder.sidecar.donor.held, "it did not stand by")
+    refill.world.timeline.run(2)
+    refill.crossed_bytes.clear()
+    return refill, refill.world.join(Host("m:2", "z"), refill.members)
+
+
+@pytest.mark.parametrize("stable", [False, True])
+@pytest.mark.parametrize(("seed", "regions"), [(0, "abb"), (1, "abb"), (2, "azz"), (3, "zzz")])
+def test_a_joiner_beside_a_holder_takes_nothing_from_other_machines(
+    monkeypatch, seed, regions, stable
+):
+    refill, joiner = beside_a_holder(monkeypatch, seed, regions, stable)
+    refill.finish([joiner])
+    assert refill.crossings == 0
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.6])
+@pytest.mark.parametrize("fault", ["dies", "is paused", "hangs"])
+def test_a_joiner_turns_to_the_members_if_its_holder_fails(monkeypatch, fault, after_s):
+    refill, joiner = beside_a_holder(monkeypatch, 0, "abb")
+    refill.world.timeline.run(after_s)
+    FAULTS[fault](refill.world, "m:1")
+    refill.finish([joiner])
+    assert joiner.life.pulls == 1 and joiner.join_s < 6
+
+
 def test_a_standby_gets_its_updates_from_a_member_that_comes_to_its_region(monkeypatch):
     monkeypatch.setattr("swarmfill.lab.simulator.sidecar.LARGE_BYTES", 0)
     refill, senders = with_a_standby(monkeypatch, regions="abbbbbbbbb"), set()

@@ -54,6 +54,8 @@ class Line:
     instead: tuple[str, ...] = ()
     key = b"key"
     jumps = False
+    is_local = True
+    """It is looked at only if the two addresses have one host."""
     warm_rate = 0.0
 
     def __init__(

@@ -44,7 +44,7 @@ class DonorLink:
         single: bool,
     ) -> None:
         self.address, self.jumps, self._on_news = address, jumps, on_news
-        self.name = ""
+        self.name, self.is_local = "", False
         self.rtt_s = math.inf
         self.error: Exception | None = None
         self.instead: tuple[str, ...] = ()
@@ -146,7 +146,7 @@ class DonorLink:
         pinger = asyncio.create_task(self._ping(link))
         try:
             self._link, self.rtt_s = link, min(self.rtt_s, link.rtt_s or self.rtt_s)
-            self.name = link.peer.name
+            self.name, self.is_local = link.peer.name, link.is_local
             if (donors := self.warms_among) and self._endpoint:
                 link.send(wire.Warm(self.key, donors))
                 count = min(streams.NEAR_STREAMS, streams.stream_share(donors))

@@ -312,6 +312,9 @@ class Join:
     def _may_describe(self, member: Member) -> bool:
         return member.name not in self.roster.shunned and (member.whole or not member.peer)
 
+    def _wanted_suppliers(self) -> list[Member]:
+        return self.roster.suppliers
+
     def _may_supply(self, member: Member) -> bool:
         return member.name not in self._unfit
 
@@ -447,7 +450,7 @@ class Join:
         ledger, now = self._ledger, self.now
         members = {
             m.name: m
-            for m in self.roster.suppliers
+            for m in self._wanted_suppliers()
             if self._may_supply(m) and m.line.counters.threads
         }
         for name, member in self._suppliers.items():

@@ -110,7 +110,9 @@ class SwarmPlanner(Planner):
             return
         peers = [each for each in suppliers if each.offer.peer and each.is_able(self._now)]
         near = [each for each in suppliers if each.offer.near_peer and not each.stalled]
-        self.importers = self._choose_importers()
+        former, self.importers = self.importers, self._choose_importers()
+        for peer in (each for each in former if each.offer.peer and each not in self.importers):
+            self._from_peers |= dict.fromkeys((peer.queue | peer.planned).values(), peer)
         self._drop_slow_peers(peers)
         self._drop_duplicate_imports(near)
         self._fetch_from(peers)

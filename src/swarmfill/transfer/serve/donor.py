@@ -200,7 +200,7 @@ class Donor:
             connection.warmup = None
             outlet = self._seat(connection, request.key, joining=True) if request.key else None
             connection.session = Session(
-                link.peer.name, request, connection.send, outlet, connection.tuned
+                link.peer.name, request, connection.send, outlet, connection.tuned, link.is_local
             )
             self._server.arriving = self._listener.handshakes(Service.TRANSFER)
             self._server.open(connection.session, now)

@@ -29,7 +29,7 @@ SHARED_S = 20.0
 _SHRINK_S = 0.5
 _NEWS_S, _NEWS_S_PER_SESSION, _PEER_NEWS_S = 0.02, 0.005, 0.5
 """How often it looks for news, such as of its pool's room. A step or a claim is told at once."""
-_PEERS = 64
+_PEERS, _BESIDE = 64, 2
 _FEW_JOINERS = 2
 _SHARERS = 8
 
@@ -96,6 +96,8 @@ class ShardServer:
 
     def open(self, session: Session, now: float) -> None:
         self.sessions.append(session)
+        if session.request.address and not (session.is_local or session.request.waits):
+            session.beside = tuple(self._membership.beside(session.request.address)[:_BESIDE])
         if session.outlet and (address := session.request.address) and address not in self._joiners:
             self._joiners.append(address)
         self._told_at = 0.0  # The others must hear of a crowd before they open their far streams.
@@ -161,8 +163,8 @@ class ShardServer:
         if order.steering:
             allowed_bytes, width, rate = order.steering
             rate = min(rate, self.most_rate) * session.tuned
-            if order.blind and self._crowd() > _FEW_JOINERS:
-                allowed_bytes = 0  # The others have most likely ordered the same shards.
+            if order.blind and (session.beside or self._crowd() > _FEW_JOINERS):
+                allowed_bytes = 0  # It will most likely get these shards from somebody nearer.
             session.steer(Steering(allowed_bytes, width, rate))
         self.orders.order(account, order, now)
         for take in order.takes:
@@ -342,7 +344,7 @@ class ShardServer:
     def _opened(self, pool: Pool, session: Session, shared: _SharedNews) -> wire.Opened:
         made, membership, own = pool.made, self._membership, session.request.address
         holds = session.account.holds.values() if session.account else ()
-        peers = [each for each in shared.peers if each != own] if own else []
+        peers = [at for at in dict.fromkeys(session.beside + shared.peers) if own and at != own]
         return wire.Opened(
             session.number,
             membership.run(following=True) or b"",

@@ -25,9 +25,13 @@ class Session:
     send: Send
     outlet: Outlet | None
     tuned: bool = False
+    is_local: bool = False
+    """The joiner is on the donor's own machine."""
     account: Account | None = None
     replies: dict[tuple[type, int], tuple[ipc.Message, bytes]] = field(default_factory=dict)
     """By the kind of read and its exact step. They serve those who share that step."""
+    beside: tuple[str, ...] = ()
+    """The addresses of the workers that were on the joiner's machine when it came."""
     reserved: int = 0
     drifted: bool = False
     """The state's layout has changed since it came."""
